@@ -1,0 +1,94 @@
+package io.keyflow.operators;
+
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.SnapshotMode;
+import io.keyflow.state.StateSnapshot;
+import io.keyflow.state.StateStatistics;
+
+/**
+ * One stage's user function and state for the key groups of one keyed task. {@link
+ * KeyedOperatorFactory} creates it, with no key groups.
+ *
+ * <p>Each attempt starts with {@link #rollBack}, then {@link #dropKeyGroup} and {@link
+ * #adoptKeyGroup} as the assignment requires, then the restored watermark and source time.
+ *
+ * <p>Thread ownership: the keyed task's thread, except for {@link #createViewReader}. No method
+ * blocks or reads a clock.
+ */
+public interface KeyedOperator extends AutoCloseable {
+  /**
+   * Applies the records in {@code batch[start, end)} (see {@link RecordLayout}) in order, until the
+   * output is full. The array is not retained.
+   *
+   * @return the index of the first record that was not applied, or {@code end}
+   * @throws KeyedFunctionException if user code throws; the records before that one are applied
+   */
+  int processBatch(byte[] batch, int start, int end);
+
+  /** Raises the event-time watermark. {@link #fireTimers} then fires the timers at or below it. */
+  void advanceWatermark(long watermarkMillis);
+
+  /** Raises the time on which TTL runs (K6). */
+  void advanceSourceTime(long sourceTimeMillis);
+
+  /** Sets the wall-clock time that user code and processing-time timers see. */
+  void advanceProcessingTime(long wallMillis);
+
+  /**
+   * Fires a bounded number of due timers, until the output is full. Costs two comparisons when none
+   * is due.
+   *
+   * @return true if no due timer remains. Only then may the task forward the watermark
+   * @throws KeyedFunctionException if user code throws
+   */
+  boolean fireTimers();
+
+  /** Returns a time before which no processing-time timer is due, or {@code Long.MAX_VALUE}. */
+  long getNextProcessingTimerMillis();
+
+  /**
+   * Does about a millisecond at most of expiry, compaction and pre-faulting. Call it once in every
+   * duty cycle, also under load.
+   *
+   * @return true if more work remains, so that the task should call again before it parks
+   */
+  boolean runMaintenance();
+
+  /**
+   * Captures the state at a barrier. Implies {@code commit(baseCheckpointId)} and that every
+   * checkpoint between the two IDs is aborted for good, so an abort needs no call of its own.
+   *
+   * @param baseCheckpointId the completed checkpoint to which the deltas are relative (K3)
+   */
+  StateSnapshot snapshot(long checkpointId, long baseCheckpointId, SnapshotMode mode);
+
+  /** Frees what a rollback to before {@code checkpointId} would need. Ignores an unknown ID. */
+  void commit(long checkpointId);
+
+  /**
+   * Returns every key group to completed checkpoint {@code checkpointId} (K2), and resets the
+   * watermark and the source time to {@code Long.MIN_VALUE}.
+   *
+   * @return false if that is not possible in memory. All key groups have then been dropped, and the
+   *     caller restores them from the checkpoint store
+   */
+  boolean rollBack(long checkpointId);
+
+  /** Takes over a key group that holds the checkpoint of the last {@link #rollBack}. O(1). */
+  void adoptKeyGroup(DetachedKeyGroup keyGroup);
+
+  /** Frees a key group, if the operator has it. */
+  void dropKeyGroup(int keyGroup);
+
+  boolean hasKeyGroup(int keyGroup);
+
+  /** Returns the size of the state, in time proportional to the number of key groups. */
+  StateStatistics getStatistics();
+
+  /** Creates a reader for one query thread. Any thread may call this. It outlives attempts. */
+  ViewReader createViewReader();
+
+  /** Frees all state. Readers then report {@link ViewReader.Result#NOT_OWNED}. */
+  @Override
+  void close();
+}

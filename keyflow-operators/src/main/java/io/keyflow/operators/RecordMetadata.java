@@ -1,0 +1,44 @@
+package io.keyflow.operators;
+
+/**
+ * The timestamps and the source position that a record passes on to the records derived from it.
+ *
+ * <p>Thread ownership: one task, which reuses the instance for every record.
+ */
+public final class RecordMetadata {
+  private long timestamp;
+  private long sourceTimestamp;
+  private int split = RecordLayout.NO_SPLIT;
+  private long sourceOffset;
+
+  /**
+   * Replaces all fields.
+   *
+   * @param timestamp the event time in epoch milliseconds
+   * @param sourceTimestamp the time that the source gave the record, on which TTL runs
+   * @param split a number that the sender chooses to identify the source split in error messages
+   * @param sourceOffset the offset of the source record in {@code split}
+   */
+  public void set(long timestamp, long sourceTimestamp, int split, long sourceOffset) {
+    this.timestamp = timestamp;
+    this.sourceTimestamp = sourceTimestamp;
+    this.split = split;
+    this.sourceOffset = sourceOffset;
+  }
+
+  public long getTimestamp() {
+    return timestamp;
+  }
+
+  public long getSourceTimestamp() {
+    return sourceTimestamp;
+  }
+
+  public int getSplit() {
+    return split;
+  }
+
+  public long getSourceOffset() {
+    return sourceOffset;
+  }
+}

@@ -1,0 +1,36 @@
+package io.keyflow.operators;
+
+/**
+ * Evaluates the views of one {@link KeyedOperator} without locks while its task runs. A read sees
+ * each event's changes entirely or not at all (K1).
+ *
+ * <p>Thread ownership: one query thread. The getters describe the last {@link #readView} call.
+ */
+public interface ViewReader {
+  /** The outcome of a read. */
+  enum Result {
+    /** The version and the JSON value are set. */
+    FOUND,
+    /** The key has no state, or the view returned null. The version is set. */
+    ABSENT,
+    /** The operator does not hold the key group. Never report this as "not found" (Q1). */
+    NOT_OWNED,
+    /** The writer was stalled in the middle of an update. The query can be retried. */
+    BUSY
+  }
+
+  /**
+   * Evaluates a view for a UTF-8 key. An exception from the view function propagates.
+   *
+   * @param viewIndex the index of the view in its stage's list of views
+   */
+  Result readView(int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength);
+
+  /** Returns the key's version, which never decreases between two rollbacks. */
+  long getVersion();
+
+  /** Returns a reused array that starts with the UTF-8 JSON value. */
+  byte[] getJsonArray();
+
+  int getJsonLength();
+}

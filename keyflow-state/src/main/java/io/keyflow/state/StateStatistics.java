@@ -1,0 +1,13 @@
+package io.keyflow.state;
+
+/**
+ * The size of one store.
+ *
+ * @param keyCount keys that have state
+ * @param timerCount registered timers
+ * @param stateBytes memory of the live entries and their indexes: what a restore needs
+ * @param allocatedBytes {@code stateBytes} plus the space that compaction has not reclaimed yet
+ * @param undoLogBytes memory held for in-memory rollback
+ */
+public record StateStatistics(
+    long keyCount, long timerCount, long stateBytes, long allocatedBytes, long undoLogBytes) {}
