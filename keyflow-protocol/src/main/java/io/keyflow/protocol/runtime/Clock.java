@@ -1,0 +1,13 @@
+package io.keyflow.protocol.runtime;
+
+/** A node's time source. Thread-safe. */
+public interface Clock {
+  /**
+   * Returns non-negative monotonic nanoseconds since an arbitrary origin. Time that the machine
+   * spent suspended counts, and setting the wall clock has no effect, so leases may rely on it.
+   */
+  long getElapsedNanos();
+
+  /** Returns epoch milliseconds. The value can jump, so no safety decision may depend on it. */
+  long getWallMillis();
+}

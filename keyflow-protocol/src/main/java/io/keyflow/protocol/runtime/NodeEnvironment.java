@@ -1,0 +1,60 @@
+package io.keyflow.protocol.runtime;
+
+import io.keyflow.protocol.events.EventLog;
+import io.keyflow.protocol.transport.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * Everything nondeterministic that coordinator and worker logic uses. Logic classes create no
+ * thread, never wait for another thread and read no system clock. Thread-safe.
+ */
+public interface NodeEnvironment {
+  Clock getClock();
+
+  RandomGenerator getRandom();
+
+  Scheduler createScheduler(String name);
+
+  /**
+   * Returns the executor for blocking I/O and long computations. Every task starts at once and in
+   * no particular order, so callers bound their own concurrency.
+   */
+  Executor getBlockingExecutor();
+
+  /** Starts a thread for {@code tasklet}. The first step can run before this method returns. */
+  Tasklet.Handle startTasklet(String name, Tasklet tasklet);
+
+  /** Creates a transport with its own I/O thread, which other transports cannot delay. */
+  Transport createTransport(String name);
+
+  EventLog getEventLog();
+
+  MeterRegistry getMeterRegistry();
+
+  /**
+   * Runs {@code call} on the blocking executor and one of the callbacks on {@code
+   * callbackExecutor}.
+   */
+  default <T> void callBlocking(
+      Callable<T> call,
+      Executor callbackExecutor,
+      Consumer<T> onResult,
+      Consumer<Exception> onFailure) {
+    getBlockingExecutor()
+        .execute(
+            () -> {
+              T result;
+              try {
+                result = call.call();
+              } catch (Exception failure) {
+                callbackExecutor.execute(() -> onFailure.accept(failure));
+                return;
+              }
+              callbackExecutor.execute(() -> onResult.accept(result));
+            });
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Time, threads and randomness behind interfaces, so that a simulation can replace them. The entry
+ * point is {@link io.keyflow.protocol.runtime.NodeEnvironment}.
+ */
+@NullMarked
+package io.keyflow.protocol.runtime;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** TLS contexts and client tokens, loaded from the files that the security section names. */
+@NullMarked
+package io.keyflow.protocol.security;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,27 @@
+package io.keyflow.protocol.transport;
+
+import com.google.protobuf.MessageLite;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+
+/**
+ * A bidirectional connection. The peer receives a prefix of the sent frames, in order. Thread-safe.
+ * The send queue has no limit of its own: the protocol on top bounds it.
+ */
+public interface Connection {
+  /**
+   * Sends the readable bytes of {@code frame} and releases it. Drops it if the connection is
+   * closed.
+   */
+  void send(ByteBuf frame);
+
+  default void sendMessage(MessageLite message) {
+    send(Unpooled.wrappedBuffer(message.toByteArray()));
+  }
+
+  /** Returns the size of the frames that the operating system has not accepted yet. */
+  long getQueuedBytes();
+
+  /** Closes the connection; {@link ConnectionHandler#onClosed} follows. Idempotent. */
+  void close();
+}

@@ -1,0 +1,32 @@
+package io.keyflow.protocol.transport;
+
+import io.keyflow.protocol.runtime.Scheduler;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.function.Function;
+
+/**
+ * Connections that carry frames between nodes. Thread-safe. Every callback runs on {@link
+ * #getScheduler}, and never from within a call to this interface or to {@link Connection}.
+ */
+public interface Transport {
+  /** A larger frame closes the connection that receives it. */
+  int MAX_FRAME_SIZE_BYTES = 32 << 20;
+
+  /**
+   * Accepts connections on {@code port} of the node's listen host. Call it during start-up.
+   *
+   * @throws java.io.UncheckedIOException if the port cannot be bound
+   */
+  void listen(int port, Function<Connection, ConnectionHandler> acceptor);
+
+  /**
+   * Starts to connect. Frames sent meanwhile are queued; a failure to connect is reported through
+   * {@link ConnectionHandler#onClosed}. Nothing reconnects automatically.
+   */
+  Connection connect(Endpoint endpoint, ConnectionHandler handler);
+
+  /** Returns the I/O thread. Logic that runs on it needs no hand-off to send or receive. */
+  Scheduler getScheduler();
+
+  ByteBufAllocator getAllocator();
+}
