@@ -1,0 +1,143 @@
+package io.keyflow.api.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * A reusable cursor over part of a byte array; the inverse of {@link ByteWriter}. A read past the
+ * limit throws {@link DecodeException}.
+ *
+ * <p>Thread ownership: confined to one thread at a time.
+ */
+public final class ByteReader {
+  private byte[] array;
+  private int position;
+  private int limit;
+
+  public ByteReader() {
+    this(new byte[0]);
+  }
+
+  public ByteReader(byte[] array) {
+    this.array = array;
+    this.limit = array.length;
+  }
+
+  /**
+   * Points this reader at {@code length} bytes of {@code array}, without copying, and returns it.
+   */
+  public ByteReader wrap(byte[] array, int offset, int length) {
+    this.position = Objects.checkFromIndexSize(offset, length, array.length);
+    this.array = array;
+    this.limit = offset + length;
+    return this;
+  }
+
+  public byte[] getArray() {
+    return array;
+  }
+
+  /** Returns the index in the array of the next byte. */
+  public int getPosition() {
+    return position;
+  }
+
+  public void setPosition(int position) {
+    this.position = Objects.checkIndex(position, limit + 1);
+  }
+
+  public int getRemaining() {
+    return limit - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < limit;
+  }
+
+  /** Advances the position by {@code byteCount} and returns the offset of the skipped bytes. */
+  public int skipBytes(int byteCount) {
+    int offset = position;
+    if (byteCount < 0 || byteCount > limit - offset) {
+      throw createTruncationError(byteCount);
+    }
+    position = offset + byteCount;
+    return offset;
+  }
+
+  public byte readByte() {
+    return array[skipBytes(1)];
+  }
+
+  public boolean readBoolean() {
+    return readByte() != 0;
+  }
+
+  public int readInt() {
+    return (int) ByteWriter.INT32.get(array, skipBytes(Integer.BYTES));
+  }
+
+  public long readLong() {
+    return (long) ByteWriter.INT64.get(array, skipBytes(Long.BYTES));
+  }
+
+  public double readDouble() {
+    return Double.longBitsToDouble(readLong());
+  }
+
+  public int readVarInt() {
+    byte firstByte = readByte();
+    if (firstByte >= 0) {
+      return firstByte;
+    }
+    position--;
+    long value = readVarLong();
+    if ((value >>> Integer.SIZE) != 0) {
+      throw new DecodeException("The varint before offset " + position + " exceeds 32 bits");
+    }
+    return (int) value;
+  }
+
+  public long readVarLong() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte nextByte = readByte();
+      value |= (nextByte & 0x7FL) << shift;
+      if (nextByte >= 0) {
+        return value;
+      }
+    }
+    throw new DecodeException("The varint before offset " + position + " exceeds 64 bits");
+  }
+
+  public long readSignedVarLong() {
+    long zigzag = readVarLong();
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** Returns a copy of the next {@code byteCount} bytes. */
+  public byte[] readBytes(int byteCount) {
+    int offset = skipBytes(byteCount);
+    return Arrays.copyOfRange(array, offset, offset + byteCount);
+  }
+
+  public String readUtf8(int byteCount) {
+    return new String(array, skipBytes(byteCount), byteCount, UTF_8);
+  }
+
+  public String readString() {
+    int header = readVarInt();
+    int byteCount = header >>> 1;
+    return (header & ByteWriter.UTF16_FLAG) == 0
+        ? readUtf8(byteCount)
+        : ByteBuffer.wrap(array, skipBytes(byteCount), byteCount).asCharBuffer().toString();
+  }
+
+  private DecodeException createTruncationError(int byteCount) {
+    return new DecodeException(
+        "Cannot read %d bytes at offset %d: %d bytes remain"
+            .formatted(byteCount, position, getRemaining()));
+  }
+}

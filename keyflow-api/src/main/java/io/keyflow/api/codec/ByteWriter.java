@@ -1,0 +1,227 @@
+package io.keyflow.api.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * A reusable, growing byte array. Fixed-width numbers are little-endian.
+ *
+ * <p>Thread ownership: confined to one thread at a time.
+ */
+public final class ByteWriter {
+  static final VarHandle INT32 =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  static final VarHandle INT64 =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Set in a string's header if its content is UTF-16 code units instead of UTF-8. */
+  static final int UTF16_FLAG = 1;
+
+  private static final int MAX_VAR_LONG_BYTES = 10;
+  private static final int MAX_SHORT_STRING_LENGTH = 63;
+  private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
+
+  private byte[] array;
+  private int position;
+
+  public ByteWriter() {
+    this(256);
+  }
+
+  public ByteWriter(int initialCapacity) {
+    array = new byte[initialCapacity];
+  }
+
+  /** Returns the backing array, whose content ends at the position. Any write may replace it. */
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getPosition() {
+    return position;
+  }
+
+  /**
+   * Moves the position within the capacity: back to truncate, or forward over bytes written
+   * directly.
+   */
+  public void setPosition(int position) {
+    this.position = Objects.checkIndex(position, array.length + 1);
+  }
+
+  /** Discards the content and keeps the array. */
+  public void reset() {
+    position = 0;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOf(array, position);
+  }
+
+  /**
+   * Ensures capacity for {@code byteCount} more bytes and returns the backing array. The position
+   * is unchanged.
+   */
+  public byte[] ensureWritable(int byteCount) {
+    if (byteCount > array.length - position) {
+      growArray(byteCount);
+    }
+    return array;
+  }
+
+  /**
+   * Advances the position by {@code byteCount} and returns the offset of those bytes, which the
+   * caller fills.
+   */
+  public int reserve(int byteCount) {
+    ensureWritable(byteCount);
+    int offset = position;
+    position = offset + byteCount;
+    return offset;
+  }
+
+  public void writeByte(int value) {
+    ensureWritable(1)[position++] = (byte) value;
+  }
+
+  public void writeBoolean(boolean value) {
+    writeByte(value ? 1 : 0);
+  }
+
+  public void writeInt(int value) {
+    setInt(reserve(Integer.BYTES), value);
+  }
+
+  /** Overwrites four bytes at {@code offset}, such as a reserved length prefix. */
+  public void setInt(int offset, int value) {
+    INT32.set(array, offset, value);
+  }
+
+  public void writeLong(long value) {
+    int offset = reserve(Long.BYTES);
+    INT64.set(array, offset, value);
+  }
+
+  public void writeDouble(double value) {
+    writeLong(Double.doubleToLongBits(value));
+  }
+
+  /** Writes {@code value} as an unsigned LEB128 number of 1 to 5 bytes. */
+  public void writeVarInt(int value) {
+    writeVarLong(Integer.toUnsignedLong(value));
+  }
+
+  /** Writes {@code value} as an unsigned LEB128 number of 1 to 10 bytes. */
+  public void writeVarLong(long value) {
+    byte[] target = ensureWritable(MAX_VAR_LONG_BYTES);
+    int offset = position;
+    long remainingBits = value;
+    while ((remainingBits & ~0x7FL) != 0) {
+      target[offset++] = (byte) (remainingBits | 0x80);
+      remainingBits >>>= 7;
+    }
+    target[offset] = (byte) remainingBits;
+    position = offset + 1;
+  }
+
+  /** Writes {@code value} in zigzag encoding, which keeps small negative numbers short. */
+  public void writeSignedVarLong(long value) {
+    writeVarLong((value << 1) ^ (value >> 63));
+  }
+
+  /** Writes {@code source} without a length prefix. */
+  public void writeBytes(byte[] source) {
+    writeBytes(source, 0, source.length);
+  }
+
+  public void writeBytes(byte[] source, int offset, int length) {
+    System.arraycopy(source, offset, ensureWritable(length), position, length);
+    position += length;
+  }
+
+  /**
+   * Writes {@code value} as UTF-8 without a length prefix, and returns the byte count.
+   *
+   * @throws IllegalArgumentException if {@code value} has an unpaired surrogate
+   */
+  public int writeUtf8(String value) {
+    if (tryWriteAscii(value)) {
+      return value.length();
+    }
+    if (hasUnpairedSurrogate(value)) {
+      throw new IllegalArgumentException(
+          "The string has an unpaired surrogate, which UTF-8 cannot encode");
+    }
+    byte[] utf8 = value.getBytes(UTF_8);
+    writeBytes(utf8);
+    return utf8.length;
+  }
+
+  /**
+   * Writes any string losslessly, unpaired surrogates included, for {@link ByteReader#readString}.
+   */
+  public void writeString(String value) {
+    if (value.length() <= MAX_SHORT_STRING_LENGTH) {
+      writeByte(value.length() << 1);
+      if (tryWriteAscii(value)) {
+        return;
+      }
+      position--;
+    }
+    writeGeneralString(value);
+  }
+
+  private void writeGeneralString(String value) {
+    if (hasUnpairedSurrogate(value)) {
+      int byteCount = Math.multiplyExact(value.length(), Character.BYTES);
+      writeVarInt((byteCount << 1) | UTF16_FLAG);
+      int offset = reserve(byteCount);
+      ByteBuffer.wrap(array, offset, byteCount).asCharBuffer().put(value);
+    } else {
+      byte[] utf8 = value.getBytes(UTF_8);
+      writeVarInt(utf8.length << 1);
+      writeBytes(utf8);
+    }
+  }
+
+  private boolean tryWriteAscii(String value) {
+    int length = value.length();
+    byte[] target = ensureWritable(length);
+    int offset = position;
+    for (int index = 0; index < length; index++) {
+      char character = value.charAt(index);
+      if (character >= 0x80) {
+        return false;
+      }
+      target[offset + index] = (byte) character;
+    }
+    position = offset + length;
+    return true;
+  }
+
+  private static boolean hasUnpairedSurrogate(String value) {
+    for (int index = 0; index < value.length(); ) {
+      int codePoint = value.codePointAt(index);
+      if (isSurrogate(codePoint)) {
+        return true;
+      }
+      index += Character.charCount(codePoint);
+    }
+    return false;
+  }
+
+  static boolean isSurrogate(int codePoint) {
+    return codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
+  }
+
+  private void growArray(int byteCount) {
+    int doubledCapacity = (int) Math.min(2L * array.length, MAX_CAPACITY);
+    array = Arrays.copyOf(array, Math.max(Math.addExact(position, byteCount), doubledCapacity));
+  }
+}

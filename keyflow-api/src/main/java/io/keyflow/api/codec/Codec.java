@@ -1,0 +1,26 @@
+package io.keyflow.api.codec;
+
+/**
+ * Converts values to and from a compact binary form, and renders them as JSON.
+ *
+ * <p>Thread ownership: implementations are immutable and shared by all threads.
+ *
+ * <p>Invariants: an encoding is self-delimiting; decoding it gives an equal value.
+ */
+public interface Codec<T> {
+  /** Appends the binary form of {@code value} to {@code output}. */
+  void encode(T value, ByteWriter output);
+
+  /**
+   * Reads one value. The result does not refer to the array of {@code input}.
+   *
+   * @throws DecodeException if the input is truncated or invalid
+   */
+  T decode(ByteReader input);
+
+  /** Appends {@code value} to {@code output} as one JSON value. */
+  void writeJson(T value, JsonWriter output);
+
+  /** Describes the binary form, so that stored state can be migrated when the type changes. */
+  Schema getSchema();
+}

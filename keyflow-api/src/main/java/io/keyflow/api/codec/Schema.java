@@ -1,0 +1,56 @@
+package io.keyflow.api.codec;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * Describes the binary form of a {@link Codec}. Equal schemas have the same binary form.
+ *
+ * @param names the field names of a record, the constants of an enum, or the format identifier of
+ *     an opaque type
+ * @param children the field types of a record, the key and value types of a map, or the element
+ *     type of another container
+ */
+public record Schema(Kind kind, List<String> names, List<Schema> children) {
+  /** Type constructors. Checkpoints store these names. */
+  public enum Kind {
+    BOOLEAN,
+    INT,
+    LONG,
+    DOUBLE,
+    STRING,
+    NUMBER,
+    ENUM,
+    RECORD,
+    OPTIONAL,
+    LIST,
+    MAP,
+    OPAQUE
+  }
+
+  public Schema {
+    names = List.copyOf(names);
+    children = List.copyOf(children);
+  }
+
+  /** Returns the schema of a scalar or container type. */
+  public static Schema of(Kind kind, Schema... children) {
+    return new Schema(kind, List.of(), List.of(children));
+  }
+
+  /** Returns the schema of a custom codec. It is compatible only with an equal {@code formatId}. */
+  public static Schema ofOpaque(String formatId) {
+    return new Schema(Kind.OPAQUE, List.of(formatId), List.of());
+  }
+
+  @Override
+  public String toString() {
+    List<String> parameters = new ArrayList<>(children.isEmpty() ? names : List.of());
+    for (int index = 0; index < children.size(); index++) {
+      parameters.add((names.isEmpty() ? "" : names.get(index) + ": ") + children.get(index));
+    }
+    String typeName = kind.name().toLowerCase(Locale.ROOT);
+    return parameters.isEmpty() ? typeName : typeName + "<" + String.join(", ", parameters) + ">";
+  }
+}

@@ -1,0 +1,27 @@
+package io.keyflow.api.connector;
+
+import org.jspecify.annotations.Nullable;
+
+/** Receives the records of {@link SourceReader#poll}. Arrays are valid only during the call. */
+public interface RecordHandler {
+  /**
+   * Receives one record.
+   *
+   * @param timestampMillis when the source received the record, in epoch milliseconds; negative if
+   *     unknown
+   * @param array null if the record has no value, such as a Kafka tombstone
+   */
+  void onRecord(
+      int splitIndex,
+      long recordOffset,
+      long timestampMillis,
+      byte @Nullable [] array,
+      int arrayOffset,
+      int length);
+
+  /**
+   * Receives a record that the reader cannot deliver, such as a line over its size limit, with a
+   * prefix of its bytes.
+   */
+  void onInvalidRecord(int splitIndex, long recordOffset, byte[] prefix, String cause);
+}

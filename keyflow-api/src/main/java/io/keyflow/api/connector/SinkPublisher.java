@@ -1,0 +1,24 @@
+package io.keyflow.api.connector;
+
+import java.io.Closeable;
+import java.io.IOException;
+
+/**
+ * Publishes the output of completed checkpoints. Calls never overlap, but may come from different
+ * threads.
+ */
+public interface SinkPublisher extends Closeable {
+  /**
+   * Durably publishes all of this sink's records of one checkpoint, unless a publisher with the
+   * same cluster ID and sink name has done so. That includes a deposed leader's publisher that runs
+   * concurrently.
+   *
+   * <p>The caller publishes in ascending {@code checkpointId} order, may omit checkpoints without
+   * records, and may resume from an ID that was already published. After an exception the outcome
+   * is unknown: the caller closes this publisher and repeats the call on a new one.
+   */
+  void publish(long checkpointId, SinkBatch batch) throws IOException;
+
+  @Override
+  default void close() throws IOException {}
+}

@@ -1,0 +1,18 @@
+package io.keyflow.api.connector;
+
+import java.io.IOException;
+
+/**
+ * A replayable input that consists of splits, each an ordered sequence of records with increasing
+ * offsets. Reading a split again from an offset must give the same records.
+ *
+ * <p>Thread ownership: an immutable factory, shared by all threads. Constructing it performs no
+ * I/O.
+ */
+public interface Source {
+  /** Called on the leading coordinator. */
+  SplitEnumerator createEnumerator() throws IOException;
+
+  /** Called once for each source task of a worker. The reader outlives attempts. */
+  SourceReader createReader() throws IOException;
+}

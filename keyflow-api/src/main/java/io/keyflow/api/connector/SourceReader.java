@@ -1,0 +1,51 @@
+package io.keyflow.api.connector;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * Reads assigned splits. A {@code splitIndex} is an index in the list last passed to {@link
+ * #assignSplits}.
+ *
+ * <p>An {@link IOException} is transient and the call may be repeated, except for {@link
+ * SplitUnavailableException}.
+ *
+ * <p>Thread ownership: confined to one source task, except for {@link #wakeUp}.
+ */
+public interface SourceReader extends Closeable {
+  /**
+   * Replaces the assignment, which may be empty, seeks to each offset and discards prefetched
+   * records.
+   */
+  void assignSplits(List<SplitPosition> splits) throws IOException;
+
+  /**
+   * Passes a bounded batch of records to {@code handler}, in offset order within each split. Waits
+   * up to {@code timeout} if there are none.
+   *
+   * @return the record count
+   */
+  int poll(Duration timeout, RecordHandler handler) throws IOException;
+
+  /**
+   * Returns the offset from which reading continues after the records delivered so far. It also
+   * advances over offsets that hold no record, such as transaction markers. Does not block.
+   */
+  long getPosition(int splitIndex);
+
+  /**
+   * Returns, by split index, the position that this reader has after reading all that is readable
+   * now.
+   */
+  long[] fetchEndOffsets() throws IOException;
+
+  /**
+   * Returns the last known number of unread records in a split, or -1 if unknown. Does not block.
+   */
+  long estimateLagRecords(int splitIndex);
+
+  /** Makes the current or next {@link #poll} return early. Any thread may call it. */
+  void wakeUp();
+}

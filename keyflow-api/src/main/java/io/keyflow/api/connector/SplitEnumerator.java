@@ -1,0 +1,22 @@
+package io.keyflow.api.connector;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/** Discovers the splits of a source. Calls never overlap, but may come from different threads. */
+public interface SplitEnumerator extends Closeable {
+  /**
+   * Returns every existing split with the concrete offset at which a job that does not know it yet
+   * starts to read. The caller ignores the offsets of splits that it knows.
+   */
+  List<SplitPosition> discoverSplits() throws IOException;
+
+  /**
+   * Reports a completed checkpoint's positions to external lag monitors. Recovery never reads them.
+   */
+  default void commitPositions(List<SplitPosition> positions) throws IOException {}
+
+  @Override
+  default void close() throws IOException {}
+}

@@ -1,0 +1,14 @@
+package io.keyflow.api.format;
+
+import io.keyflow.api.codec.DecodeException;
+
+/** Decodes source records. Confined to one thread, so it may reuse buffers. */
+@FunctionalInterface
+public interface RecordDecoder<T> {
+  /**
+   * Decodes one record. The result must not refer to {@code array}.
+   *
+   * @throws DecodeException if the record is invalid; the engine keeps it as a rejected record
+   */
+  T decode(byte[] array, int offset, int length);
+}

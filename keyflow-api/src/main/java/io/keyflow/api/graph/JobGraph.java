@@ -1,0 +1,29 @@
+package io.keyflow.api.graph;
+
+import java.util.List;
+
+/**
+ * A job's sources, keyed stages and sinks. Edges refer to stages and sinks by their index in these
+ * lists.
+ *
+ * <p>Invariants: stages are in topological order; names are unique among sources and stages, among
+ * sinks and among views.
+ */
+public record JobGraph(
+    List<SourceNode<?>> sources, List<StageNode<?>> stages, List<SinkNode> sinks) {
+  public JobGraph {
+    sources = List.copyOf(sources);
+    stages = List.copyOf(stages);
+    sinks = List.copyOf(sinks);
+  }
+
+  /** Returns whether any source declares event time, so that watermarks must flow. */
+  public boolean usesEventTime() {
+    return sources.stream().anyMatch(source -> source.eventTime() != null);
+  }
+
+  /** Returns the names of all views in stage order. The first is the default view. */
+  public List<String> getViewNames() {
+    return stages.stream().flatMap(stage -> stage.views().stream()).map(View::name).toList();
+  }
+}

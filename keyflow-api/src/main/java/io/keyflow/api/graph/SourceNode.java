@@ -1,0 +1,25 @@
+package io.keyflow.api.graph;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.time.EventTime;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A source of events of type {@code T}.
+ *
+ * @param eventTime null if events carry the source record's timestamp; such a source does not hold
+ *     back any watermark
+ * @param connector null if the configuration binds {@code name} to a connector
+ */
+public record SourceNode<T>(
+    String name,
+    SourceFormat<T> format,
+    @Nullable EventTime<T> eventTime,
+    @Nullable Source connector,
+    List<Edge<T, ?>> outputs) {
+  public SourceNode {
+    outputs = List.copyOf(outputs);
+  }
+}

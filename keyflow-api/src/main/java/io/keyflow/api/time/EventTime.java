@@ -1,0 +1,60 @@
+package io.keyflow.api.time;
+
+import java.time.Duration;
+import java.util.function.ToLongFunction;
+
+/**
+ * The timestamps and watermarks of a source. Each split has a watermark, and a stage's watermark is
+ * the minimum over the upstream splits that are not idle. It never decreases.
+ *
+ * @param timestampExtractor returns an event's time in epoch milliseconds
+ * @param maxDisorder how far an event may be behind the greatest timestamp of its split without
+ *     being late
+ * @param idleTimeout a split that has had no unread record for this long is idle; a split with a
+ *     backlog never is
+ * @param maxClockSkew an event that is further than this ahead of the wall clock is processed but
+ *     does not advance the watermark, so that one wrong clock cannot make all other events late
+ */
+public record EventTime<T>(
+    ToLongFunction<T> timestampExtractor,
+    Duration maxDisorder,
+    Duration idleTimeout,
+    Duration maxClockSkew) {
+  private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofSeconds(10);
+
+  public EventTime {
+    if (maxDisorder.isNegative() || maxClockSkew.isNegative() || !idleTimeout.isPositive()) {
+      throw new IllegalArgumentException(
+          "maxDisorder (%s) and maxClockSkew (%s) must not be negative, and idleTimeout (%s) must be positive"
+              .formatted(maxDisorder, maxClockSkew, idleTimeout));
+    }
+  }
+
+  /**
+   * Returns settings with an idle timeout of 10 seconds and a clock skew limit of {@code
+   * maxDisorder} plus one second.
+   */
+  public static <T> EventTime<T> of(ToLongFunction<T> timestampExtractor, Duration maxDisorder) {
+    return new EventTime<>(
+        timestampExtractor, maxDisorder, DEFAULT_IDLE_TIMEOUT, maxDisorder.plusSeconds(1));
+  }
+
+  public EventTime<T> withIdleTimeout(Duration timeout) {
+    return new EventTime<>(timestampExtractor, maxDisorder, timeout, maxClockSkew);
+  }
+
+  public EventTime<T> withMaxClockSkew(Duration skew) {
+    return new EventTime<>(timestampExtractor, maxDisorder, idleTimeout, skew);
+  }
+
+  /**
+   * Returns a split's watermark after an event with {@code timestamp}, given its previous {@code
+   * watermark}.
+   */
+  public long advanceWatermark(long watermark, long timestamp, long wallClockMillis) {
+    long candidate = timestamp - maxDisorder.toMillis() - 1;
+    boolean hasUnderflowed = candidate > timestamp;
+    boolean isInFuture = timestamp > wallClockMillis + maxClockSkew.toMillis();
+    return hasUnderflowed || isInFuture ? watermark : Math.max(watermark, candidate);
+  }
+}
