@@ -1,0 +1,21 @@
+package io.keyflow.coordinator.log;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The write side of the coordinators' consensus log.
+ *
+ * <p>The leader appends at least every 100 ms, also when idle. The implementation makes a leader
+ * whose appends do not commit step down.
+ */
+public interface ReplicatedLog {
+  /**
+   * Appends {@code command} on this member, without blocking and without forwarding it to another
+   * member. Concurrent appends may commit in any order.
+   *
+   * @return a future that completes, on any thread, after the entry is committed and applied to the
+   *     local {@link ReplicatedStateMachine}. It must complete in bounded time. Failure means that
+   *     the outcome is unknown.
+   */
+  CompletableFuture<Void> appendCommand(byte[] command);
+}

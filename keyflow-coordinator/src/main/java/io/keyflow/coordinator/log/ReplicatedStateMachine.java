@@ -1,0 +1,18 @@
+package io.keyflow.coordinator.log;
+
+import java.io.IOException;
+
+/**
+ * The state that the log replicates. The log calls one method at a time, from any thread; none
+ * blocks.
+ */
+public interface ReplicatedStateMachine {
+  /** Applies a committed command, in log order. {@code entryTerm} is the term of its log entry. */
+  void applyCommand(long entryTerm, byte[] command);
+
+  /** Serializes the state after the last applied command. */
+  byte[] createSnapshot();
+
+  /** Replaces the state with the result of {@link #createSnapshot}. */
+  void restoreSnapshot(byte[] snapshot) throws IOException;
+}

@@ -1,0 +1,16 @@
+package io.keyflow.coordinator.operation;
+
+import io.keyflow.protocol.manifest.Manifest;
+import java.io.IOException;
+
+/** Supplies the content of an operator's restore. Runs on the blocking executor. */
+@FunctionalInterface
+public interface CheckpointImporter {
+  /**
+   * Returns a manifest whose objects are durable in this cluster's store: either pinned, or copied
+   * under names that carry the given IDs. The coordinator sets the manifest's three IDs, clears its
+   * outputs, checks that its job is compatible and writes it. A split that it omits starts at the
+   * source's start offset.
+   */
+  Manifest importObjects(String clusterId, long attempt, long checkpointId) throws IOException;
+}

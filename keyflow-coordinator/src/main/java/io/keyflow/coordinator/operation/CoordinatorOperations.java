@@ -1,0 +1,58 @@
+package io.keyflow.coordinator.operation;
+
+import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The coordinator's facade. Every method may be called from any thread and does not block.
+ *
+ * <p>Futures complete on the coordinator's control thread, so dependent actions must not block.
+ * They fail with {@link OperationException}; its reason is {@code NOT_LEADER} if this coordinator
+ * is not, or ceases to be, the leader.
+ */
+public interface CoordinatorOperations {
+  /** Returns this member's copy of the replicated state, which on a follower can be stale. */
+  ClusterMetadata getMetadata();
+
+  /** Returns the leader's view of the cluster. */
+  CompletableFuture<ClusterStatus> getStatus();
+
+  /** Returns the recent checkpoints, oldest first. */
+  CompletableFuture<List<CheckpointStatus>> getCheckpoints();
+
+  /**
+   * Moves everything off the worker with this name or address; completes when its successors serve.
+   */
+  CompletableFuture<Void> drainWorker(String worker);
+
+  /**
+   * Takes a checkpoint that is triggered after this call, and pins it. Fails if that checkpoint is
+   * aborted.
+   */
+  CompletableFuture<PinnedCheckpoint> takeCheckpoint();
+
+  /** Pins one of {@code ClusterMetadata.checkpoints}. */
+  CompletableFuture<PinnedCheckpoint> pinCheckpoint(long checkpointId);
+
+  /** Stops the job durably with an attempt that has no workers, and pins the final checkpoint. */
+  CompletableFuture<PinnedCheckpoint> suspendJob();
+
+  /** Restarts a suspended job from the latest completed checkpoint. */
+  CompletableFuture<Void> resumeJob();
+
+  /**
+   * Replaces the job's state: stops the current attempt, allocates a checkpoint ID of at least
+   * {@code minimumCheckpointId}, runs {@code importer}, commits its manifest under that ID and
+   * resumes the job from it. On failure the previous checkpoint remains the latest. Also ends a
+   * {@code STORE_NOT_EMPTY} wait (C7).
+   */
+  CompletableFuture<CompletedCheckpoint> importCheckpoint(
+      long minimumCheckpointId, CheckpointImporter importer);
+
+  /** Records that the output of this and all lower checkpoints has reached its sinks. */
+  CompletableFuture<Void> markPublished(long checkpointId);
+}

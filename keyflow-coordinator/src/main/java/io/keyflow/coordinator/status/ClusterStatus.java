@@ -1,0 +1,49 @@
+package io.keyflow.coordinator.status;
+
+import java.util.List;
+
+/**
+ * The leader's view of the cluster.
+ *
+ * @param attempt 0 before the first attempt
+ * @param waitReasons everything that currently prevents serving, checkpoints, output or a planned
+ *     move
+ * @param recoveries the recent attempts that this leader observed, oldest first
+ */
+public record ClusterStatus(
+    State state,
+    String leader,
+    long term,
+    String clusterId,
+    String job,
+    String jobFingerprint,
+    long attempt,
+    long restoredCheckpointId,
+    long completedCheckpointId,
+    long checkpointAgeMs,
+    long unpublishedRecordCount,
+    long sourceLagRecords,
+    long lagMs,
+    long rejectedRecordCount,
+    double recordsPerSecond,
+    double queriesPerSecond,
+    long stateBytes,
+    long keyCount,
+    List<WaitReason> waitReasons,
+    List<WorkerStatus> workers,
+    List<RecoveryTimeline> recoveries) {
+
+  /** Whether the job serves queries. */
+  public enum State {
+    /** No attempt has started yet. */
+    STARTING,
+    /** Every key group is served. */
+    RUNNING,
+    /** Some key groups are not served, and the cluster is restoring them. */
+    RECOVERING,
+    /** Recovery cannot proceed until one of the wait reasons is resolved. */
+    WAITING,
+    /** An operator has stopped the job. */
+    SUSPENDED
+  }
+}

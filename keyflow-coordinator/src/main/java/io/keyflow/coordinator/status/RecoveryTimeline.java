@@ -1,0 +1,26 @@
+package io.keyflow.coordinator.status;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The phases of one attempt. Each {@code ...Ms} value is the end of a phase on the slowest worker,
+ * in milliseconds after {@code originTimeMs}, or null if the phase has not ended or did not occur.
+ *
+ * @param originTimeMs epoch time of the lost worker's last heartbeat, the failure report or the
+ *     start of the move
+ * @param servingMs when every key group was registered in an activated attempt
+ */
+public record RecoveryTimeline(
+    long attempt,
+    String cause,
+    long restoredCheckpointId,
+    long originTimeMs,
+    @Nullable Long detectionMs,
+    @Nullable Long prefetchMs,
+    long commitMs,
+    @Nullable Long rollbackMs,
+    @Nullable Long restoreMs,
+    @Nullable Long seekMs,
+    @Nullable Long replayMs,
+    @Nullable Long activationMs,
+    @Nullable Long servingMs) {}

@@ -1,0 +1,38 @@
+package io.keyflow.coordinator.status;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One condition that the cluster waits for.
+ *
+ * @param worker the name of the worker concerned, if there is one
+ * @param message names the cause, the values and the corrective action
+ */
+public record WaitReason(Code code, @Nullable String worker, String message) {
+  /** Creates a reason that concerns no particular worker. */
+  public WaitReason(Code code, String message) {
+    this(code, null, message);
+  }
+
+  /** The stable identifier of a condition. */
+  public enum Code {
+    STORE_NOT_EMPTY,
+    STORE_UNAVAILABLE,
+    SOURCE_UNAVAILABLE,
+    SOURCE_DATA_LOST,
+    SOURCE_LAG,
+    SINK_UNAVAILABLE,
+    OUTPUT_BUFFER_FULL,
+    CHECKPOINT_UNREADABLE,
+    CHECKPOINT_FAILING,
+    CHECKPOINT_DELAYED,
+    WORKERS_JOINING,
+    MOST_WORKERS_SILENT,
+    INSUFFICIENT_MEMORY,
+    JOB_INCOMPATIBLE,
+    RESTART_BACKOFF,
+    LEASE_EXPIRY,
+    UNHEALTHY_WORKER,
+    PLANNED_MOVE
+  }
+}

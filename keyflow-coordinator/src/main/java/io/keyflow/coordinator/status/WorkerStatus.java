@@ -1,0 +1,49 @@
+package io.keyflow.coordinator.status;
+
+import java.util.List;
+
+/**
+ * One worker, as of its latest heartbeat.
+ *
+ * @param incarnation in hexadecimal
+ * @param address the advertised host and {@code node.port}
+ */
+public record WorkerStatus(
+    String name,
+    String incarnation,
+    String address,
+    String machine,
+    State state,
+    int keyGroupCount,
+    List<KeyGroupRange> keyGroupRanges,
+    int splitCount,
+    long heartbeatAgeMs,
+    double recordsPerSecond,
+    double queriesPerSecond,
+    double nanosPerRecord,
+    long stateBytes,
+    long stateCapacityBytes,
+    long keyCount,
+    long bufferedBytes,
+    long sourceLagRecords,
+    List<HotKey> hotKeys) {
+
+  /** The worker's role in the current attempt. */
+  public enum State {
+    STANDBY,
+    RESTORING,
+    CATCHING_UP,
+    SERVING,
+    SUSPECTED,
+    DRAINING,
+    DRAINED,
+    /** Removed as unhealthy; gets key groups again after a backoff. */
+    QUARANTINED
+  }
+
+  /** Both bounds are inclusive. */
+  public record KeyGroupRange(int first, int last) {}
+
+  /** A key and its estimated fraction of the worker's records. */
+  public record HotKey(String stage, String key, double recordFraction) {}
+}

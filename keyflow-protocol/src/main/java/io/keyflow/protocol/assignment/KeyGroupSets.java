@@ -1,0 +1,54 @@
+package io.keyflow.protocol.assignment;
+
+import io.keyflow.protocol.manifest.KeyGroupSet;
+import java.util.BitSet;
+
+/** Converts between {@link BitSet} and the run-length encoded {@link KeyGroupSet}. */
+public final class KeyGroupSets {
+  /** Bounds the memory that decoding a corrupt set can allocate. */
+  private static final int KEY_GROUP_LIMIT = 1 << 14;
+
+  private KeyGroupSets() {}
+
+  /** Returns the canonical encoding: equal sets give equal messages. */
+  public static KeyGroupSet encode(BitSet keyGroups) {
+    KeyGroupSet.Builder encoded = KeyGroupSet.newBuilder();
+    int end = 0;
+    for (int start = keyGroups.nextSetBit(0); start >= 0; start = keyGroups.nextSetBit(end)) {
+      encoded.addRuns(start - end);
+      end = keyGroups.nextClearBit(start);
+      encoded.addRuns(end - start);
+    }
+    return encoded.build();
+  }
+
+  /** Returns a new set that the caller may modify. */
+  public static BitSet decode(KeyGroupSet encoded) {
+    if (encoded.getRunsCount() % 2 != 0) {
+      throw new IllegalArgumentException(
+          "Key group set has %d run lengths, expected an even count"
+              .formatted(encoded.getRunsCount()));
+    }
+    BitSet keyGroups = new BitSet();
+    long end = 0;
+    for (int index = 0; index < encoded.getRunsCount(); index += 2) {
+      long start = end + Integer.toUnsignedLong(encoded.getRuns(index));
+      end = start + Integer.toUnsignedLong(encoded.getRuns(index + 1));
+      if (end > KEY_GROUP_LIMIT) {
+        throw new IllegalArgumentException(
+            "Key group set ends at %d, expected at most %d".formatted(end, KEY_GROUP_LIMIT));
+      }
+      keyGroups.set((int) start, (int) end);
+    }
+    return keyGroups;
+  }
+
+  /** Returns the size of the set without decoding it. */
+  public static int countKeyGroups(KeyGroupSet encoded) {
+    int count = 0;
+    for (int index = 1; index < encoded.getRunsCount(); index += 2) {
+      count += encoded.getRuns(index);
+    }
+    return count;
+  }
+}

@@ -1,0 +1,33 @@
+package io.keyflow.protocol.config;
+
+import static io.keyflow.protocol.config.ConfigException.checkSetting;
+
+import java.time.Duration;
+
+/** The {@code checkpoint} section. */
+public record CheckpointConfig(
+    @Setting(
+            description =
+                "The checkpoint store that all nodes share: `s3://BUCKET/PREFIX` or `file:///DIRECTORY`. One per cluster.")
+        String uri,
+    @Setting(defaultValue = "10s", description = "Time between the starts of two checkpoints.")
+        Duration interval,
+    @Setting(
+            defaultValue = "60s",
+            description =
+                "A checkpoint that takes longer is aborted. An unhealthy worker is removed much sooner.")
+        Duration timeout,
+    @Setting(defaultValue = "3", description = "Completed checkpoints to keep.") int retainedCount,
+    @Setting(defaultValue = "5s", description = "Time between checks for new source partitions.")
+        Duration splitDiscoveryInterval) {
+  public CheckpointConfig {
+    checkSetting(interval.isPositive(), "checkpoint.interval", interval, "a positive duration");
+    checkSetting(timeout.isPositive(), "checkpoint.timeout", timeout, "a positive duration");
+    checkSetting(retainedCount >= 1, "checkpoint.retained-count", retainedCount, "at least 1");
+    checkSetting(
+        splitDiscoveryInterval.isPositive(),
+        "checkpoint.split-discovery-interval",
+        splitDiscoveryInterval,
+        "a positive duration");
+  }
+}

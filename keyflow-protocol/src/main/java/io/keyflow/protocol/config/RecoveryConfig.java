@@ -1,0 +1,89 @@
+package io.keyflow.protocol.config;
+
+import static io.keyflow.protocol.config.ConfigException.checkSetting;
+
+import java.time.Duration;
+
+/** The {@code recovery} section. No value here affects safety. */
+public record RecoveryConfig(
+    @Setting(
+            defaultValue = "500ms",
+            description =
+                "Heartbeat silence after which a worker's successors prefetch its key groups.")
+        Duration suspicionTimeout,
+    @Setting(
+            defaultValue = "1300ms",
+            description = "Heartbeat silence after which a new attempt starts without the worker.")
+        Duration evictionTimeout,
+    @Setting(
+            defaultValue = "10s",
+            description = "Replaces `recovery.eviction-timeout` while most workers are silent.")
+        Duration majorityEvictionTimeout,
+    @Setting(
+            defaultValue = "0",
+            description =
+                "A stopped job starts as soon as this many workers have joined. With 0 it starts after `recovery.join-delay`; with too few, 30 s after the last join.")
+        int initialWorkerCount,
+    @Setting(
+            defaultValue = "3s",
+            description = "New workers get key groups once no worker has joined for this long.")
+        Duration joinDelay,
+    @Setting(
+            defaultValue = "30s",
+            description =
+                "Upper limit of the exponential delay between attempts that keep failing.")
+        Duration maxRestartBackoff,
+    @Setting(
+            defaultValue = "5s",
+            description =
+                "How long a worker may be hung, unreachable for its peers or much slower per record before it loses its key groups.")
+        Duration unhealthyTimeout,
+    @Setting(
+            defaultValue = "60s",
+            description =
+                "Time before an unhealthy worker gets key groups again. Doubles with each repetition.")
+        Duration quarantineDuration,
+    @Setting(
+            defaultValue = "true",
+            description =
+                "Surviving workers undo their changes in memory instead of reading the checkpoint.")
+        boolean inMemoryRollback,
+    @Setting(
+            defaultValue = "true",
+            description = "Future owners load key groups before the attempt starts.")
+        boolean prefetch,
+    @Setting(
+            defaultValue = "true",
+            description =
+                "Roll back and replay while the lost worker's lease runs out, instead of afterwards.")
+        boolean earlyAttemptStart,
+    @Setting(
+            defaultValue = "true",
+            description =
+                "Workers on one machine watch each other's file locks, so that a crashed process's lease ends at once.")
+        boolean proofOfDeath) {
+  public RecoveryConfig {
+    checkSetting(
+        suspicionTimeout.isPositive() && suspicionTimeout.compareTo(evictionTimeout) <= 0,
+        "recovery.suspicion-timeout",
+        suspicionTimeout,
+        "a positive duration of at most recovery.eviction-timeout, " + evictionTimeout);
+    checkSetting(
+        majorityEvictionTimeout.compareTo(evictionTimeout) >= 0,
+        "recovery.majority-eviction-timeout",
+        majorityEvictionTimeout,
+        "at least recovery.eviction-timeout, " + evictionTimeout);
+    checkSetting(
+        initialWorkerCount >= 0, "recovery.initial-worker-count", initialWorkerCount, "at least 0");
+    checkSetting(
+        maxRestartBackoff.isPositive(),
+        "recovery.max-restart-backoff",
+        maxRestartBackoff,
+        "a positive duration");
+    checkSetting(
+        unhealthyTimeout.isPositive(),
+        "recovery.unhealthy-timeout",
+        unhealthyTimeout,
+        "a positive duration");
+  }
+}
