@@ -1,0 +1,65 @@
+package io.keyflow.worker.dataflow;
+
+import io.keyflow.operators.ViewReader;
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.control.WorkerStatistics;
+import io.keyflow.state.DetachedKeyGroup;
+import java.util.List;
+
+/**
+ * The source tasks, shuffle and keyed tasks of one worker. They outlive attempts.
+ *
+ * <p>Thread ownership: the control thread, on which {@link DataflowListener} is also called, unless
+ * a method says otherwise. No method blocks. A call for an attempt other than the latest is
+ * ignored.
+ */
+public interface Dataflow extends AutoCloseable {
+  /**
+   * Abandons the current attempt and starts a higher one. Tasks begin to roll back at once, so the
+   * caller must stop serving queries first (L4).
+   */
+  void startAttempt(DataflowPlan plan);
+
+  /**
+   * Hands over key groups that {@link DataflowListener#onRolledBack} asked for, in any number of
+   * calls. Every one must arrive, empty ones too. Those of an old attempt are closed.
+   */
+  void adoptKeyGroups(long attempt, int stageIndex, List<DetachedKeyGroup> keyGroups);
+
+  /** Makes the sources record their positions and send a barrier. Every member must be told. */
+  void triggerCheckpoint(long attempt, long checkpointId, long baseCheckpointId);
+
+  /** Ends the alignment of a checkpoint that will never complete, and frees its snapshots. */
+  void abortCheckpoint(long attempt, long checkpointId);
+
+  /** Frees the undo data and the buffered output up to a completed checkpoint (K2). Idempotent. */
+  void completeCheckpoint(long checkpointId);
+
+  /** Returns the number of keyed tasks per stage. Key group g belongs to task g % count. */
+  int getKeyedTaskCount();
+
+  /** Returns the number of tasks per source. */
+  int getSourceTaskCount();
+
+  /** Creates a reader of one task's state for one query thread. Any thread may call this. */
+  ViewReader createViewReader(int stageIndex, int taskIndex);
+
+  /** Creates an empty key group to restore into. Any thread may call this. */
+  DetachedKeyGroup createDetachedKeyGroup(int stageIndex, int keyGroup);
+
+  /** Estimates how far this worker's sources are behind their input. */
+  long getLagMillis();
+
+  /** Returns what the tasks are waiting for and retry by themselves. */
+  List<WaitCondition> getWaitConditions();
+
+  /** Returns whether an output buffer is filling, so that a checkpoint should start early. */
+  boolean isCheckpointRequested();
+
+  /** Returns every statistic except the query counts. Call it about once a second. */
+  WorkerStatistics sampleStatistics();
+
+  /** Stops the tasks, which then close their readers and free their state. */
+  @Override
+  void close();
+}

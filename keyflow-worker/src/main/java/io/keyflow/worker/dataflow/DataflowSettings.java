@@ -1,0 +1,21 @@
+package io.keyflow.worker.dataflow;
+
+import io.keyflow.state.SnapshotMode;
+import io.keyflow.worker.shuffle.ShuffleConfig;
+import io.keyflow.worker.task.SourceConfig;
+
+/**
+ * What is constant for the data plane of one worker process.
+ *
+ * @param shufflePort the port of the worker's internal endpoint, on which the shuffle listens
+ * @param keyedTaskCount tasks per keyed stage
+ * @param sourceTaskCount tasks per source
+ */
+public record DataflowSettings(
+    long incarnation,
+    int shufflePort,
+    int keyedTaskCount,
+    int sourceTaskCount,
+    SnapshotMode snapshotMode,
+    ShuffleConfig shuffle,
+    SourceConfig source) {}

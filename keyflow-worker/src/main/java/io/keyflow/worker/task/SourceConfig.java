@@ -1,0 +1,37 @@
+package io.keyflow.worker.task;
+
+import static io.keyflow.protocol.config.ConfigException.checkSetting;
+
+import io.keyflow.protocol.config.ByteSize;
+import io.keyflow.protocol.config.Setting;
+import java.time.Duration;
+
+/** The {@code source} section. */
+public record SourceConfig(
+    @Setting(defaultValue = "1MiB", description = "A larger source record is rejected.")
+        ByteSize maxRecordSize,
+    @Setting(
+            defaultValue = "500ms",
+            description =
+                "After a rollback, queries are refused until every partition is less than this far behind its end.")
+        Duration catchUpLag,
+    @Setting(
+            defaultValue = "200ms",
+            description = "Time between watermarks. Only jobs that use event time send them.")
+        Duration watermarkInterval) {
+  private static final long MAX_RECORD_SIZE_LIMIT_BYTES = 8 << 20;
+
+  public SourceConfig {
+    checkSetting(
+        maxRecordSize.bytes() > 0 && maxRecordSize.bytes() <= MAX_RECORD_SIZE_LIMIT_BYTES,
+        "source.max-record-size",
+        maxRecordSize,
+        "1B to 8MiB");
+    checkSetting(catchUpLag.isPositive(), "source.catch-up-lag", catchUpLag, "a positive duration");
+    checkSetting(
+        watermarkInterval.isPositive(),
+        "source.watermark-interval",
+        watermarkInterval,
+        "a positive duration");
+  }
+}
