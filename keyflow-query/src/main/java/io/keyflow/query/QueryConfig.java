@@ -1,0 +1,73 @@
+package io.keyflow.query;
+
+import static io.keyflow.protocol.config.ConfigException.checkSetting;
+
+import io.keyflow.protocol.config.ByteSize;
+import io.keyflow.protocol.config.Setting;
+import java.time.Duration;
+import java.util.List;
+
+/** The {@code query} section. */
+public record QueryConfig(
+    @Setting(
+            defaultValue = "0",
+            description =
+                "Event loop threads that answer queries. 0 selects one per 8 cores, and at least one.")
+        int threadCount,
+    @Setting(
+            defaultValue = "10000",
+            description =
+                "Open RESP and HTTP connections per node. Further ones get a retryable error.")
+        int maxConnections,
+    @Setting(
+            defaultValue = "64MiB",
+            description =
+                "Memory for unread replies and incomplete requests of all clients. Beyond it, the connection that holds the most is closed.")
+        ByteSize maxBufferedSize,
+    @Setting(
+            defaultValue = "500ms",
+            description =
+                "An event loop that is this far behind refuses queries with a retryable error.")
+        Duration maxQueueDelay,
+    @Setting(
+            defaultValue = "30s",
+            description =
+                "Time for a new connection to authenticate, and between requests of an HTTP connection.")
+        Duration requestTimeout,
+    @Setting(
+            description =
+                "Origins whose pages may read state and locations, such as `https://app.example.com`, or `*`.")
+        List<String> corsOrigins,
+    @Setting(
+            description =
+                "DNS names accepted in the HTTP Host header without the `security` section, besides `localhost` and `node.advertised-host`.")
+        List<String> allowedHosts) {
+  private static final long MIN_BUFFERED_BYTES = 1 << 20;
+
+  public QueryConfig {
+    checkSetting(
+        threadCount >= 0 && threadCount <= 256, "query.thread-count", threadCount, "0 to 256");
+    checkSetting(maxConnections > 0, "query.max-connections", maxConnections, "a positive number");
+    checkSetting(
+        maxBufferedSize.bytes() >= MIN_BUFFERED_BYTES,
+        "query.max-buffered-size",
+        maxBufferedSize,
+        "at least 1MiB");
+    checkSetting(
+        maxQueueDelay.isPositive(), "query.max-queue-delay", maxQueueDelay, "a positive duration");
+    checkSetting(
+        requestTimeout.isPositive(),
+        "query.request-timeout",
+        requestTimeout,
+        "a positive duration");
+    for (String origin : corsOrigins) {
+      checkSetting(
+          origin.matches("\\*|https?://[a-z0-9.:\\[\\]_-]+"),
+          "query.cors-origins",
+          origin,
+          "* or a lower-case scheme://host[:port] without a path");
+    }
+    corsOrigins = List.copyOf(corsOrigins);
+    allowedHosts = List.copyOf(allowedHosts);
+  }
+}

@@ -1,0 +1,42 @@
+package io.keyflow.query.backend;
+
+import io.keyflow.routing.LocationTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's state as its query server sees it. A worker supplies values and its copy of the location
+ * table; a coordinator supplies only the table.
+ *
+ * <p>Thread ownership: called concurrently by the server's event loops. No method may block. The
+ * node calls {@code QueryServer.notifyStatusChanged()} when the result of {@link
+ * #getLocationTable}, {@link #isTableCurrent} or {@link #isReady} changes.
+ */
+public interface QueryBackend {
+  /**
+   * Returns the table of the latest attempt that is known to have started, activated or not, or
+   * null before the first. Returns the same instance until the table changes, because the server
+   * caches its encodings by identity.
+   */
+  @Nullable LocationTable getLocationTable();
+
+  /**
+   * Returns whether the node has heard from the leader within about one lease timeout. Otherwise
+   * the server neither serves the table nor redirects by it.
+   */
+  boolean isTableCurrent();
+
+  /**
+   * Returns whether a worker now answers for all its key groups in {@link #getLocationTable}, or a
+   * coordinator has caught up. Drives {@code /readyz} and resumes waiting clients.
+   */
+  boolean isReady();
+
+  /** Returns the job's view names, the default view first. Called once. */
+  List<String> getViewNames();
+
+  /** Creates the reader of one event loop, on that thread. The default never has a value. */
+  default StateReader createReader() {
+    return (_, _, _, _, _) -> false;
+  }
+}

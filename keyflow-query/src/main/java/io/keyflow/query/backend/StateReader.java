@@ -1,0 +1,20 @@
+package io.keyflow.query.backend;
+
+/** Reads views of keyed state. Confined to the event loop that created it; never blocks. */
+public interface StateReader extends AutoCloseable {
+  /**
+   * Reads one key in the order of invariant L4: the serving attempt, the value, then the lease and
+   * the attempt again. A {@link RuntimeException} from a view function fails only this query.
+   *
+   * @param viewIndex an index into {@link QueryBackend#getViewNames}
+   * @param key valid UTF-8 in the first {@code keyLength} bytes; reused after the call
+   * @return true if {@code result} holds the answer, which may be that the key is absent; false if
+   *     this node may not answer for {@code keyGroup} now. The server then redirects or refuses,
+   *     according to the location table (invariant Q1)
+   */
+  boolean read(int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result);
+
+  /** Releases the reader when the server stops. */
+  @Override
+  default void close() {}
+}
