@@ -1,0 +1,74 @@
+package io.keyflow.protocol.events;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Appends events to {@value #FILE_NAME} on a background thread. Each line has {@code time_ms},
+ * {@code node}, {@code sequence} and {@code type}, then the event's fields. {@code sequence} starts
+ * at 0 in each process; a gap shows that a full or stalled disk lost events.
+ */
+public final class FileEventLog implements EventLog {
+  public static final String FILE_NAME = "events.jsonl";
+
+  private static final Logger LOG = LoggerFactory.getLogger(FileEventLog.class);
+  private static final int MAX_QUEUED_EVENT_COUNT = 16_384;
+  private static final long ROTATION_SIZE_BYTES = 256L << 20;
+
+  private final Path file;
+  private final String nodeName;
+  private final Executor writer =
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new ArrayBlockingQueue<>(MAX_QUEUED_EVENT_COUNT),
+          Thread.ofPlatform().name("event-log").daemon().factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private long nextSequence;
+
+  public FileEventLog(Path dataDirectory, String nodeName) {
+    this.file = dataDirectory.resolve(FILE_NAME);
+    this.nodeName = nodeName;
+  }
+
+  @Override
+  public synchronized void recordEvent(String type, Map<String, ?> fields) {
+    var event = new LinkedHashMap<String, Object>();
+    event.put("time_ms", System.currentTimeMillis());
+    event.put("node", nodeName);
+    event.put("sequence", nextSequence++);
+    event.put("type", type);
+    event.putAll(new TreeMap<String, Object>(fields));
+    writer.execute(() -> appendLine(JsonMapper.shared().writeValueAsString(event)));
+  }
+
+  private void appendLine(String line) {
+    try {
+      Files.write(file, (line + "\n").getBytes(UTF_8), CREATE, APPEND);
+      if (Files.size(file) > ROTATION_SIZE_BYTES) {
+        Files.move(
+            file, file.resolveSibling(FILE_NAME + ".1"), StandardCopyOption.REPLACE_EXISTING);
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot append to the event log {}: {}", file, e.toString());
+    }
+  }
+}

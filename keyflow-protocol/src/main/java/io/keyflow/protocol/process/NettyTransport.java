@@ -1,0 +1,153 @@
+package io.keyflow.protocol.process;
+
+import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.protocol.security.TlsContexts;
+import io.keyflow.protocol.transport.Connection;
+import io.keyflow.protocol.transport.ConnectionHandler;
+import io.keyflow.protocol.transport.Endpoint;
+import io.keyflow.protocol.transport.Transport;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** TCP connections, with mutual TLS if configured, on one Netty event loop. */
+@SuppressWarnings({"FutureReturnValueIgnored", "AddressSelection"})
+final class NettyTransport implements Transport {
+  private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
+
+  private final String listenHost;
+  private final Optional<TlsContexts> tls;
+  private final Executor blockingExecutor;
+  private final EventLoop eventLoop;
+  private final Scheduler scheduler;
+
+  NettyTransport(
+      String name, String listenHost, Optional<TlsContexts> tls, Executor blockingExecutor) {
+    this.listenHost = listenHost;
+    this.tls = tls;
+    this.blockingExecutor = blockingExecutor;
+    this.eventLoop =
+        new MultiThreadIoEventLoopGroup(
+                1,
+                new DefaultThreadFactory(name, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+            .next();
+    this.scheduler = new ExecutorScheduler(eventLoop);
+  }
+
+  @Override
+  public void listen(int port, Function<Connection, ConnectionHandler> acceptor) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .childHandler(
+                createInitializer(
+                    channel -> {
+                      tls.ifPresent(
+                          contexts ->
+                              channel
+                                  .pipeline()
+                                  .addLast(
+                                      contexts
+                                          .internalServer()
+                                          .newHandler(channel.alloc(), blockingExecutor)));
+                      new NettyConnection(eventLoop, acceptor).attachChannel(channel);
+                    }))
+            .bind(listenHost, port)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          "Cannot listen on %s:%d: %s. Change node.port or node.listen-host."
+              .formatted(listenHost, port, binding.cause().getMessage()),
+          new IOException(binding.cause()));
+    }
+  }
+
+  @Override
+  public Connection connect(Endpoint endpoint, ConnectionHandler handler) {
+    var connection = new NettyConnection(eventLoop, _ -> handler);
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(eventLoop)
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .handler(
+                createInitializer(
+                    channel -> {
+                      tls.ifPresent(
+                          contexts ->
+                              channel
+                                  .pipeline()
+                                  .addLast(
+                                      contexts
+                                          .internalClient()
+                                          .newHandler(
+                                              channel.alloc(),
+                                              endpoint.host(),
+                                              endpoint.port(),
+                                              blockingExecutor)));
+                      connection.attachChannel(channel);
+                    }));
+    // A DNS lookup blocks, and the event loop may carry lease renewals.
+    blockingExecutor.execute(
+        () -> {
+          var address = new InetSocketAddress(endpoint.host(), endpoint.port());
+          if (address.isUnresolved()) {
+            connection.closeWithCause("cannot resolve host " + endpoint.host());
+            return;
+          }
+          bootstrap
+              .connect(address)
+              .addListener(
+                  result -> {
+                    if (!result.isSuccess()) {
+                      connection.closeWithCause(result.cause().toString());
+                    }
+                  });
+        });
+    return connection;
+  }
+
+  @Override
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return ByteBufAllocator.DEFAULT;
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        initializer.accept(channel);
+      }
+    };
+  }
+}

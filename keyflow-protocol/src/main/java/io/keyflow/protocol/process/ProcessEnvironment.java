@@ -1,0 +1,78 @@
+package io.keyflow.protocol.process;
+
+import io.keyflow.protocol.events.EventLog;
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.protocol.runtime.Tasklet;
+import io.keyflow.protocol.security.NodeSecurity;
+import io.keyflow.protocol.transport.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.security.SecureRandom;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.random.RandomGenerator;
+
+/** The environment of a real node. Its threads are daemons that live as long as the process. */
+public final class ProcessEnvironment implements NodeEnvironment {
+  private final Clock clock = new SystemClock();
+  private final RandomGenerator random = new SecureRandom();
+  private final Executor blockingThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("blocking-", 0).daemon().factory());
+  private final String listenHost;
+  private final NodeSecurity security;
+  private final EventLog eventLog;
+  private final MeterRegistry meterRegistry;
+
+  public ProcessEnvironment(
+      String listenHost, NodeSecurity security, EventLog eventLog, MeterRegistry meterRegistry) {
+    this.listenHost = listenHost;
+    this.security = security;
+    this.eventLog = eventLog;
+    this.meterRegistry = meterRegistry;
+  }
+
+  @Override
+  public Clock getClock() {
+    return clock;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public Scheduler createScheduler(String name) {
+    return new ExecutorScheduler(
+        Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().name(name).daemon().factory()));
+  }
+
+  @Override
+  public Executor getBlockingExecutor() {
+    return task -> blockingThreads.execute(FatalErrors.guardTask(task));
+  }
+
+  @Override
+  public Tasklet.Handle startTasklet(String name, Tasklet tasklet) {
+    var thread = new TaskletThread(name, tasklet);
+    thread.start();
+    return thread;
+  }
+
+  @Override
+  public Transport createTransport(String name) {
+    return new NettyTransport(name, listenHost, security.getTls(), getBlockingExecutor());
+  }
+
+  @Override
+  public EventLog getEventLog() {
+    return eventLog;
+  }
+
+  @Override
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+}
