@@ -1,0 +1,66 @@
+package io.keyflow.checkpoint;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.DecodeException;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4SafeDecompressor;
+
+/**
+ * The stored form of a block: length-prefixed LZ4 chunks. Every chunk but the last holds {@link
+ * #CHUNK_SIZE_BYTES} uncompressed bytes, so that writing needs bounded memory. Thread-safe.
+ */
+final class BlockCodec {
+  static final int CHUNK_SIZE_BYTES = 256 << 10;
+
+  /** An upper bound in the LZ4 block format, where one byte extends a match by at most 255. */
+  static final int MAX_COMPRESSION_RATIO = 255;
+
+  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
+
+  private BlockCodec() {}
+
+  static void compressChunk(byte[] chunk, int length, ByteWriter output) {
+    int prefixOffset = output.reserve(Integer.BYTES);
+    int maxLength = COMPRESSOR.maxCompressedLength(length);
+    byte[] destination = output.ensureWritable(maxLength);
+    int storedLength =
+        COMPRESSOR.compress(chunk, 0, length, destination, output.getPosition(), maxLength);
+    output.setInt(prefixOffset, storedLength);
+    output.setPosition(output.getPosition() + storedLength);
+  }
+
+  /** Decompresses all of {@code stored}, or throws {@link DecodeException}. */
+  static void decompressBlock(ByteReader stored, byte[] destination, int rawSizeBytes) {
+    for (int offset = 0; offset < rawSizeBytes; ) {
+      int expectedLength = Math.min(CHUNK_SIZE_BYTES, rawSizeBytes - offset);
+      int storedLength = stored.readInt();
+      int actualLength;
+      try {
+        actualLength =
+            DECOMPRESSOR.decompress(
+                stored.getArray(),
+                stored.skipBytes(storedLength),
+                storedLength,
+                destination,
+                offset,
+                expectedLength);
+      } catch (LZ4Exception e) {
+        throw new DecodeException("The LZ4 chunk for block offset " + offset + " is malformed", e);
+      }
+      if (actualLength != expectedLength) {
+        throw new DecodeException(
+            "An LZ4 chunk has %d bytes, expected %d".formatted(actualLength, expectedLength));
+      }
+      offset += actualLength;
+    }
+    if (stored.hasRemaining()) {
+      throw new DecodeException(
+          stored.getRemaining() + " bytes follow the last LZ4 chunk of a block");
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package io.keyflow.checkpoint;
+
+import static io.keyflow.checkpoint.CorruptCheckpointException.checkField;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads blocks of one checkpoint object. Nearby blocks share one ranged read, and no block reaches
+ * a consumer before its checksum is verified.
+ *
+ * <p>Thread ownership: thread-safe. The first successful call reads and caches the index.
+ */
+public final class CheckpointObjectReader {
+  /** Skipping this many bytes costs less than another request to an object store. */
+  static final int MAX_GAP_BYTES = 1 << 20;
+
+  private static final int MAX_INDEX_SIZE_BYTES = 256 << 20;
+
+  private final CheckpointStore store;
+  private final CheckpointObject object;
+  private @Nullable List<BlockEntry> entries;
+
+  public CheckpointObjectReader(CheckpointStore store, CheckpointObject object) {
+    this.store = store;
+    this.object = object;
+  }
+
+  /** Returns the entries of all blocks in offset order. */
+  public synchronized List<BlockEntry> readIndex() throws IOException {
+    if (entries == null) {
+      long indexOffset = object.getIndexOffset();
+      long indexSizeBytes = object.getSizeBytes() - indexOffset;
+      if (indexOffset < 0 || indexSizeBytes <= 0 || indexSizeBytes > MAX_INDEX_SIZE_BYTES) {
+        throw new CorruptCheckpointException(
+            object.getName(),
+            "index_offset %d is invalid for size_bytes %d"
+                .formatted(indexOffset, object.getSizeBytes()));
+      }
+      try (InputStream input = store.openRange(object.getName(), indexOffset, indexSizeBytes)) {
+        byte[] index = input.readAllBytes();
+        checkField(object.getName(), "the index size", index.length, indexSizeBytes);
+        entries = ObjectIndex.decodeIndex(object, index);
+      }
+    }
+    return entries;
+  }
+
+  /**
+   * Reads the blocks of {@code keyGroups}, each of which must have exactly one in {@code stage}.
+   */
+  public void readStateBlocks(String stage, BitSet keyGroups, BlockConsumer consumer)
+      throws IOException {
+    List<BlockEntry> selected = new ArrayList<>();
+    var found = new BitSet();
+    for (BlockEntry entry : readIndex()) {
+      if (keyGroups.get(entry.keyGroup())
+          && entry.kind() != BlockEntry.Kind.OUTPUT
+          && entry.name().equals(stage)) {
+        selected.add(entry);
+        found.set(entry.keyGroup());
+      }
+    }
+    checkField(
+        object.getName(),
+        "the number of requested key groups in the index",
+        found.cardinality(),
+        keyGroups.cardinality());
+    checkField(
+        object.getName(), "the number of their blocks", selected.size(), keyGroups.cardinality());
+    readBlocks(selected, consumer);
+  }
+
+  /** Reads the output blocks of {@code sink} in the order in which they were written. */
+  public void readOutputBlocks(String sink, BlockConsumer consumer) throws IOException {
+    readBlocks(
+        readIndex().stream()
+            .filter(entry -> entry.kind() == BlockEntry.Kind.OUTPUT && entry.name().equals(sink))
+            .toList(),
+        consumer);
+  }
+
+  /** Reads {@code selected}, a subsequence of {@link #readIndex}. */
+  public void readBlocks(List<BlockEntry> selected, BlockConsumer consumer) throws IOException {
+    var storedBuffer = new ByteWriter();
+    var rawBuffer = new ByteWriter();
+    for (int start = 0; start < selected.size(); ) {
+      List<BlockEntry> run = selected.subList(start, findRunEnd(selected, start));
+      long offset = run.getFirst().offset();
+      try (InputStream input =
+          store.openRange(object.getName(), offset, run.getLast().getEndOffset() - offset)) {
+        for (BlockEntry entry : run) {
+          input.skipNBytes(entry.offset() - offset);
+          consumer.acceptBlock(
+              object.getCheckpointId(), entry, readBlock(input, entry, storedBuffer, rawBuffer));
+          offset = entry.getEndOffset();
+        }
+      }
+      start += run.size();
+    }
+  }
+
+  private static int findRunEnd(List<BlockEntry> selected, int start) {
+    int end = start + 1;
+    while (end < selected.size()
+        && selected.get(end).offset() - selected.get(end - 1).getEndOffset() <= MAX_GAP_BYTES) {
+      end++;
+    }
+    return end;
+  }
+
+  private byte[] readBlock(
+      InputStream input, BlockEntry entry, ByteWriter storedBuffer, ByteWriter rawBuffer)
+      throws IOException {
+    int sizeBytes = entry.storedSizeBytes();
+    byte[] stored = storedBuffer.ensureWritable(sizeBytes);
+    if (input.readNBytes(stored, 0, sizeBytes) != sizeBytes) {
+      throw new CorruptCheckpointException(
+          object.getName(), entry.describeBlock() + " is truncated");
+    }
+    if (Checksums.computeCrc32c(stored, sizeBytes) != entry.checksum()) {
+      throw new CorruptCheckpointException(
+          object.getName(), entry.describeBlock() + " fails its checksum");
+    }
+    byte[] content = rawBuffer.ensureWritable(entry.rawSizeBytes());
+    try {
+      BlockCodec.decompressBlock(
+          new ByteReader(stored).wrap(stored, 0, sizeBytes), content, entry.rawSizeBytes());
+    } catch (DecodeException e) {
+      throw new CorruptCheckpointException(object.getName(), e);
+    }
+    return content;
+  }
+}

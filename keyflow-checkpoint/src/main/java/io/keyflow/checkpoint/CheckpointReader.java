@@ -1,0 +1,120 @@
+package io.keyflow.checkpoint;
+
+import static io.keyflow.checkpoint.CorruptCheckpointException.checkField;
+
+import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.SinkBatch;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.SinkOutput;
+import io.keyflow.protocol.manifest.StageBlocks;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Reads the state and the output of one checkpoint across the objects of its manifest. Thread-safe.
+ */
+public final class CheckpointReader {
+  /**
+   * The key groups whose chains include a block of {@code object}. The caller may modify the set.
+   */
+  public record ChainLink(CheckpointObject object, BitSet keyGroups) {}
+
+  private final CheckpointStore store;
+  private final Manifest manifest;
+  private final Map<String, CheckpointObjectReader> objectReaders = new ConcurrentHashMap<>();
+
+  public CheckpointReader(CheckpointStore store, Manifest manifest) {
+    this.store = store;
+    this.manifest = manifest;
+  }
+
+  /**
+   * Reads the manifest {@code manifestName} and verifies that it describes {@code checkpointId}
+   * (R1).
+   */
+  public static CheckpointReader openCheckpoint(
+      CheckpointStore store, String manifestName, long checkpointId) throws IOException {
+    Manifest manifest = new ManifestStore(store).readManifest(manifestName);
+    checkField(manifestName, "checkpoint_id", manifest.getCheckpointId(), checkpointId);
+    return new CheckpointReader(store, manifest);
+  }
+
+  public Manifest getManifest() {
+    return manifest;
+  }
+
+  /** Returns the reader of one of the manifest's objects. */
+  public CheckpointObjectReader getObjectReader(CheckpointObject object) {
+    return objectReaders.computeIfAbsent(
+        object.getName(), _ -> new CheckpointObjectReader(store, object));
+  }
+
+  /**
+   * Returns, oldest first, the objects that hold the blocks of {@code keyGroups}. Performs no I/O.
+   */
+  public List<ChainLink> resolveChains(String stage, BitSet keyGroups) {
+    List<ChainLink> links = new ArrayList<>();
+    for (CheckpointObject object : manifest.getObjectsList()) {
+      for (StageBlocks blocks : object.getStagesList()) {
+        if (blocks.getStage().equals(stage)) {
+          BitSet selected = KeyGroupSets.decode(blocks.getKeyGroups());
+          selected.and(keyGroups);
+          if (!selected.isEmpty()) {
+            links.add(new ChainLink(object, selected));
+          }
+        }
+      }
+    }
+    return links;
+  }
+
+  /**
+   * Reads each key group's blocks in the order in which they apply. A key group without a block is
+   * empty.
+   */
+  public void readState(String stage, BitSet keyGroups, BlockConsumer consumer) throws IOException {
+    for (ChainLink link : resolveChains(stage, keyGroups)) {
+      getObjectReader(link.object).readStateBlocks(stage, link.keyGroups, consumer);
+    }
+  }
+
+  /** Streams the records of {@code sink} in a repeatable order. */
+  public void readOutput(String sink, SinkBatch.RecordConsumer consumer) throws IOException {
+    for (CheckpointObject object : manifest.getObjectsList()) {
+      for (SinkOutput output : object.getOutputsList()) {
+        if (output.getSink().equals(sink)) {
+          readObjectOutput(object, output, consumer);
+        }
+      }
+    }
+  }
+
+  private void readObjectOutput(
+      CheckpointObject object, SinkOutput output, SinkBatch.RecordConsumer consumer)
+      throws IOException {
+    var recordCount = new AtomicLong();
+    try {
+      getObjectReader(object)
+          .readOutputBlocks(
+              output.getSink(),
+              (_, entry, content) ->
+                  recordCount.addAndGet(
+                      OutputRecords.readRecords(content, entry.rawSizeBytes(), consumer)));
+    } catch (DecodeException e) {
+      throw new CorruptCheckpointException(object.getName(), e);
+    }
+    checkField(
+        object.getName(),
+        "the record count of sink '" + output.getSink() + "'",
+        recordCount.get(),
+        output.getRecordCount());
+  }
+}

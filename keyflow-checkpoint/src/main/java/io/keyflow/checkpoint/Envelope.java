@@ -1,0 +1,42 @@
+package io.keyflow.checkpoint;
+
+import static io.keyflow.checkpoint.CorruptCheckpointException.checkField;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+
+/** The framing of a manifest and of an object's index: magic number, version, payload, CRC-32C. */
+record Envelope(int magic, int version) {
+  private static final int OVERHEAD_BYTES = 3 * Integer.BYTES;
+
+  /** Returns a writer to which the caller appends the payload. */
+  ByteWriter startEnvelope() {
+    var writer = new ByteWriter();
+    writer.writeInt(magic);
+    writer.writeInt(version);
+    return writer;
+  }
+
+  byte[] finishEnvelope(ByteWriter writer) {
+    writer.writeInt(Checksums.computeCrc32c(writer.getArray(), writer.getPosition()));
+    return writer.toByteArray();
+  }
+
+  /** Verifies {@code bytes} and returns a reader of the payload. */
+  ByteReader openEnvelope(String objectName, byte[] bytes) throws CorruptCheckpointException {
+    if (bytes.length < OVERHEAD_BYTES) {
+      throw new CorruptCheckpointException(
+          objectName,
+          "the metadata has %d bytes, expected at least %d"
+              .formatted(bytes.length, OVERHEAD_BYTES));
+    }
+    var reader = new ByteReader(bytes);
+    checkField(objectName, "the magic number", reader.readInt(), magic);
+    checkField(objectName, "the format version", reader.readInt(), version);
+    int payloadLength = bytes.length - OVERHEAD_BYTES;
+    int payloadOffset = reader.skipBytes(payloadLength);
+    int actualChecksum = Checksums.computeCrc32c(bytes, reader.getPosition());
+    checkField(objectName, "the metadata checksum", actualChecksum, reader.readInt());
+    return reader.wrap(bytes, payloadOffset, payloadLength);
+  }
+}

@@ -1,0 +1,54 @@
+package io.keyflow.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Locale;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Names of a cluster's objects in the checkpoint store.
+ *
+ * <p>Invariants: no two writers use the same name, and a listing is ordered by checkpoint ID.
+ */
+public final class ObjectNames {
+  /** The prefix of every cluster's checkpoint objects and manifests. */
+  public static final String ROOT_PREFIX = "checkpoints/";
+
+  private static final Pattern FILE_NAME =
+      Pattern.compile("([0-9]{12,18})-[0-9]+(?:\\.manifest|-[0-9a-f]{16}\\.data)");
+
+  private ObjectNames() {}
+
+  /** Returns the prefix of all checkpoint objects and manifests of {@code clusterId}. */
+  public static String getClusterPrefix(String clusterId) {
+    return ROOT_PREFIX + clusterId + "/";
+  }
+
+  public static String getManifestName(String clusterId, long checkpointId, long attempt) {
+    return getClusterPrefix(clusterId)
+        + String.format(Locale.ROOT, "%012d-%d.manifest", checkpointId, attempt);
+  }
+
+  public static String getObjectName(
+      String clusterId, long checkpointId, long attempt, long incarnation) {
+    return getClusterPrefix(clusterId)
+        + String.format(Locale.ROOT, "%012d-%d-%016x.data", checkpointId, attempt, incarnation);
+  }
+
+  /**
+   * Returns the checkpoint ID in {@code name}, or empty unless it is an object or manifest of
+   * {@code clusterId}.
+   */
+  public static OptionalLong parseCheckpointId(String clusterId, String name) {
+    String prefix = getClusterPrefix(clusterId);
+    if (!name.startsWith(prefix)) {
+      return OptionalLong.empty();
+    }
+    Matcher matcher = FILE_NAME.matcher(name.substring(prefix.length()));
+    return matcher.matches()
+        ? OptionalLong.of(Long.parseLong(requireNonNull(matcher.group(1))))
+        : OptionalLong.empty();
+  }
+}
