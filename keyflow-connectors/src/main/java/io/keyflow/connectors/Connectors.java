@@ -1,0 +1,60 @@
+package io.keyflow.connectors;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.Source;
+import io.keyflow.connectors.kafka.KafkaSource;
+import io.keyflow.connectors.store.FileSystemStore;
+import io.keyflow.connectors.store.S3Store;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Map;
+
+/** Creates connectors from the URIs and option maps of the configuration. */
+public final class Connectors {
+  private static final String KAFKA_PREFIX = "kafka:";
+  private static final String FILE_PREFIX = "file:";
+  private static final String S3_PREFIX = "s3://";
+
+  private Connectors() {}
+
+  /**
+   * Creates the store at {@code s3://BUCKET/PREFIX}, {@code file:///DIRECTORY} or a plain path.
+   *
+   * @param s3Options the keys of the {@code s3} section, without that prefix
+   * @throws IllegalArgumentException if the URI or an option is invalid
+   */
+  public static CheckpointStore createCheckpointStore(String uri, Map<String, String> s3Options) {
+    if (uri.startsWith(S3_PREFIX)) {
+      return S3Store.create(uri.substring(S3_PREFIX.length()), s3Options);
+    }
+    return new FileSystemStore(parsePath(uri, "s3://BUCKET/PREFIX, file:///DIRECTORY or a path"));
+  }
+
+  /**
+   * Creates the source at {@code kafka:TOPIC}.
+   *
+   * @param kafkaOptions Kafka client properties: the keys of the {@code kafka} section
+   * @throws IllegalArgumentException if the URI or an option is invalid
+   */
+  public static Source createSource(String uri, Map<String, String> kafkaOptions) {
+    if (uri.startsWith(KAFKA_PREFIX)) {
+      return new KafkaSource(uri.substring(KAFKA_PREFIX.length()), kafkaOptions);
+    }
+    throw new IllegalArgumentException("Source URI is '%s', expected kafka:TOPIC".formatted(uri));
+  }
+
+  private static Path parsePath(String uri, String expectedForms) {
+    String message = "URI is '%s', expected %s".formatted(uri, expectedForms);
+    if (uri.startsWith(FILE_PREFIX)) {
+      try {
+        return Path.of(URI.create(uri));
+      } catch (IllegalArgumentException e) {
+        throw new IllegalArgumentException(message + ": " + e.getMessage(), e);
+      }
+    }
+    if (uri.isEmpty() || uri.matches("[A-Za-z][A-Za-z0-9+.-]+:.*")) {
+      throw new IllegalArgumentException(message);
+    }
+    return Path.of(uri);
+  }
+}

@@ -1,0 +1,100 @@
+package io.keyflow.connectors.kafka;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitEnumerator;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.KafkaException;
+
+/**
+ * Reads the committed records of one Kafka topic. Each partition is a split named {@code
+ * TOPIC-PARTITION} whose identity is the topic ID. A partition that the job does not know yet is
+ * read from its earliest offset.
+ */
+public final class KafkaSource implements Source {
+  /** Exactly-once reading depends on these values. */
+  private static final Map<String, String> REQUIRED_PROPERTIES =
+      Map.of(
+          ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
+          ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none",
+          ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
+          ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
+
+  /**
+   * CPU cost follows the fetch rate. A busy reader reaches the minimum size in a few milliseconds.
+   * A reader with little traffic fetches 20 times a second, and the same wait bounds the delay of a
+   * seek. See journal/kafka-source.md.
+   */
+  private static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(
+          ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "32768",
+          ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "50",
+          ConsumerConfig.FETCH_MAX_BYTES_CONFIG, "4194304",
+          ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "2048",
+          ConsumerConfig.RECEIVE_BUFFER_CONFIG, "-1",
+          ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG, "5000",
+          ConsumerConfig.ENABLE_METRICS_PUSH_CONFIG, "false",
+          ConsumerConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
+
+  private final String topicName;
+  private final String groupId;
+  private final Map<String, Object> clientProperties;
+
+  /**
+   * Creates a source without contacting Kafka.
+   *
+   * @param properties Kafka client properties, with at least {@code bootstrap.servers}.
+   *     Checkpointed offsets are committed to {@code group.id}, by default {@code keyflow}.
+   */
+  public KafkaSource(String topicName, Map<String, String> properties) {
+    if (!topicName.matches("[A-Za-z0-9._-]{1,249}")) {
+      throw new IllegalArgumentException(
+          "Kafka topic is '%s', expected 1 to 249 letters, digits and the characters ._-"
+              .formatted(topicName));
+    }
+    if (properties.getOrDefault(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, "").isBlank()) {
+      throw new IllegalArgumentException(
+          "Kafka topic '%s' needs kafka.bootstrap.servers, which is not set".formatted(topicName));
+    }
+    REQUIRED_PROPERTIES.forEach(
+        (name, requiredValue) -> {
+          String value = properties.getOrDefault(name, requiredValue);
+          if (!value.equals(requiredValue)) {
+            throw new IllegalArgumentException(
+                "kafka.%s is '%s', but exactly-once reading requires '%s'. Remove the key."
+                    .formatted(name, value, requiredValue));
+          }
+        });
+    Map<String, Object> merged = new HashMap<>(DEFAULT_PROPERTIES);
+    merged.putAll(properties);
+    merged.putAll(REQUIRED_PROPERTIES);
+    merged.putIfAbsent(
+        ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG,
+        requireNonNull(merged.get(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG)));
+    merged.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    this.topicName = topicName;
+    this.groupId = properties.getOrDefault(ConsumerConfig.GROUP_ID_CONFIG, "keyflow");
+    this.clientProperties = Map.copyOf(merged);
+  }
+
+  @Override
+  public SplitEnumerator createEnumerator() throws IOException {
+    return new KafkaSplitEnumerator(new TopicClient(topicName, clientProperties), groupId);
+  }
+
+  @Override
+  public SourceReader createReader() throws IOException {
+    var topic = new TopicClient(topicName, clientProperties);
+    try {
+      return new KafkaSourceReader(topic, clientProperties);
+    } catch (KafkaException e) {
+      topic.close();
+      throw topic.convertFailure("create a consumer for", e);
+    }
+  }
+}

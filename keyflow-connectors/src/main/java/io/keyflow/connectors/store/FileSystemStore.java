@@ -1,0 +1,152 @@
+package io.keyflow.connectors.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.ObjectUpload;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store in a directory that every node can access. An upload is written below {@code .uploads},
+ * forced to disk and renamed, so an object is either absent or complete.
+ *
+ * <p>Thread ownership: thread-safe, also across processes.
+ */
+public final class FileSystemStore implements CheckpointStore {
+  private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
+  private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
+
+  private final Path rootDirectory;
+  private final Path uploadDirectory;
+
+  /** The directory is created by the first write. */
+  public FileSystemStore(Path rootDirectory) {
+    this.rootDirectory = rootDirectory.toAbsolutePath().normalize();
+    this.uploadDirectory = this.rootDirectory.resolve(UPLOAD_DIRECTORY_NAME);
+  }
+
+  @Override
+  public ObjectUpload createObject(String name) throws IOException {
+    return new FileUpload(rootDirectory, uploadDirectory, resolveName(name));
+  }
+
+  @Override
+  public InputStream openRange(String name, long offset, long length) throws IOException {
+    return new FileRangeInputStream(FileChannel.open(resolveName(name)), offset, length);
+  }
+
+  @Override
+  public long getObjectSize(String name) throws IOException {
+    return Files.size(resolveName(name));
+  }
+
+  /** Returns a single page, and deletes the uploads of crashed processes. */
+  @Override
+  public ObjectPage listObjects(String prefix, @Nullable String pageToken) throws IOException {
+    int separatorIndex = prefix.lastIndexOf('/');
+    Path startDirectory =
+        separatorIndex < 0 ? rootDirectory : resolveName(prefix.substring(0, separatorIndex));
+    List<ObjectInfo> objects = new ArrayList<>();
+    listFiles(startDirectory)
+        .forEach(
+            (file, attributes) -> {
+              String name =
+                  rootDirectory.relativize(file).toString().replace(File.separatorChar, '/');
+              if (name.startsWith(prefix) && !file.startsWith(uploadDirectory)) {
+                objects.add(new ObjectInfo(name, attributes.size()));
+              }
+            });
+    objects.sort(Comparator.comparing(ObjectInfo::name));
+    deleteAbandonedUploads();
+    return new ObjectPage(objects, null);
+  }
+
+  @Override
+  public void deleteObject(String name) throws IOException {
+    Path path = resolveName(name);
+    try {
+      while (!path.equals(rootDirectory)) {
+        Files.deleteIfExists(path);
+        path = requireNonNull(path.getParent());
+        if (Files.isSymbolicLink(path)) {
+          return;
+        }
+      }
+    } catch (DirectoryNotEmptyException _) {
+      // Only the directories that became empty are deleted.
+    }
+  }
+
+  @Override
+  public String toString() {
+    return rootDirectory.toString();
+  }
+
+  private Path resolveName(String name) throws IOException {
+    Path path = rootDirectory.resolve(name).normalize();
+    if (!path.startsWith(rootDirectory) || path.equals(rootDirectory)) {
+      throw new IOException(
+          "Object name is '%s', expected a relative path below %s".formatted(name, rootDirectory));
+    }
+    return path;
+  }
+
+  /** Deleting an upload that is still in progress is safe: its commit fails. */
+  private void deleteAbandonedUploads() throws IOException {
+    if (!Files.isWritable(uploadDirectory)) {
+      return;
+    }
+    Instant oldestAllowed = Instant.now().minus(ABANDONED_UPLOAD_AGE);
+    for (var upload : listFiles(uploadDirectory).entrySet()) {
+      if (upload.getValue().lastModifiedTime().toInstant().isBefore(oldestAllowed)) {
+        Files.deleteIfExists(upload.getKey());
+      }
+    }
+  }
+
+  /** Lists recursively, and omits files and directories that are deleted concurrently. */
+  private static Map<Path, BasicFileAttributes> listFiles(Path directory) throws IOException {
+    Map<Path, BasicFileAttributes> files = new HashMap<>();
+    Files.walkFileTree(
+        directory,
+        Set.of(FileVisitOption.FOLLOW_LINKS),
+        Integer.MAX_VALUE,
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            files.put(file, attributes);
+            return FileVisitResult.CONTINUE;
+          }
+
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException failure)
+              throws IOException {
+            if (failure instanceof NoSuchFileException) {
+              return FileVisitResult.CONTINUE;
+            }
+            throw failure;
+          }
+        });
+    return files;
+  }
+}

@@ -1,0 +1,125 @@
+package io.keyflow.connectors.store;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+
+/** Builds an S3 client from the keys of the {@code s3} section. */
+final class S3Clients {
+  private static final String ENDPOINT = "endpoint";
+  private static final String REGION = "region";
+  private static final String PATH_STYLE = "path-style";
+  private static final String ACCESS_KEY_ID = "access-key-id";
+  private static final String SECRET_ACCESS_KEY = "secret-access-key";
+  private static final String SESSION_TOKEN = "session-token";
+  private static final List<String> OPTION_NAMES =
+      List.of(ENDPOINT, REGION, PATH_STYLE, ACCESS_KEY_ID, SECRET_ACCESS_KEY, SESSION_TOKEN);
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Also ends a request whose socket write blocks, which the read timeout does not. */
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int MAX_ATTEMPT_COUNT = 5;
+  private static final int MAX_CONNECTION_COUNT = 128;
+
+  private S3Clients() {}
+
+  /** Credentials and a region that {@code options} omit come from the SDK's default providers. */
+  static S3Client createClient(Map<String, String> options) {
+    for (String name : options.keySet()) {
+      if (!OPTION_NAMES.contains(name)) {
+        throw new IllegalArgumentException(
+            "Unknown key s3.%s, expected one of %s".formatted(name, OPTION_NAMES));
+      }
+    }
+    var backoff = BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2));
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .socketTimeout(READ_TIMEOUT)
+                    .expectContinueEnabled(false)
+                    .maxConnections(MAX_CONNECTION_COUNT))
+            .overrideConfiguration(
+                override ->
+                    override
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .retryStrategy(
+                            AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                                .maxAttempts(MAX_ATTEMPT_COUNT)
+                                .backoffStrategy(backoff)
+                                .throttlingBackoffStrategy(backoff)
+                                .build()))
+            // TLS or the payload signature protects a transfer, and objects have their own
+            // checksums. Many S3-compatible servers reject trailing checksums.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
+            .forcePathStyle(isPathStyle(options));
+    String endpoint = options.get(ENDPOINT);
+    if (endpoint != null) {
+      if (!endpoint.matches("https?://.+")) {
+        throw new IllegalArgumentException(
+            "s3.endpoint is '%s', expected an http or https URL".formatted(endpoint));
+      }
+      builder.endpointOverride(URI.create(endpoint)).region(Region.US_EAST_1);
+    }
+    String region = options.get(REGION);
+    if (region != null) {
+      builder.region(Region.of(region));
+    }
+    parseCredentials(options)
+        .map(StaticCredentialsProvider::create)
+        .ifPresent(builder::credentialsProvider);
+    try {
+      return builder.build();
+    } catch (SdkClientException e) {
+      throw new IllegalArgumentException(
+          "Cannot create the S3 client; check s3.region: " + e.getMessage(), e);
+    }
+  }
+
+  private static boolean isPathStyle(Map<String, String> options) {
+    String value = options.getOrDefault(PATH_STYLE, String.valueOf(options.containsKey(ENDPOINT)));
+    if (!value.matches("true|false")) {
+      throw new IllegalArgumentException(
+          "s3.path-style is '%s', expected true or false".formatted(value));
+    }
+    return Boolean.parseBoolean(value);
+  }
+
+  private static Optional<AwsCredentials> parseCredentials(Map<String, String> options) {
+    String accessKeyId = options.get(ACCESS_KEY_ID);
+    String secretAccessKey = options.get(SECRET_ACCESS_KEY);
+    String sessionToken = options.get(SESSION_TOKEN);
+    if (accessKeyId == null && secretAccessKey == null && sessionToken == null) {
+      return Optional.empty();
+    }
+    if (accessKeyId == null || secretAccessKey == null) {
+      throw new IllegalArgumentException(
+          "Set both s3.access-key-id and s3.secret-access-key, or no credentials");
+    }
+    return Optional.of(
+        sessionToken == null
+            ? AwsBasicCredentials.create(accessKeyId, secretAccessKey)
+            : AwsSessionCredentials.create(accessKeyId, secretAccessKey, sessionToken));
+  }
+}

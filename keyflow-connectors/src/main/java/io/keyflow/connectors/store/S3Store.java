@@ -1,0 +1,161 @@
+package io.keyflow.connectors.store;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.ObjectUpload;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.ResponseInputStream;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+/**
+ * A store below a key prefix of an S3 bucket. Every request has a timeout and is retried.
+ *
+ * <p>Thread ownership: thread-safe.
+ */
+public final class S3Store implements CheckpointStore {
+  private static final int RANGE_NOT_SATISFIABLE = 416;
+
+  private final S3Client client;
+  private final S3Location root;
+
+  private S3Store(S3Client client, S3Location root) {
+    this.client = client;
+    this.root = root;
+  }
+
+  /** Creates the store at {@code BUCKET} or {@code BUCKET/PREFIX} without contacting the server. */
+  public static S3Store create(String bucketAndPrefix, Map<String, String> options) {
+    String[] parts = bucketAndPrefix.split("/", 2);
+    if (!parts[0].matches("[A-Za-z0-9._-]+")) {
+      throw new IllegalArgumentException(
+          "The S3 URI has no valid bucket name, expected s3://BUCKET/PREFIX");
+    }
+    String prefix = parts.length == 1 ? "" : parts[1];
+    String separator = prefix.isEmpty() || prefix.endsWith("/") ? "" : "/";
+    return new S3Store(
+        S3Clients.createClient(options), new S3Location(parts[0], prefix + separator));
+  }
+
+  @Override
+  public ObjectUpload createObject(String name) {
+    return new S3Upload(client, root.resolveName(name));
+  }
+
+  @Override
+  public InputStream openRange(String name, long offset, long length) throws IOException {
+    if (length == 0) {
+      // HTTP has no empty range. This call throws if the object does not exist.
+      getObjectSize(name);
+      return InputStream.nullInputStream();
+    }
+    S3Location object = root.resolveName(name);
+    String range =
+        "bytes=" + offset + "-" + (length >= Long.MAX_VALUE - offset ? "" : offset + length - 1);
+    try {
+      return new ResponseBody(
+          client.getObject(
+              request -> request.bucket(object.bucket()).key(object.key()).range(range)));
+    } catch (SdkException e) {
+      if (e instanceof S3Exception reply && reply.statusCode() == RANGE_NOT_SATISFIABLE) {
+        return InputStream.nullInputStream();
+      }
+      throw object.convertFailure("read", e);
+    }
+  }
+
+  @Override
+  public long getObjectSize(String name) throws IOException {
+    S3Location object = root.resolveName(name);
+    try {
+      return client
+          .headObject(request -> request.bucket(object.bucket()).key(object.key()))
+          .contentLength();
+    } catch (SdkException e) {
+      throw object.convertFailure("read", e);
+    }
+  }
+
+  @Override
+  public ObjectPage listObjects(String prefix, @Nullable String pageToken) throws IOException {
+    S3Location listed = root.resolveName(prefix);
+    try {
+      ListObjectsV2Response page =
+          client.listObjectsV2(
+              request ->
+                  request
+                      .bucket(listed.bucket())
+                      .prefix(listed.key())
+                      .continuationToken(pageToken));
+      return new ObjectPage(
+          page.contents().stream()
+              .map(
+                  entry -> new ObjectInfo(entry.key().substring(root.key().length()), entry.size()))
+              // Consoles and some servers represent directories as keys that end with a slash.
+              .filter(object -> !object.name().isEmpty() && !object.name().endsWith("/"))
+              .toList(),
+          Boolean.TRUE.equals(page.isTruncated()) ? page.nextContinuationToken() : null);
+    } catch (SdkException e) {
+      throw listed.convertFailure("list", e);
+    }
+  }
+
+  @Override
+  public void deleteObject(String name) throws IOException {
+    S3Location object = root.resolveName(name);
+    try {
+      client.deleteObject(request -> request.bucket(object.bucket()).key(object.key()));
+    } catch (SdkException e) {
+      throw object.convertFailure("delete", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  @Override
+  public String toString() {
+    return root.toString();
+  }
+
+  /** Aborts the connection when closed early, because a plain close downloads the remainder. */
+  private static final class ResponseBody extends InputStream {
+    private final ResponseInputStream<GetObjectResponse> response;
+    private long remainingBytes;
+
+    ResponseBody(ResponseInputStream<GetObjectResponse> response) {
+      this.response = response;
+      this.remainingBytes = Objects.requireNonNullElse(response.response().contentLength(), 0L);
+    }
+
+    @Override
+    public int read() throws IOException {
+      remainingBytes--;
+      return response.read();
+    }
+
+    @Override
+    public int read(byte[] array, int offset, int length) throws IOException {
+      int readBytes = response.read(array, offset, length);
+      remainingBytes -= Math.max(readBytes, 0);
+      return readBytes;
+    }
+
+    @Override
+    public void close() throws IOException {
+      if (remainingBytes > 0) {
+        response.abort();
+      } else {
+        response.close();
+      }
+    }
+  }
+}

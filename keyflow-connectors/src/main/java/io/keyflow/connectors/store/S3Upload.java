@@ -1,0 +1,125 @@
+package io.keyflow.connectors.store;
+
+import io.keyflow.api.connector.ObjectUpload;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+
+/**
+ * Uploads an object that fits in one part with a single PUT, and a larger one as a multipart
+ * upload. It buffers one part, so a failed request repeats only that part.
+ */
+final class S3Upload implements ObjectUpload {
+  /** S3 accepts 10,000 parts of at least 5 MiB, so an object can have 78 GiB. */
+  static final int PART_SIZE_BYTES = 8 * 1024 * 1024;
+
+  private final S3Client client;
+  private final S3Location object;
+  private final List<CompletedPart> parts = new ArrayList<>();
+  private byte[] buffer = new byte[0];
+  private int bufferedBytes;
+  private @Nullable String uploadId;
+
+  S3Upload(S3Client client, S3Location object) {
+    this.client = client;
+    this.object = object;
+  }
+
+  @Override
+  public void write(byte[] array, int offset, int length) throws IOException {
+    int copiedBytes = 0;
+    while (copiedBytes < length) {
+      if (bufferedBytes == PART_SIZE_BYTES) {
+        uploadPart();
+      }
+      int chunkBytes = Math.min(length - copiedBytes, PART_SIZE_BYTES - bufferedBytes);
+      int requiredBytes = bufferedBytes + chunkBytes;
+      if (requiredBytes > buffer.length) {
+        buffer =
+            Arrays.copyOf(buffer, Math.clamp(2L * buffer.length, requiredBytes, PART_SIZE_BYTES));
+      }
+      System.arraycopy(array, offset + copiedBytes, buffer, bufferedBytes, chunkBytes);
+      bufferedBytes = requiredBytes;
+      copiedBytes += chunkBytes;
+    }
+  }
+
+  @Override
+  public void commit() throws IOException {
+    try {
+      if (uploadId == null) {
+        client.putObject(
+            request -> request.bucket(object.bucket()).key(object.key()), createRequestBody());
+        return;
+      }
+      uploadPart();
+      client.completeMultipartUpload(
+          request ->
+              request
+                  .bucket(object.bucket())
+                  .key(object.key())
+                  .uploadId(uploadId)
+                  .multipartUpload(upload -> upload.parts(parts)));
+      uploadId = null;
+    } catch (SdkException e) {
+      throw object.convertFailure("write", e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (uploadId == null) {
+      return;
+    }
+    try {
+      client.abortMultipartUpload(
+          request -> request.bucket(object.bucket()).key(object.key()).uploadId(uploadId));
+    } catch (SdkException e) {
+      throw object.convertFailure("abort the upload of", e);
+    } finally {
+      uploadId = null;
+    }
+  }
+
+  private void uploadPart() throws IOException {
+    try {
+      if (uploadId == null) {
+        uploadId =
+            client
+                .createMultipartUpload(request -> request.bucket(object.bucket()).key(object.key()))
+                .uploadId();
+      }
+      int partNumber = parts.size() + 1;
+      String entityTag =
+          client
+              .uploadPart(
+                  request ->
+                      request
+                          .bucket(object.bucket())
+                          .key(object.key())
+                          .uploadId(uploadId)
+                          .partNumber(partNumber),
+                  createRequestBody())
+              .eTag();
+      parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
+      bufferedBytes = 0;
+    } catch (SdkException e) {
+      throw object.convertFailure("write", e);
+    }
+  }
+
+  /** Returns a body that each retry reads again, without a copy of the buffer. */
+  private RequestBody createRequestBody() {
+    return RequestBody.fromContentProvider(
+        () -> new ByteArrayInputStream(buffer, 0, bufferedBytes),
+        bufferedBytes,
+        "application/octet-stream");
+  }
+}
