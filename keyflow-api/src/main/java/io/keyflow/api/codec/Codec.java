@@ -21,6 +21,15 @@ public interface Codec<T> {
   /** Appends {@code value} to {@code output} as one JSON value. */
   void writeJson(T value, JsonWriter output);
 
+  /**
+   * Reads one JSON value. A custom codec needs this only as the format of a source.
+   *
+   * @throws DecodeException if the input is not valid JSON of this type
+   */
+  default T readJson(JsonReader input) {
+    throw new UnsupportedOperationException(getClass().getName() + " does not implement readJson");
+  }
+
   /** Describes the binary form, so that stored state can be migrated when the type changes. */
   Schema getSchema();
 }

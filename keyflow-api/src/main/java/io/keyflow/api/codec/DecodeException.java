@@ -1,8 +1,11 @@
 package io.keyflow.api.codec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 /** Bytes are not a valid encoding of the expected type. The message names the cause. */
 public final class DecodeException extends RuntimeException {
   private static final long serialVersionUID = 1;
+  private static final int MAX_QUOTED_LENGTH = 64;
 
   public DecodeException(String message) {
     super(message);
@@ -10,5 +13,21 @@ public final class DecodeException extends RuntimeException {
 
   public DecodeException(String message, Throwable cause) {
     super(message, cause);
+  }
+
+  /** Returns an exception whose message also names {@code location}, such as a field. */
+  DecodeException withLocation(String location) {
+    return new DecodeException(location + ": " + getMessage(), this);
+  }
+
+  /** Returns a prefix of input text as a JSON string, so that a message stays on one line. */
+  static String quoteText(String text) {
+    var output = new ByteWriter();
+    new JsonWriter(output)
+        .writeString(
+            text.length() > MAX_QUOTED_LENGTH
+                ? text.substring(0, MAX_QUOTED_LENGTH) + "..."
+                : text);
+    return new String(output.toByteArray(), UTF_8);
   }
 }

@@ -65,6 +65,10 @@ public final class JsonWriter {
     output.writeUtf8(Boolean.toString(value));
   }
 
+  public void writeInt(int value) {
+    writeLong(value);
+  }
+
   public void writeLong(long value) {
     byte[] target = output.ensureWritable(MAX_LONG_LENGTH);
     output.setPosition(NumberOutput.outputLong(value, target, output.getPosition()));

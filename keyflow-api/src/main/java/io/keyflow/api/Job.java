@@ -1,0 +1,13 @@
+package io.keyflow.api;
+
+/**
+ * A stream processing job. An implementation is public and has a public constructor without
+ * parameters.
+ */
+@FunctionalInterface
+public interface Job {
+  /**
+   * Declares sources, stages, views and sinks. Every node calls it and must obtain the same graph.
+   */
+  void define(JobBuilder job);
+}

@@ -1,0 +1,115 @@
+package io.keyflow.api;
+
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.format.Formats;
+import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.SinkNode;
+import io.keyflow.api.graph.SourceNode;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.state.StateDescriptor;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Collects the definition of a {@link Job}. Names identify source positions and state in
+ * checkpoints, so they must stay the same when the job is upgraded.
+ *
+ * <p>Thread ownership: confined to the thread that calls {@link Job#define}.
+ */
+public final class JobBuilder {
+  private static final Pattern NAME_PATTERN = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,127}");
+
+  private final List<SourceStream<?>> sources = new ArrayList<>();
+  private final List<Stage<?>> stages = new ArrayList<>();
+  private final List<SinkNode> sinks = new ArrayList<>();
+
+  private JobBuilder() {}
+
+  /**
+   * Returns the validated graph of {@code job}.
+   *
+   * @throws IllegalArgumentException if the definition is invalid
+   */
+  public static JobGraph buildGraph(Job job) {
+    var builder = new JobBuilder();
+    job.define(builder);
+    var graph =
+        new JobGraph(
+            builder.sources.stream().<SourceNode<?>>map(SourceStream::buildNode).toList(),
+            builder.stages.stream().<StageNode<?>>map(Stage::buildNode).toList(),
+            builder.sinks);
+    validateGraph(graph);
+    return graph;
+  }
+
+  /** Reads JSON records. Unless configured otherwise, {@code name} is the Kafka topic. */
+  public <T> SourceStream<T> readJson(String name, Class<T> type) {
+    return readSource(name, Formats.json(Codecs.of(type)));
+  }
+
+  /** Reads records in any format. Unless configured otherwise, {@code name} is the Kafka topic. */
+  public <T> SourceStream<T> readSource(String name, SourceFormat<T> format) {
+    var source = new SourceStream<>(this, name, format);
+    sources.add(source);
+    return source;
+  }
+
+  /** Returns the index of the new stage. Its inputs exist already, so the order is topological. */
+  int addStage(Stage<?> stage) {
+    stages.add(stage);
+    return stages.size() - 1;
+  }
+
+  /** Returns the index of {@code sink}, to which several streams may write. */
+  int addSink(SinkNode sink) {
+    if (!sinks.contains(sink)) {
+      sinks.add(sink);
+    }
+    return sinks.indexOf(sink);
+  }
+
+  private static void validateGraph(JobGraph graph) {
+    if (graph.sources().isEmpty()) {
+      throw new IllegalArgumentException("The job has no source. Call readJson or readSource.");
+    }
+    for (SourceNode<?> source : graph.sources()) {
+      if (source.outputs().isEmpty()) {
+        throw new IllegalArgumentException(
+            "Source '%s' leads to no stage or sink. Process it or remove it."
+                .formatted(source.name()));
+      }
+    }
+    validateNames(
+        "source or stage",
+        Stream.concat(
+                graph.sources().stream().map(SourceNode::name),
+                graph.stages().stream().map(StageNode::name))
+            .toList());
+    validateNames("sink", graph.sinks().stream().map(SinkNode::name).toList());
+    validateNames("view", graph.getViewNames());
+    for (StageNode<?> stage : graph.stages()) {
+      validateNames(
+          "state of stage '" + stage.name() + "'",
+          stage.states().stream().map(StateDescriptor::name).toList());
+    }
+  }
+
+  private static void validateNames(String category, List<String> names) {
+    Set<String> seenNames = new HashSet<>();
+    for (String name : names) {
+      if (!NAME_PATTERN.matcher(name).matches()) {
+        throw new IllegalArgumentException(
+            "The name '%s' of a %s must match %s".formatted(name, category, NAME_PATTERN));
+      }
+      if (!seenNames.add(name)) {
+        throw new IllegalArgumentException(
+            "More than one %s is named '%s'. Give each a unique name.".formatted(category, name));
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.keyflow.api;
+
+import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.function.KeySelector;
+import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.function.TwoInputKeyedFunction;
+import io.keyflow.api.window.WindowResult;
+import io.keyflow.api.window.Windows;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+
+/** Events partitioned by key. Each method adds a keyed stage named {@code name}. */
+public final class KeyedStream<T> {
+  private final EventStream<T> stream;
+  private final Codec<T> codec;
+  private final KeySelector<T> keySelector;
+
+  KeyedStream(EventStream<T> stream, Codec<T> codec, KeySelector<T> keySelector) {
+    this.stream = stream;
+    this.codec = codec;
+    this.keySelector = keySelector;
+  }
+
+  /** Calls {@code function} for each event and timer. */
+  public <O> Stage<O> process(String name, KeyedFunction<T, O> function) {
+    var stage = new Stage<O>(stream.job, name, function);
+    stage.addInput(stream, codec, keySelector, function);
+    return stage;
+  }
+
+  /**
+   * Processes this stream as the first input, and {@code second} as the second, with shared state.
+   */
+  public <U, O> Stage<O> processWith(
+      String name, KeyedStream<U> second, TwoInputKeyedFunction<T, U, O> function) {
+    var stage = new Stage<O>(stream.job, name, function);
+    stage.addInput(stream, codec, keySelector, function::processFirst);
+    stage.addInput(second.stream, second.codec, second.keySelector, function::processSecond);
+    return stage;
+  }
+
+  /**
+   * Aggregates each key's events by event-time window, and emits a window's result when the
+   * watermark closes it. A view called {@code name} lists a key's open and retained windows, oldest
+   * first.
+   *
+   * @param initialValue creates the aggregate of an empty window
+   * @param accumulator returns the aggregate that includes one more event
+   */
+  public <A> Stage<WindowResult<A>> aggregateWindows(
+      String name,
+      Windows windows,
+      Codec<A> aggregateCodec,
+      Supplier<A> initialValue,
+      BiFunction<A, T, A> accumulator) {
+    var function = new WindowFunction<T, A>(windows, aggregateCodec, initialValue, accumulator);
+    return process(name, function)
+        .withState(function.getStateDescriptor())
+        .withView(
+            name, Codecs.listOf(WindowResult.createCodec(aggregateCodec)), function::listWindows);
+  }
+}

@@ -1,0 +1,46 @@
+package io.keyflow.api;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.SourceNode;
+import io.keyflow.api.time.EventTime;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The events of one source. The {@code with} methods modify and return this object. */
+public final class SourceStream<T> extends EventStream<T> {
+  private final String name;
+  private final SourceFormat<T> format;
+  private final List<Edge<T, ?>> outputs = new ArrayList<>();
+  private @Nullable EventTime<T> eventTime;
+  private @Nullable Source connector;
+
+  SourceStream(JobBuilder job, String name, SourceFormat<T> format) {
+    super(job);
+    this.name = name;
+    this.format = format;
+  }
+
+  /** Declares timestamps and watermarks, which event-time timers and windows require. */
+  public SourceStream<T> withEventTime(EventTime<T> eventTime) {
+    this.eventTime = eventTime;
+    return this;
+  }
+
+  /** Reads from the job's own connector instead of one from the configuration. */
+  public SourceStream<T> withConnector(Source connector) {
+    this.connector = connector;
+    return this;
+  }
+
+  @Override
+  List<StreamOrigin<?, T>> getOrigins() {
+    return StreamOrigin.ofNode(outputs, () -> eventTime != null);
+  }
+
+  SourceNode<T> buildNode() {
+    return new SourceNode<>(name, format, eventTime, connector, outputs);
+  }
+}

@@ -1,0 +1,144 @@
+package io.keyflow.api;
+
+import io.keyflow.api.codec.Codec;
+import io.keyflow.api.function.KeySelector;
+import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.function.TimerFunction;
+import io.keyflow.api.function.ViewFunction;
+import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.StageInput;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.View;
+import io.keyflow.api.state.StateDescriptor;
+import io.keyflow.api.state.ValueStateDescriptor;
+import io.keyflow.api.time.LatePolicy;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A keyed stage, and the stream of the events that it emits. The {@code with} methods modify and
+ * return this object.
+ */
+public final class Stage<O> extends EventStream<O> {
+  private final String name;
+  private final int stageIndex;
+  private final TimerFunction<O> timerFunction;
+  private final List<StageInput<?, O>> inputs = new ArrayList<>();
+  private final List<StreamOrigin<?, ?>> upstreamOrigins = new ArrayList<>();
+  private final List<StateDescriptor> states = new ArrayList<>();
+  private final List<View<?>> views = new ArrayList<>();
+  private final List<Edge<O, ?>> outputs = new ArrayList<>();
+  private @Nullable Duration timeToLive;
+  private LatePolicy latePolicy = LatePolicy.PROCESS;
+
+  Stage(JobBuilder job, String name, TimerFunction<O> timerFunction) {
+    super(job);
+    this.name = name;
+    this.timerFunction = timerFunction;
+    this.stageIndex = job.addStage(this);
+  }
+
+  /** Declares the states that this stage's function and views access. */
+  public Stage<O> withState(StateDescriptor... descriptors) {
+    states.addAll(List.of(descriptors));
+    return this;
+  }
+
+  /**
+   * Makes the stage queryable by key under {@code viewName}. The job's first view is its default
+   * view.
+   */
+  public <V> Stage<O> withView(String viewName, Codec<V> codec, ViewFunction<V> function) {
+    views.add(new View<>(viewName, codec, function));
+    return this;
+  }
+
+  /** Adds a view that returns the value of a declared state. */
+  public <V> Stage<O> withView(String viewName, ValueStateDescriptor<V> descriptor) {
+    if (!states.contains(descriptor)) {
+      throw new IllegalArgumentException(
+          "View '%s' reads undeclared state '%s'. Call withState first."
+              .formatted(viewName, descriptor.name()));
+    }
+    return withView(viewName, descriptor.codec(), state -> state.get(descriptor).get());
+  }
+
+  /**
+   * Removes all state and timers of a key once {@code timeToLive} has passed since its last write.
+   * Time is that of the source records, so neither a replay nor an event's own timestamp expires a
+   * key early.
+   */
+  public Stage<O> withTimeToLive(Duration timeToLive) {
+    if (timeToLive.toMillis() < 1) {
+      throw new IllegalArgumentException(
+          "timeToLive of stage '%s' is %s, expected at least 1 ms".formatted(name, timeToLive));
+    }
+    this.timeToLive = timeToLive;
+    return this;
+  }
+
+  /**
+   * Sets the handling of events at or before the watermark. The default is {@link
+   * LatePolicy#PROCESS}.
+   */
+  public Stage<O> withLatePolicy(LatePolicy latePolicy) {
+    if (timerFunction instanceof WindowFunction) {
+      throw new IllegalArgumentException(
+          "Stage '%s' aggregates windows. Use Windows.withLatePolicy.".formatted(name));
+    }
+    this.latePolicy = latePolicy;
+    return this;
+  }
+
+  @Override
+  List<StreamOrigin<?, O>> getOrigins() {
+    return StreamOrigin.ofNode(outputs, this::hasEventTime);
+  }
+
+  <I> void addInput(
+      EventStream<I> stream,
+      Codec<I> codec,
+      KeySelector<I> keySelector,
+      KeyedFunction<I, O> function) {
+    for (StreamOrigin<?, I> origin : stream.getOrigins()) {
+      origin.connectToStage(keySelector, codec, stageIndex, inputs.size());
+      upstreamOrigins.add(origin);
+    }
+    inputs.add(new StageInput<>(codec, function));
+  }
+
+  StageNode<O> buildNode() {
+    if ((timerFunction instanceof WindowFunction || latePolicy != LatePolicy.PROCESS)
+        && !hasEventTime()) {
+      throw new IllegalArgumentException(
+          "Stage '%s' requires event time. Call withEventTime on its source.".formatted(name));
+    }
+    List<StageInput<?, O>> guardedInputs = new ArrayList<>();
+    inputs.forEach(input -> guardedInputs.add(applyLatePolicy(input, latePolicy)));
+    return new StageNode<>(name, guardedInputs, timerFunction, states, views, timeToLive, outputs);
+  }
+
+  private boolean hasEventTime() {
+    return upstreamOrigins.stream().anyMatch(origin -> origin.hasEventTime().getAsBoolean());
+  }
+
+  private static <I, O> StageInput<I, O> applyLatePolicy(
+      StageInput<I, O> input, LatePolicy policy) {
+    if (policy == LatePolicy.PROCESS) {
+      return input;
+    }
+    return new StageInput<I, O>(
+        input.codec(),
+        (event, context) -> {
+          if (context.getTimestamp() > context.getWatermark()) {
+            input.function().processEvent(event, context);
+          } else if (policy == LatePolicy.REJECT) {
+            context.rejectEvent(
+                "Late event: timestamp %d is not after watermark %d"
+                    .formatted(context.getTimestamp(), context.getWatermark()));
+          }
+        });
+  }
+}

@@ -1,0 +1,38 @@
+package io.keyflow.api;
+
+import io.keyflow.api.codec.Codec;
+import io.keyflow.api.format.SinkFormat;
+import io.keyflow.api.function.KeySelector;
+import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.KeyedEdge;
+import io.keyflow.api.graph.SinkEdge;
+import io.keyflow.api.graph.Transform;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A source or stage that emits {@code I}, and the stateless functions that turn its events into
+ * {@code T}.
+ *
+ * @param outputs the node's mutable list of edges
+ * @param hasEventTime whether a source upstream declares event time; final once the job is defined
+ */
+record StreamOrigin<I, T>(
+    List<Edge<I, ?>> outputs, Transform<I, T> transform, BooleanSupplier hasEventTime) {
+  static <T> List<StreamOrigin<?, T>> ofNode(
+      List<Edge<T, ?>> outputs, BooleanSupplier hasEventTime) {
+    return List.of(new StreamOrigin<T, T>(outputs, Transform.identity(), hasEventTime));
+  }
+
+  <R> StreamOrigin<I, R> appendTransform(Transform<T, R> next) {
+    return new StreamOrigin<>(outputs, transform.andThen(next), hasEventTime);
+  }
+
+  void connectToStage(KeySelector<T> keySelector, Codec<T> codec, int stageIndex, int inputIndex) {
+    outputs.add(new KeyedEdge<>(transform, keySelector, codec, stageIndex, inputIndex));
+  }
+
+  void connectToSink(SinkFormat<T> format, int sinkIndex) {
+    outputs.add(new SinkEdge<>(transform, format, sinkIndex));
+  }
+}

@@ -1,0 +1,62 @@
+package io.keyflow.api.codec;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Stores a constant's ordinal and renders its name. */
+final class EnumCodec<T> implements Codec<T> {
+  private final List<T> constants;
+  private final List<String> names;
+  private final Map<String, T> constantsByName = new HashMap<>();
+
+  EnumCodec(Class<T> type) {
+    constants = List.of(requireNonNull(type.getEnumConstants()));
+    names = constants.stream().map(EnumCodec::getName).toList();
+    constants.forEach(constant -> constantsByName.put(getName(constant), constant));
+  }
+
+  @Override
+  public void encode(T value, ByteWriter output) {
+    // Ordinals are safe to store: the schema lists the names, and a migration maps them by name.
+    @SuppressWarnings("EnumOrdinal")
+    int ordinal = ((Enum<?>) value).ordinal();
+    output.writeVarInt(ordinal);
+  }
+
+  @Override
+  public T decode(ByteReader input) {
+    int ordinal = input.readVarInt();
+    if (ordinal < 0 || ordinal >= constants.size()) {
+      throw new DecodeException("Expected an ordinal of %s, found %d".formatted(names, ordinal));
+    }
+    return constants.get(ordinal);
+  }
+
+  @Override
+  public void writeJson(T value, JsonWriter output) {
+    output.writeString(getName(value));
+  }
+
+  @Override
+  public T readJson(JsonReader input) {
+    String name = input.readString();
+    T constant = constantsByName.get(name);
+    if (constant == null) {
+      throw new DecodeException(
+          "Expected one of %s, found %s".formatted(names, DecodeException.quoteText(name)));
+    }
+    return constant;
+  }
+
+  @Override
+  public Schema getSchema() {
+    return new Schema(Schema.Kind.ENUM, names, List.of());
+  }
+
+  private static String getName(Object constant) {
+    return ((Enum<?>) constant).name();
+  }
+}

@@ -1,0 +1,142 @@
+package io.keyflow.api.codec;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JSON number that is rendered exactly as it was read: {@code 51.10}, {@code -0.0} and {@code
+ * 1e400} keep their text. Two numbers are equal if their text is equal.
+ *
+ * <p>Invariant: a plain decimal of up to 17 digits, other than negative zero, is held as an
+ * unscaled value and a scale. Any other number is held as text.
+ */
+public final class JsonNumber {
+  static final int MAX_COMPACT_DIGITS = 17;
+  static final Codec<JsonNumber> CODEC = new NumberCodec();
+
+  private static final int SCALE_BITS = 5;
+  private static final int SCALE_MASK = (1 << SCALE_BITS) - 1;
+  private static final long TEXT_MARKER = SCALE_MASK;
+
+  /**
+   * The unscaled value shifted left by {@code SCALE_BITS}, plus the scale; or {@code TEXT_MARKER}.
+   */
+  private final long packedValue;
+
+  private final @Nullable String text;
+
+  JsonNumber(long unscaledValue, int scale) {
+    this.packedValue = (unscaledValue << SCALE_BITS) | scale;
+    this.text = null;
+  }
+
+  JsonNumber(String text) {
+    this.packedValue = TEXT_MARKER;
+    this.text = text;
+  }
+
+  /**
+   * Parses a JSON number.
+   *
+   * @throws DecodeException if {@code text} is not one
+   */
+  public static JsonNumber parse(String text) {
+    byte[] utf8 = text.getBytes(UTF_8);
+    return new JsonReader().readDocument(CODEC, utf8, 0, utf8.length);
+  }
+
+  /** Returns the nearest double. */
+  public double toDouble() {
+    long unscaledValue = packedValue >> SCALE_BITS;
+    if (text != null || Math.abs(unscaledValue) > 1L << Double.PRECISION) {
+      return Double.parseDouble(toString());
+    }
+    // Both operands are exact doubles, so the quotient is correctly rounded.
+    return (double) unscaledValue / (double) Math.powExact(10L, getScale());
+  }
+
+  public BigDecimal toBigDecimal() {
+    return text == null
+        ? BigDecimal.valueOf(packedValue >> SCALE_BITS, getScale())
+        : new BigDecimal(text);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof JsonNumber number
+        && packedValue == number.packedValue
+        && Objects.equals(text, number.text);
+  }
+
+  @Override
+  public int hashCode() {
+    return text == null ? Long.hashCode(packedValue) : text.hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return text == null ? toBigDecimal().toPlainString() : text;
+  }
+
+  private int getScale() {
+    return (int) (packedValue & SCALE_MASK);
+  }
+
+  private void writeCompactDigits(JsonWriter output) {
+    long unscaledValue = packedValue >> SCALE_BITS;
+    ByteWriter bytes = output.getOutput();
+    if (unscaledValue < 0) {
+      bytes.writeByte('-');
+    }
+    long magnitude = Math.abs(unscaledValue);
+    long divisor = Math.powExact(10L, getScale());
+    output.writeLong(magnitude / divisor);
+    if (divisor > 1) {
+      // Adding the divisor pads the fraction with zeros behind a leading 1, which becomes the
+      // point.
+      int pointOffset = bytes.getPosition();
+      output.writeLong(divisor + magnitude % divisor);
+      bytes.getArray()[pointOffset] = '.';
+    }
+  }
+
+  private record NumberCodec() implements Codec<JsonNumber> {
+    @Override
+    public void encode(JsonNumber value, ByteWriter output) {
+      output.writeSignedVarLong(value.packedValue);
+      if (value.text != null) {
+        output.writeString(value.text);
+      }
+    }
+
+    @Override
+    public JsonNumber decode(ByteReader input) {
+      long packedValue = input.readSignedVarLong();
+      return packedValue == TEXT_MARKER
+          ? new JsonNumber(input.readString())
+          : new JsonNumber(packedValue >> SCALE_BITS, (int) (packedValue & SCALE_MASK));
+    }
+
+    @Override
+    public void writeJson(JsonNumber value, JsonWriter output) {
+      if (value.text == null) {
+        value.writeCompactDigits(output);
+      } else {
+        output.getOutput().writeUtf8(value.text);
+      }
+    }
+
+    @Override
+    public JsonNumber readJson(JsonReader input) {
+      return input.readNumber();
+    }
+
+    @Override
+    public Schema getSchema() {
+      return Schema.of(Schema.Kind.NUMBER);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.keyflow.api.codec;
+
+/** Codecs of boxed primitives and strings. Integers are zigzag varints. */
+final class ScalarCodecs {
+  private ScalarCodecs() {}
+
+  record BooleanCodec() implements Codec<Boolean> {
+    @Override
+    public void encode(Boolean value, ByteWriter output) {
+      output.writeBoolean(value);
+    }
+
+    @Override
+    public Boolean decode(ByteReader input) {
+      return input.readBoolean();
+    }
+
+    @Override
+    public void writeJson(Boolean value, JsonWriter output) {
+      output.writeBoolean(value);
+    }
+
+    @Override
+    public Boolean readJson(JsonReader input) {
+      return input.readBoolean();
+    }
+
+    @Override
+    public Schema getSchema() {
+      return Schema.of(Schema.Kind.BOOLEAN);
+    }
+  }
+
+  record IntCodec() implements Codec<Integer> {
+    @Override
+    public void encode(Integer value, ByteWriter output) {
+      output.writeSignedVarLong(value);
+    }
+
+    @Override
+    public Integer decode(ByteReader input) {
+      return (int) input.readSignedVarLong();
+    }
+
+    @Override
+    public void writeJson(Integer value, JsonWriter output) {
+      output.writeInt(value);
+    }
+
+    @Override
+    public Integer readJson(JsonReader input) {
+      return input.readInt();
+    }
+
+    @Override
+    public Schema getSchema() {
+      return Schema.of(Schema.Kind.INT);
+    }
+  }
+
+  record LongCodec() implements Codec<Long> {
+    @Override
+    public void encode(Long value, ByteWriter output) {
+      output.writeSignedVarLong(value);
+    }
+
+    @Override
+    public Long decode(ByteReader input) {
+      return input.readSignedVarLong();
+    }
+
+    @Override
+    public void writeJson(Long value, JsonWriter output) {
+      output.writeLong(value);
+    }
+
+    @Override
+    public Long readJson(JsonReader input) {
+      return input.readLong();
+    }
+
+    @Override
+    public Schema getSchema() {
+      return Schema.of(Schema.Kind.LONG);
+    }
+  }
+
+  record DoubleCodec() implements Codec<Double> {
+    @Override
+    public void encode(Double value, ByteWriter output) {
+      output.writeDouble(value);
+    }
+
+    @Override
+    public Double decode(ByteReader input) {
+      return input.readDouble();
+    }
+
+    @Override
+    public void writeJson(Double value, JsonWriter output) {
+      output.writeDouble(value);
+    }
+
+    @Override
+    public Double readJson(JsonReader input) {
+      return input.readDouble();
+    }
+
+    @Override
+    public Schema getSchema() {
+      return Schema.of(Schema.Kind.DOUBLE);
+    }
+  }
+
+  record StringCodec() implements Codec<String> {
+    @Override
+    public void encode(String value, ByteWriter output) {
+      output.writeString(value);
+    }
+
+    @Override
+    public String decode(ByteReader input) {
+      return input.readString();
+    }
+
+    @Override
+    public void writeJson(String value, JsonWriter output) {
+      output.writeString(value);
+    }
+
+    @Override
+    public String readJson(JsonReader input) {
+      return input.readString();
+    }
+
+    @Override
+    public Schema getSchema() {
+      return Schema.of(Schema.Kind.STRING);
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.keyflow.api.evolution;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.Schema;
+import io.keyflow.api.codec.Schema.Kind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Builds converters from pairs of schemas. Record fields and enum constants are matched by name. An
+ * added field gets its type's empty or zero value, an {@code int} may become a {@code long}, and a
+ * required value may become optional.
+ */
+final class ConverterCompiler {
+  private ConverterCompiler() {}
+
+  static ValueConverter compile(String path, Schema stored, Schema current) {
+    if (countOptionalLevels(current) > countOptionalLevels(stored)) {
+      ValueConverter content = compile(path, stored, current.children().getFirst());
+      return (input, output) -> {
+        output.writeBoolean(true);
+        content.convert(input, output);
+      };
+    }
+    if (stored.kind() != current.kind()
+        && !(stored.kind() == Kind.INT && current.kind() == Kind.LONG)) {
+      throw createTypeChangeError(path, stored, current);
+    }
+    return switch (stored.kind()) {
+      case BOOLEAN, INT, LONG, DOUBLE, STRING, NUMBER -> {
+        if (!stored.names().equals(current.names())) {
+          throw createTypeChangeError(path, stored, current);
+        }
+        yield createCopier(StoredValues.getScalarCodec(stored.kind()));
+      }
+      case ENUM -> compileEnum(path, stored, current);
+      case RECORD -> compileRecord(path, stored, current);
+      case OPTIONAL, LIST, MAP -> compileContainer(path, stored, current);
+      case OPAQUE ->
+          throw new IncompatibleSchemaException(
+              path,
+              "a value that contains a custom codec's %s cannot be converted. Keep its type."
+                  .formatted(stored));
+    };
+  }
+
+  private static int countOptionalLevels(Schema schema) {
+    return schema.kind() == Kind.OPTIONAL
+        ? 1 + countOptionalLevels(schema.children().getFirst())
+        : 0;
+  }
+
+  private static <T> ValueConverter createCopier(Codec<T> codec) {
+    return (input, output) -> codec.encode(codec.decode(input), output);
+  }
+
+  private static ValueConverter compileEnum(String path, Schema stored, Schema current) {
+    for (String constant : stored.names()) {
+      if (!current.names().contains(constant)) {
+        throw new IncompatibleSchemaException(
+            path,
+            "enum constant %s was removed, but stored values may use it. Keep the constant."
+                .formatted(constant));
+      }
+    }
+    int[] currentOrdinals = stored.names().stream().mapToInt(current.names()::indexOf).toArray();
+    return (input, output) -> output.writeVarInt(currentOrdinals[input.readVarInt()]);
+  }
+
+  /**
+   * Each container is an entry count, 0 or 1 for an optional, and for each entry one value per
+   * child schema.
+   */
+  private static ValueConverter compileContainer(String path, Schema stored, Schema current) {
+    List<ValueConverter> children =
+        IntStream.range(0, stored.children().size())
+            .mapToObj(
+                index -> compile(path, stored.children().get(index), current.children().get(index)))
+            .toList();
+    return (input, output) -> {
+      int entryCount = input.readVarInt();
+      output.writeVarInt(entryCount);
+      for (int index = 0; index < entryCount; index++) {
+        children.forEach(child -> child.convert(input, output));
+      }
+    };
+  }
+
+  private static ValueConverter compileRecord(String path, Schema stored, Schema current) {
+    List<ValueConverter> storedFields = new ArrayList<>();
+    for (int index = 0; index < stored.names().size(); index++) {
+      String fieldPath = path + "." + stored.names().get(index);
+      Schema storedField = stored.children().get(index);
+      int currentIndex = current.names().indexOf(stored.names().get(index));
+      if (currentIndex < 0) {
+        checkNotRenamed(fieldPath, stored, current, index);
+      }
+      storedFields.add(
+          compile(
+              fieldPath,
+              storedField,
+              currentIndex < 0 ? storedField : current.children().get(currentIndex)));
+    }
+    // Added fields follow the stored ones, as converters that read nothing.
+    List<ValueConverter> fields = new ArrayList<>(storedFields);
+    int[] fieldOrder = current.names().stream().mapToInt(stored.names()::indexOf).toArray();
+    for (int index = 0; index < fieldOrder.length; index++) {
+      if (fieldOrder[index] < 0) {
+        var defaultValue = new ByteWriter();
+        writeDefaultValue(
+            path + "." + current.names().get(index), current.children().get(index), defaultValue);
+        byte[] defaultBytes = defaultValue.toByteArray();
+        fieldOrder[index] = fields.size();
+        fields.add((input, output) -> output.writeBytes(defaultBytes));
+      }
+    }
+    return (input, output) -> convertRecord(fields, fieldOrder, input, output);
+  }
+
+  /**
+   * Converts all fields at the end of {@code output}, appends the retained ones in their new order,
+   * and moves those down.
+   */
+  private static void convertRecord(
+      List<ValueConverter> fields, int[] fieldOrder, ByteReader input, ByteWriter output) {
+    int[] offsets = new int[fields.size() + 1];
+    offsets[0] = output.getPosition();
+    for (int index = 0; index < fields.size(); index++) {
+      fields.get(index).convert(input, output);
+      offsets[index + 1] = output.getPosition();
+    }
+    int resultOffset = output.getPosition();
+    for (int index : fieldOrder) {
+      output.writeBytes(output.getArray(), offsets[index], offsets[index + 1] - offsets[index]);
+    }
+    int resultLength = output.getPosition() - resultOffset;
+    output.setPosition(offsets[0]);
+    output.writeBytes(output.getArray(), resultOffset, resultLength);
+  }
+
+  /**
+   * A rename is indistinguishable from a removal and an addition, which would discard the field's
+   * values.
+   */
+  private static void checkNotRenamed(String path, Schema stored, Schema current, int index) {
+    if (index < current.names().size()
+        && !stored.names().contains(current.names().get(index))
+        && stored.children().get(index).equals(current.children().get(index))) {
+      throw new IncompatibleSchemaException(
+          path,
+          "field '"
+              + current.names().get(index)
+              + "' has the same index and type, which suggests a rename. To keep the values, annotate it with @JsonName(\""
+              + stored.names().get(index)
+              + "\"). To discard them, declare the new field at another index or in a later upgrade.");
+    }
+  }
+
+  private static void writeDefaultValue(String path, Schema schema, ByteWriter output) {
+    boolean isFormattedString = schema.kind() == Kind.STRING && !schema.names().isEmpty();
+    if (schema.kind() == Kind.ENUM || schema.kind() == Kind.OPAQUE || isFormattedString) {
+      throw new IncompatibleSchemaException(
+          path,
+          "the added field has type %s, which has no default value. Make it @Nullable."
+              .formatted(schema));
+    } else if (schema.kind() == Kind.RECORD) {
+      for (int index = 0; index < schema.names().size(); index++) {
+        writeDefaultValue(
+            path + "." + schema.names().get(index), schema.children().get(index), output);
+      }
+    } else if (schema.kind() == Kind.DOUBLE) {
+      output.writeDouble(0);
+    } else {
+      // One zero byte encodes false, 0, an empty string and every empty container.
+      output.writeByte(0);
+    }
+  }
+
+  private static IncompatibleSchemaException createTypeChangeError(
+      String path, Schema stored, Schema current) {
+    return new IncompatibleSchemaException(
+        path,
+        "type %s became %s. Keep the type, or add a field with a new name."
+            .formatted(stored, current));
+  }
+}

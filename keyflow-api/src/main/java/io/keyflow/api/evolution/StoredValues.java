@@ -1,0 +1,93 @@
+package io.keyflow.api.evolution;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonNumber;
+import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.Schema;
+import java.util.Base64;
+
+/**
+ * Reads stored values by their schema alone, so that a checkpoint can be exported without the job's
+ * classes.
+ */
+public final class StoredValues {
+  private StoredValues() {}
+
+  /**
+   * Renders the value in {@code input} as its codec would. A value that contains a custom codec's
+   * bytes becomes one Base64 string of all remaining input.
+   */
+  public static void renderJson(Schema schema, ByteReader input, JsonWriter output) {
+    if (containsOpaqueType(schema)) {
+      output.writeString(Base64.getEncoder().encodeToString(input.readBytes(input.getRemaining())));
+    } else {
+      renderValue(schema, input, output);
+    }
+  }
+
+  static Codec<?> getScalarCodec(Schema.Kind kind) {
+    return switch (kind) {
+      case BOOLEAN -> Codecs.BOOLEAN;
+      case INT, LONG -> Codecs.LONG;
+      case DOUBLE -> Codecs.DOUBLE;
+      case STRING -> Codecs.STRING;
+      case NUMBER -> Codecs.of(JsonNumber.class);
+      default -> throw new IllegalArgumentException(kind + " is not a scalar type");
+    };
+  }
+
+  private static boolean containsOpaqueType(Schema schema) {
+    return schema.kind() == Schema.Kind.OPAQUE
+        || schema.children().stream().anyMatch(StoredValues::containsOpaqueType);
+  }
+
+  private static void renderValue(Schema schema, ByteReader input, JsonWriter output) {
+    switch (schema.kind()) {
+      case ENUM -> output.writeString(schema.names().get(input.readVarInt()));
+      case RECORD -> renderRecord(schema, input, output);
+      case OPTIONAL -> {
+        if (input.readBoolean()) {
+          renderValue(schema.children().getFirst(), input, output);
+        } else {
+          output.writeNull();
+        }
+      }
+      case LIST -> {
+        output.beginArray();
+        for (int remainingCount = input.readVarInt(); remainingCount > 0; remainingCount--) {
+          output.beginElement();
+          renderValue(schema.children().getFirst(), input, output);
+        }
+        output.endArray();
+      }
+      case MAP -> {
+        output.beginObject();
+        for (int remainingCount = input.readVarInt(); remainingCount > 0; remainingCount--) {
+          output.writeName(input.readString());
+          renderValue(schema.children().getLast(), input, output);
+        }
+        output.endObject();
+      }
+      default -> renderScalar(getScalarCodec(schema.kind()), input, output);
+    }
+  }
+
+  private static void renderRecord(Schema schema, ByteReader input, JsonWriter output) {
+    output.beginObject();
+    for (int index = 0; index < schema.names().size(); index++) {
+      Schema field = schema.children().get(index);
+      boolean isOptional = field.kind() == Schema.Kind.OPTIONAL;
+      if (!isOptional || input.readBoolean()) {
+        output.writeName(schema.names().get(index));
+        renderValue(isOptional ? field.children().getFirst() : field, input, output);
+      }
+    }
+    output.endObject();
+  }
+
+  private static <T> void renderScalar(Codec<T> codec, ByteReader input, JsonWriter output) {
+    codec.writeJson(codec.decode(input), output);
+  }
+}

@@ -1,0 +1,31 @@
+package io.keyflow.api.evolution;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Schema;
+
+/**
+ * Converts one value between two binary forms. Implementations are immutable and shared by all
+ * threads.
+ */
+@FunctionalInterface
+public interface ValueConverter {
+  /**
+   * Reads a value in the stored form from {@code input}, which ends with it, and appends the
+   * current form to {@code output}.
+   */
+  void convert(ByteReader input, ByteWriter output);
+
+  /**
+   * Returns the converter from {@code stored} to {@code current}.
+   *
+   * @param path names the value in error messages
+   * @throws IncompatibleSchemaException if there is none
+   */
+  static ValueConverter create(String path, Schema stored, Schema current) {
+    if (stored.equals(current)) {
+      return (input, output) -> output.writeBytes(input.readBytes(input.getRemaining()));
+    }
+    return ConverterCompiler.compile(path, stored, current);
+  }
+}

@@ -1,0 +1,228 @@
+package io.keyflow.api.codec;
+
+import static io.keyflow.api.codec.CodecFixtures.decode;
+import static io.keyflow.api.codec.CodecFixtures.encode;
+import static io.keyflow.api.codec.CodecFixtures.parseJson;
+import static io.keyflow.api.codec.CodecFixtures.renderJson;
+import static io.keyflow.api.codec.CodecFixtures.roundTripJson;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.api.evolution.StoredValues;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecordCodecTest {
+  enum Color {
+    RED,
+    GREEN
+  }
+
+  record Point(int x, int y) {
+    Point {
+      if (x == 13) {
+        throw new IllegalArgumentException("x must not be 13");
+      }
+    }
+  }
+
+  record Pair<A, B>(A first, B second) {}
+
+  record AllTypes(
+      boolean isActive,
+      int smallCount,
+      long totalHTTPBytes,
+      double ratio,
+      @JsonName("ID") String identifier,
+      Color color,
+      List<Point> points,
+      Map<String, Set<Long>> groups,
+      Pair<Boolean, Double> pair,
+      List<@Nullable Integer> samples,
+      BigDecimal price,
+      Instant createdAt,
+      UUID uuid) {}
+
+  record Optionals(@Nullable Long count, Optional<String> label, Omittable<String> note) {}
+
+  record Empty() {}
+
+  record Tree(List<Tree> children) {}
+
+  record Unsupported(Map<Long, String> names) {}
+
+  private static final String ALL_TYPES_JSON =
+      """
+      {"is_active":true,"small_count":-2147483648,"total_http_bytes":-9223372036854775808,\
+      "ratio":0.1,"ID":"é\\n","color":"GREEN","points":[{"x":1,"y":2},{"x":3,"y":4}],\
+      "groups":{"a":[],"{":[9223372036854775807,0]},"pair":{"first":false,"second":-0.0},\
+      "samples":[1,null],"price":19.90,"created_at":"2027-01-08T00:00:00Z",\
+      "uuid":"00000000-0000-0001-0000-000000000002"}\
+      """;
+
+  @Test
+  void roundTripsEverySupportedType() {
+    AllTypes value = parseJson(Codecs.of(AllTypes.class), ALL_TYPES_JSON);
+
+    assertThat(value.points()).containsExactly(new Point(1, 2), new Point(3, 4));
+    assertThat(roundTripJson(Codecs.of(AllTypes.class), ALL_TYPES_JSON)).isEqualTo(ALL_TYPES_JSON);
+  }
+
+  @Test
+  void rendersStoredBytesFromSchemaAlone() {
+    Codec<AllTypes> codec = Codecs.of(AllTypes.class);
+    var output = new ByteWriter();
+
+    StoredValues.renderJson(
+        codec.getSchema(),
+        new ByteReader(encode(codec, parseJson(codec, ALL_TYPES_JSON))),
+        new JsonWriter(output));
+
+    assertThat(new String(output.toByteArray(), UTF_8)).isEqualTo(ALL_TYPES_JSON);
+  }
+
+  @Test
+  void rejectsEveryTruncatedEncoding() {
+    Codec<AllTypes> codec = Codecs.of(AllTypes.class);
+    byte[] bytes = encode(codec, parseJson(codec, ALL_TYPES_JSON));
+    for (int length = 0; length < bytes.length; length++) {
+      ByteReader input = new ByteReader().wrap(bytes, 0, length);
+      assertThatThrownBy(() -> codec.decode(input)).isInstanceOf(DecodeException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{}",
+        "{\"note\":null}",
+        "{\"note\":\"\"}",
+        "{\"count\":0,\"label\":\"a\",\"note\":\"b\"}"
+      })
+  void distinguishesAbsentNullAndEmptyFields(String json) {
+    assertThat(roundTripJson(Codecs.of(Optionals.class), json)).isEqualTo(json);
+  }
+
+  @Test
+  void readsNullAsEmptyForNullableAndOptionalFields() {
+    assertThat(parseJson(Codecs.of(Optionals.class), "{\"count\":null,\"label\":null}"))
+        .isEqualTo(new Optionals(null, Optional.empty(), Omittable.absent()));
+  }
+
+  @Test
+  void acceptsAnyFieldOrderWhitespaceAndUnknownFields() {
+    String json =
+        "\uFEFF { \"z\":{\"x\":[1,\"]}\",{}]} ,\"y\" : 2.0e1,\r\n\"w\":null,\"\\u0078\":1}\r\n";
+
+    assertThat(parseJson(Codecs.of(Point.class), json)).isEqualTo(new Point(1, 20));
+    assertThat(roundTripJson(Codecs.of(Empty.class), json)).isEqualTo("{}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"x":1}                  | Required field 'y' is missing
+          {"x":1,"y":2,"x":3}      | Field 'x': The field appears more than once
+          {"x":null,"y":2}         | Field 'x': Expected a number at byte 5, found "null
+          {"x":"1","y":2}          | Field 'x': Expected a number at byte 5
+          {"x":1.5,"y":2}          | Field 'x': Expected a 64-bit integer, found 1.5
+          {"x":1e999999999,"y":2}  | Field 'x': Expected a 64-bit integer
+          {"x":1e-999999999,"y":2} | Field 'x': Expected a 64-bit integer
+          {"x":18446744073709551617,"y":2} | Field 'x': Expected a 64-bit integer
+          {"x":2147483648,"y":2}   | Field 'x': Expected a 32-bit integer, found 2147483648
+          {"x":01,"y":2}           | Expected ',' or '}' at byte 6
+          {"x":1,"y":2,}           | Expected a string at byte 13
+          {"x":1,"y":2} {}         | Expected the end of the record at byte 14
+          {"x":1,"y":2             | found the end of the record
+          {"x":13,"y":2}           | Invalid Point: x must not be 13
+          null                     | Expected an object at byte 0
+          """)
+  void namesCauseOfInvalidJson(String json, String expectedMessage) {
+    assertThatThrownBy(() -> parseJson(Codecs.of(Point.class), json))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void rejectsExcessiveNestingInUnknownField() {
+    assertThatThrownBy(() -> parseJson(Codecs.of(Empty.class), "{\"z\":" + "[".repeat(100_000)))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageContaining("nesting depth");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"22c32222", "22c08022", "22eda08022", "22ff22", "225c6eff22"})
+  void rejectsMalformedUtf8(String hex) {
+    assertThatThrownBy(() -> parseJson(Codecs.STRING, HexFormat.of().parseHex(hex)))
+        .hasMessageContaining("not valid UTF-8");
+  }
+
+  @Test
+  void roundTripsArbitraryStrings() {
+    var random = new SplittableRandom(1);
+    String alphabet = "ab \"\\/\n\0\u007f\u0080é中\uFFFD\uD83D\uDCE6";
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      var text = new StringBuilder("x".repeat(random.nextInt(70)));
+      random
+          .ints(random.nextInt(6), 0, alphabet.length())
+          .forEach(index -> text.insert(random.nextInt(text.length() + 1), alphabet.charAt(index)));
+      String expected = text.toString();
+
+      assertThat(decode(Codecs.STRING, encode(Codecs.STRING, expected))).isEqualTo(expected);
+      assertThat(parseJson(Codecs.STRING, renderJson(Codecs.STRING, expected))).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0",
+        "-0",
+        "-0.0",
+        "0.00",
+        "51",
+        "51.10",
+        "-0.0001",
+        "-114.0106",
+        "99999999999999999",
+        "-9.9999999999999999",
+        "0.30000000000000004",
+        "51.131500000000000000001",
+        "1E+400",
+        "1.0e-5"
+      })
+  void keepsTextOfNumbers(String text) {
+    assertThat(roundTripJson(Codecs.of(JsonNumber.class), text)).isEqualTo(text);
+    assertThat(JsonNumber.parse(text)).hasToString(text);
+    assertThat(JsonNumber.parse(text).toDouble()).isEqualTo(Double.valueOf(text));
+  }
+
+  @Test
+  void namesNullComponent() {
+    assertThatThrownBy(() -> encode(Codecs.of(Optionals.class), new Optionals(null, null, null)))
+        .hasMessageContaining("Optionals.label is null");
+  }
+
+  @Test
+  void namesUnsupportedComponent() {
+    assertThatThrownBy(() -> Codecs.of(Unsupported.class))
+        .hasMessageContaining("Unsupported.names: No codec for java.util.Map");
+    assertThatThrownBy(() -> Codecs.of(Tree.class)).hasMessageContaining("Recursive record");
+  }
+}
