@@ -1,5 +1,7 @@
 package io.keyflow.protocol.transport;
 
+import io.keyflow.routing.Endpoint;
+
 /** A node's host and the first of its consecutive ports: RESP, HTTP, internal and Raft. */
 public record NodeAddress(String host, int port) {
   /** Parses {@code HOST:PORT}. */
@@ -27,6 +29,6 @@ public record NodeAddress(String host, int port) {
 
   @Override
   public String toString() {
-    return host + ":" + port;
+    return getRespEndpoint().toString();
   }
 }

@@ -1,6 +1,7 @@
 package io.keyflow.protocol.transport;
 
 import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.routing.Endpoint;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.function.Function;
 
