@@ -1,7 +1,10 @@
 package io.keyflow.connectors;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.Source;
+import io.keyflow.connectors.file.JsonLinesSource;
+import io.keyflow.connectors.kafka.KafkaSink;
 import io.keyflow.connectors.kafka.KafkaSource;
 import io.keyflow.connectors.store.FileSystemStore;
 import io.keyflow.connectors.store.S3Store;
@@ -31,7 +34,8 @@ public final class Connectors {
   }
 
   /**
-   * Creates the source at {@code kafka:TOPIC}.
+   * Creates the source at {@code kafka:TOPIC}, or the JSON Lines source at {@code file:///PATH} or
+   * a plain path.
    *
    * @param kafkaOptions Kafka client properties: the keys of the {@code kafka} section
    * @throws IllegalArgumentException if the URI or an option is invalid
@@ -40,7 +44,20 @@ public final class Connectors {
     if (uri.startsWith(KAFKA_PREFIX)) {
       return new KafkaSource(uri.substring(KAFKA_PREFIX.length()), kafkaOptions);
     }
-    throw new IllegalArgumentException("Source URI is '%s', expected kafka:TOPIC".formatted(uri));
+    return new JsonLinesSource(parsePath(uri, "kafka:TOPIC, file:///PATH or a path"));
+  }
+
+  /**
+   * Creates the sink at {@code kafka:TOPIC}.
+   *
+   * @param kafkaOptions Kafka client properties: the keys of the {@code kafka} section
+   * @throws IllegalArgumentException if the URI or an option is invalid
+   */
+  public static Sink createSink(String uri, Map<String, String> kafkaOptions) {
+    if (!uri.startsWith(KAFKA_PREFIX)) {
+      throw new IllegalArgumentException("Sink URI is '%s', expected kafka:TOPIC".formatted(uri));
+    }
+    return new KafkaSink(uri.substring(KAFKA_PREFIX.length()), kafkaOptions);
   }
 
   private static Path parsePath(String uri, String expectedForms) {

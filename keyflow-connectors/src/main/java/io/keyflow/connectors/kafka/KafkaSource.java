@@ -52,15 +52,7 @@ public final class KafkaSource implements Source {
    *     Checkpointed offsets are committed to {@code group.id}, by default {@code keyflow}.
    */
   public KafkaSource(String topicName, Map<String, String> properties) {
-    if (!topicName.matches("[A-Za-z0-9._-]{1,249}")) {
-      throw new IllegalArgumentException(
-          "Kafka topic is '%s', expected 1 to 249 letters, digits and the characters ._-"
-              .formatted(topicName));
-    }
-    if (properties.getOrDefault(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, "").isBlank()) {
-      throw new IllegalArgumentException(
-          "Kafka topic '%s' needs kafka.bootstrap.servers, which is not set".formatted(topicName));
-    }
+    TopicClient.validateSettings(topicName, properties);
     REQUIRED_PROPERTIES.forEach(
         (name, requiredValue) -> {
           String value = properties.getOrDefault(name, requiredValue);

@@ -10,9 +10,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -21,7 +24,9 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
@@ -31,6 +36,9 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * <p>Thread ownership: thread-safe.
  */
 final class TopicClient implements Closeable {
+  private static final int MAX_VISIBILITY_RETRIES = 50;
+  private static final Duration VISIBILITY_RETRY_DELAY = Duration.ofMillis(100);
+
   private final String topicName;
   private final String bootstrapServers;
   private final Admin admin;
@@ -42,6 +50,18 @@ final class TopicClient implements Closeable {
       this.admin = Admin.create(properties);
     } catch (KafkaException e) {
       throw convertFailure("create a client for", e);
+    }
+  }
+
+  static void validateSettings(String topicName, Map<String, String> properties) {
+    if (!topicName.matches("[A-Za-z0-9._-]{1,249}")) {
+      throw new IllegalArgumentException(
+          "Kafka topic is '%s', expected 1 to 249 letters, digits and the characters ._-"
+              .formatted(topicName));
+    }
+    if (properties.getOrDefault(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, "").isBlank()) {
+      throw new IllegalArgumentException(
+          "Kafka topic '%s' needs kafka.bootstrap.servers, which is not set".formatted(topicName));
     }
   }
 
@@ -67,13 +87,62 @@ final class TopicClient implements Closeable {
 
   /** Returns offsets in the order of {@code partitions}. The latest is the last stable offset. */
   long[] fetchOffsets(List<TopicPartition> partitions, OffsetSpec offsetSpec) throws IOException {
+    return fetchOffsets(partitions, offsetSpec, IsolationLevel.READ_COMMITTED);
+  }
+
+  private long[] fetchOffsets(
+      List<TopicPartition> partitions, OffsetSpec offsetSpec, IsolationLevel isolationLevel)
+      throws IOException {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
     partitions.forEach(partition -> request.put(partition, offsetSpec));
-    var options = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+    var options = new ListOffsetsOptions(isolationLevel);
     var offsets = awaitResult("list the offsets of", admin.listOffsets(request, options).all());
     return partitions.stream()
         .mapToLong(partition -> requireNonNull(offsets.get(partition)).offset())
         .toArray();
+  }
+
+  long fetchHighWatermark(TopicPartition partition) throws IOException {
+    return fetchOffsets(List.of(partition), OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)[
+        0];
+  }
+
+  String fetchTopicSetting(String settingName) throws IOException {
+    var resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
+    var configs =
+        awaitResult("read the configuration of", admin.describeConfigs(List.of(resource)).all());
+    return requireNonNull(configs.get(resource)).get(settingName).value();
+  }
+
+  /**
+   * Creates the topic with the broker's default replication, and waits until it is visible. An
+   * existing topic needs no Create permission.
+   */
+  void createTopicIfAbsent(Optional<Integer> partitionCount, Map<String, String> settings)
+      throws IOException {
+    if (isTopicVisible()) {
+      return;
+    }
+    var newTopic = new NewTopic(topicName, partitionCount, Optional.empty()).configs(settings);
+    try {
+      awaitResult("create", admin.createTopics(List.of(newTopic)).all());
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof ExecutionException failure
+          && failure.getCause() instanceof TopicExistsException)) {
+        throw e;
+      }
+    }
+    // Brokers learn of a new topic asynchronously. If the wait is too short, the next request fails
+    // and is retried.
+    for (int retryCount = 0;
+        retryCount < MAX_VISIBILITY_RETRIES && !isTopicVisible();
+        retryCount++) {
+      LockSupport.parkNanos(VISIBILITY_RETRY_DELAY.toNanos());
+    }
+  }
+
+  private boolean isTopicVisible() throws IOException {
+    return awaitResult("look up", admin.listTopics().names()).contains(topicName);
   }
 
   void commitOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets)

@@ -1,0 +1,70 @@
+package io.keyflow.connectors.file;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.api.connector.SplitPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Reads a JSON Lines file, or the files in a directory, and follows them as they grow. Every node
+ * must see the same files at the same path, and files may only be appended to.
+ *
+ * <p>Each file is a split. Its ID is the file name, its identity is a checksum of its first line,
+ * and a record's offset is the byte offset of its line.
+ */
+public final class JsonLinesSource implements Source {
+  private final Path path;
+
+  public JsonLinesSource(Path path) {
+    this.path = path.toAbsolutePath();
+  }
+
+  @Override
+  public SplitEnumerator createEnumerator() {
+    return this::discoverSplits;
+  }
+
+  @Override
+  public SourceReader createReader() {
+    return new JsonLinesReader(path);
+  }
+
+  private List<SplitPosition> discoverSplits() throws IOException {
+    List<SplitPosition> splits = new ArrayList<>();
+    for (Path filePath : listFiles()) {
+      try (var file = new JsonLinesFile(filePath)) {
+        file.computeIdentity()
+            .ifPresent(
+                identity -> splits.add(new SplitPosition(getFileName(filePath), identity, 0)));
+      } catch (NoSuchFileException e) {
+        throw new IOException("The JSON Lines source " + filePath + " does not exist", e);
+      }
+    }
+    return splits;
+  }
+
+  private List<Path> listFiles() throws IOException {
+    if (!Files.isDirectory(path)) {
+      return List.of(path);
+    }
+    try (Stream<Path> entries = Files.list(path)) {
+      return entries.filter(JsonLinesSource::isInputFile).sorted().toList();
+    }
+  }
+
+  private static boolean isInputFile(Path entry) {
+    String name = getFileName(entry);
+    return !name.startsWith(".") && !name.endsWith(".tmp") && Files.isRegularFile(entry);
+  }
+
+  private static String getFileName(Path file) {
+    return String.valueOf(file.getFileName());
+  }
+}

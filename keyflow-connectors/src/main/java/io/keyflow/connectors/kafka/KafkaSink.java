@@ -1,0 +1,59 @@
+package io.keyflow.connectors.kafka;
+
+import io.keyflow.api.connector.Sink;
+import io.keyflow.api.connector.SinkPublisher;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
+
+/**
+ * Writes to one Kafka topic, exactly once for {@code read_committed} consumers.
+ *
+ * <p>Each checkpoint's records and its ID commit in one short transaction that begins after the
+ * checkpoint has completed. If the broker aborts it, such as after the transaction timeout, the
+ * records are still in the checkpoint and are published again.
+ */
+public final class KafkaSink implements Sink {
+  private static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(
+          ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4",
+          ProducerConfig.BATCH_SIZE_CONFIG, "131072",
+          // Leaves the record size limit to the topic's max.message.bytes, which applies after
+          // compression.
+          ProducerConfig.MAX_REQUEST_SIZE_CONFIG, "16777216",
+          ProducerConfig.ENABLE_METRICS_PUSH_CONFIG, "false",
+          ProducerConfig.METRIC_REPORTER_CLASSES_CONFIG, "");
+
+  private final String topicName;
+  private final Map<String, Object> clientProperties;
+
+  /**
+   * Creates a sink without contacting Kafka.
+   *
+   * @param properties Kafka client properties, with at least {@code bootstrap.servers}
+   */
+  public KafkaSink(String topicName, Map<String, String> properties) {
+    TopicClient.validateSettings(topicName, properties);
+    Map<String, Object> merged = new HashMap<>(DEFAULT_PROPERTIES);
+    merged.putAll(properties);
+    merged.remove(ConsumerConfig.GROUP_ID_CONFIG);
+    this.topicName = topicName;
+    this.clientProperties = Map.copyOf(merged);
+  }
+
+  @Override
+  public SinkPublisher createPublisher(String clusterId, String sinkName) throws IOException {
+    var topic = new TopicClient(topicName, clientProperties);
+    try {
+      topic.createTopicIfAbsent(Optional.empty(), Map.of());
+      return new KafkaSinkPublisher(
+          topic, topicName, "keyflow-" + clusterId + "-" + sinkName, clientProperties);
+    } catch (IOException | RuntimeException e) {
+      topic.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.keyflow.connectors.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.serialization.StringDeserializer;
+
+/**
+ * The ID of a sink's last published checkpoint, kept under its transactional ID in partition 0 of
+ * the compacted topic {@code TOPIC.keyflow-progress}. Consumer group offsets would need no topic,
+ * but they expire, and a checkpoint would then be published twice.
+ */
+final class SinkProgress {
+  static final String TOPIC_SUFFIX = ".keyflow-progress";
+
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final int MAX_EMPTY_POLL_COUNT = 600;
+
+  private final TopicPartition partition;
+  private final String transactionalId;
+  private final Map<String, Object> properties;
+
+  SinkProgress(
+      String outputTopicName, String transactionalId, Map<String, Object> clientProperties) {
+    this.partition = new TopicPartition(outputTopicName + TOPIC_SUFFIX, 0);
+    this.transactionalId = transactionalId;
+    this.properties = new HashMap<>(clientProperties);
+    properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    properties.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "1");
+  }
+
+  ProducerRecord<byte[], byte[]> createRecord(long checkpointId) {
+    return new ProducerRecord<>(
+        partition.topic(),
+        partition.partition(),
+        transactionalId.getBytes(UTF_8),
+        Long.toString(checkpointId).getBytes(UTF_8));
+  }
+
+  /** Returns the last committed ID, or -1. Creates the topic if it is absent. */
+  long readLastPublishedId() throws IOException {
+    try (var topic = new TopicClient(partition.topic(), properties)) {
+      topic.createTopicIfAbsent(
+          Optional.of(1),
+          Map.of(
+              TopicConfig.CLEANUP_POLICY_CONFIG,
+              TopicConfig.CLEANUP_POLICY_COMPACT,
+              TopicConfig.SEGMENT_BYTES_CONFIG,
+              "4194304"));
+      String cleanupPolicy = topic.fetchTopicSetting(TopicConfig.CLEANUP_POLICY_CONFIG);
+      if (!cleanupPolicy.equals(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+        throw new IOException(
+            "Kafka topic '%s' has cleanup.policy=%s, which can delete the sink's progress. Set cleanup.policy=compact."
+                .formatted(partition.topic(), cleanupPolicy));
+      }
+      // Another producer's open transaction can hold the last stable offset below our last commit.
+      long highWatermark = topic.fetchHighWatermark(partition);
+      try {
+        return readUpToOffset(highWatermark);
+      } catch (KafkaException | NumberFormatException e) {
+        throw topic.convertFailure("read", e);
+      }
+    }
+  }
+
+  private long readUpToOffset(long endOffset) throws IOException {
+    var consumer =
+        new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
+    try {
+      consumer.assign(List.of(partition));
+      consumer.seekToBeginning(List.of(partition));
+      long checkpointId = -1;
+      int emptyPollCount = 0;
+      while (consumer.position(partition) < endOffset) {
+        List<ConsumerRecord<String, String>> records =
+            consumer.poll(POLL_TIMEOUT).records(partition);
+        if (records.isEmpty() && ++emptyPollCount > MAX_EMPTY_POLL_COUNT) {
+          throw new IOException(
+              "Cannot read Kafka topic '%s' up to offset %d: a broker is unavailable, or another sink's transaction is still open"
+                  .formatted(partition.topic(), endOffset));
+        }
+        for (ConsumerRecord<String, String> record : records) {
+          if (transactionalId.equals(record.key())) {
+            checkpointId = Long.parseLong(record.value());
+          }
+        }
+      }
+      return checkpointId;
+    } finally {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
+  }
+}
