@@ -1,0 +1,77 @@
+package io.keyflow.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.cli.admin.CheckpointsCommand;
+import io.keyflow.cli.admin.DrainCommand;
+import io.keyflow.cli.admin.StatusCommand;
+import io.keyflow.cli.data.ProduceCommand;
+import io.keyflow.cli.init.InitCommand;
+import io.keyflow.cli.local.LocalCommand;
+import io.keyflow.protocol.config.ConfigException;
+import io.keyflow.protocol.config.SettingValues;
+import io.keyflow.protocol.transport.NodeAddress;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ServiceLoader;
+import picocli.AutoComplete;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.ScopeType;
+
+/** The root of the command line. */
+@Command(
+    name = "keyflow",
+    description = "A stream processor whose live keyed state clients read directly.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    usageHelpAutoWidth = true,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {"0:Success", "1:The operation failed", "2:Invalid arguments or configuration"},
+    subcommands = {
+      LocalCommand.class,
+      InitCommand.class,
+      ProduceCommand.class,
+      StatusCommand.class,
+      CheckpointsCommand.class,
+      DrainCommand.class,
+      CommandLine.HelpCommand.class
+    })
+public final class KeyflowCommand {
+  private KeyflowCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  public static CommandLine createCommandLine() {
+    var commandLine = new CommandLine(new KeyflowCommand());
+    commandLine
+        .getCommandSpec()
+        .version(
+            "keyflow "
+                + requireNonNull(KeyflowCommand.class.getPackage()).getImplementationVersion());
+    ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
+    return commandLine
+        .addSubcommand("completion", new AutoComplete.GenerateCompletion())
+        .registerConverter(Duration.class, SettingValues::parseDuration)
+        .registerConverter(NodeAddress.class, NodeAddress::parse)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command));
+  }
+
+  private static int reportFailure(Exception exception, CommandLine command) throws Exception {
+    int exitCode =
+        switch (exception) {
+          case ConfigException _ -> ExitCode.USAGE;
+          case CommandException _, UncheckedIOException _ -> ExitCode.SOFTWARE;
+          default -> throw exception;
+        };
+    command
+        .getErr()
+        .println("Error: " + TerminalText.escapeControls(String.valueOf(exception.getMessage())));
+    return exitCode;
+  }
+}

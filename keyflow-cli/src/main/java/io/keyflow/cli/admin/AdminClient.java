@@ -1,0 +1,151 @@
+package io.keyflow.cli.admin;
+
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Json;
+import io.keyflow.cli.Polling;
+import io.keyflow.protocol.transport.NodeAddress;
+import io.keyflow.routing.Endpoint;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Calls the admin API of the leading coordinator. Thread-safe. Every method throws {@link
+ * CommandException} if no leader answers or the leader refuses.
+ */
+public final class AdminClient implements AutoCloseable {
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+
+  private final List<Endpoint> endpoints;
+  private final String scheme;
+  private final Optional<String> token;
+  private final HttpClient httpClient;
+  private volatile int leaderIndex;
+
+  public AdminClient(ClusterAccess access) {
+    this.endpoints = access.coordinators().stream().map(NodeAddress::getHttpEndpoint).toList();
+    this.scheme = access.getHttpScheme();
+    this.token = access.readToken();
+    var builder =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(READ_TIMEOUT);
+    access.caFile().map(AdminClient::createSslContext).ifPresent(builder::sslContext);
+    this.httpClient = builder.build();
+  }
+
+  public JsonNode getStatus() {
+    return getJson("/v1/status");
+  }
+
+  public JsonNode getCheckpoints() {
+    return getJson("/v1/checkpoints");
+  }
+
+  /**
+   * Waits for the length of an election until a leader answers. The next call reports a failure.
+   */
+  public void waitForLeader() {
+    Polling.waitUntil(
+        READ_TIMEOUT,
+        () -> {
+          try {
+            return getStatus().has("leader");
+          } catch (CommandException _) {
+            return false;
+          }
+        });
+  }
+
+  /** Asks each coordinator in turn, starting with the last known leader. */
+  public JsonNode getJson(String path) {
+    var failures = new ArrayList<String>();
+    int firstIndex = leaderIndex;
+    for (int offset = 0; offset < endpoints.size(); offset++) {
+      int index = (firstIndex + offset) % endpoints.size();
+      try {
+        String body = getText(endpoints.get(index), path);
+        leaderIndex = index;
+        return Json.MAPPER.readTree(body);
+      } catch (CommandException e) {
+        failures.add(String.valueOf(e.getMessage()));
+      }
+    }
+    throw new CommandException(
+        "No coordinator answered as the leader:\n  " + String.join("\n  ", failures));
+  }
+
+  /** Finds the leader and sends {@code body} to it as JSON, once. */
+  public JsonNode postJson(String path, Object body) {
+    waitForLeader();
+    return Json.MAPPER.readTree(
+        sendRequest(
+            createRequest(endpoints.get(leaderIndex), path)
+                .timeout(WRITE_TIMEOUT)
+                .header("Content-Type", "application/json")
+                .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body)))
+                .build()));
+  }
+
+  /** Reads {@code path}, such as {@code /metrics}, from the HTTP endpoint of any node. */
+  public String getText(Endpoint endpoint, String path) {
+    return sendRequest(createRequest(endpoint, path).timeout(READ_TIMEOUT).build());
+  }
+
+  private HttpRequest.Builder createRequest(Endpoint endpoint, String path) {
+    var request = HttpRequest.newBuilder(URI.create(scheme + "://" + endpoint + path));
+    token.ifPresent(value -> request.header("Authorization", "Bearer " + value));
+    return request;
+  }
+
+  private String sendRequest(HttpRequest request) {
+    try {
+      HttpResponse<String> response = httpClient.send(request, BodyHandlers.ofString());
+      if (response.statusCode() / 100 != 2) {
+        throw new CommandException(
+            "%s: HTTP %d %s"
+                .formatted(request.uri(), response.statusCode(), response.body())
+                .strip());
+      }
+      return response.body();
+    } catch (IOException e) {
+      throw new CommandException(request.uri() + ": " + e, e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CommandException(request.uri() + ": interrupted", e);
+    }
+  }
+
+  private static SSLContext createSslContext(Path caFile) {
+    try {
+      return ((JdkSslContext)
+              SslContextBuilder.forClient()
+                  .sslProvider(SslProvider.JDK)
+                  .trustManager(caFile.toFile())
+                  .build())
+          .context();
+    } catch (SSLException | IllegalArgumentException e) {
+      throw new CommandException(
+          "Cannot load the CA certificate %s: %s".formatted(caFile, e.getMessage()), e);
+    }
+  }
+
+  @Override
+  public void close() {
+    httpClient.shutdownNow();
+  }
+}

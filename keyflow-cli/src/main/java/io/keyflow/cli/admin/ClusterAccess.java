@@ -1,0 +1,21 @@
+package io.keyflow.cli.admin;
+
+import io.keyflow.protocol.security.TokenFile;
+import io.keyflow.protocol.transport.NodeAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The addresses of a cluster's coordinators and, if it is secured, the files that a client needs.
+ */
+public record ClusterAccess(
+    List<NodeAddress> coordinators, Optional<Path> caFile, Optional<Path> tokenFile) {
+  public String getHttpScheme() {
+    return caFile.isPresent() ? "https" : "http";
+  }
+
+  public Optional<String> readToken() {
+    return tokenFile.map(file -> TokenFile.readTokens(file).getFirst());
+  }
+}

@@ -1,0 +1,73 @@
+package io.keyflow.cli.admin;
+
+import io.keyflow.cli.TerminalText;
+import java.util.List;
+import picocli.CommandLine.Command;
+import tools.jackson.databind.JsonNode;
+
+/** {@code keyflow status}. */
+@Command(
+    name = "status",
+    description = "Shows the job, its workers, the last recovery and what the cluster waits for.")
+public final class StatusCommand extends ReportCommand {
+  @Override
+  JsonNode fetchReport(AdminClient client) {
+    return client.getStatus();
+  }
+
+  @Override
+  String formatReport(JsonNode report) {
+    return formatStatus(report);
+  }
+
+  public static String formatStatus(JsonNode status) {
+    var text =
+        new StringBuilder(
+            formatFields(
+                List.of(status),
+                List.of(
+                    "state",
+                    "leader",
+                    "attempt",
+                    "completed_checkpoint_id",
+                    "source_lag_records",
+                    "rejected_record_count")));
+    text.append('\n')
+        .append(
+            formatFields(
+                status.path("workers"),
+                List.of(
+                    "name",
+                    "address",
+                    "state",
+                    "key_group_count",
+                    "key_count",
+                    "records_per_second",
+                    "queries_per_second")));
+    JsonNode recoveries = status.path("recoveries");
+    if (status.path("attempt").asLong() > 1 && !recoveries.isEmpty()) {
+      text.append('\n')
+          .append(
+              formatFields(
+                  List.of(recoveries.path(recoveries.size() - 1)),
+                  List.of(
+                      "attempt",
+                      "detection_ms",
+                      "prefetch_ms",
+                      "commit_ms",
+                      "rollback_ms",
+                      "restore_ms",
+                      "replay_ms",
+                      "serving_ms",
+                      "cause")));
+    }
+    for (JsonNode reason : status.path("wait_reasons")) {
+      text.append(
+          "\n%s: %s\n"
+              .formatted(
+                  reason.path("code").asString(),
+                  TerminalText.escapeControls(reason.path("message").asString())));
+    }
+    return text.toString();
+  }
+}

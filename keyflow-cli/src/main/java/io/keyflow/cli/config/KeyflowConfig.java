@@ -1,0 +1,57 @@
+package io.keyflow.cli.config;
+
+import io.keyflow.protocol.config.CheckpointConfig;
+import io.keyflow.protocol.config.ClusterConfig;
+import io.keyflow.protocol.config.LeaseConfig;
+import io.keyflow.protocol.config.NodeConfig;
+import io.keyflow.protocol.config.RecoveryConfig;
+import io.keyflow.protocol.config.SecurityConfig;
+import io.keyflow.protocol.config.Setting;
+import io.keyflow.protocol.config.Settings;
+import io.keyflow.query.QueryConfig;
+import io.keyflow.worker.shuffle.ShuffleConfig;
+import io.keyflow.worker.task.SourceConfig;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A node's whole configuration. Coordinators and workers accept the same keys. */
+public record KeyflowConfig(
+    NodeConfig node,
+    ClusterConfig cluster,
+    SecurityConfig security,
+    JobConfig job,
+    @Setting(description = "Connector URI by source name. Default: `kafka:NAME`.")
+        Map<String, String> sources,
+    @Setting(description = "Connector URI by sink name. Default: `kafka:NAME`.")
+        Map<String, String> sinks,
+    @Setting(
+            description =
+                "Kafka client properties, such as `kafka.bootstrap.servers` and `kafka.sasl.jaas.config`.")
+        Map<String, String> kafka,
+    @Setting(description = "Options of an `s3://` store; see [connectors](connectors.md).")
+        Map<String, String> s3,
+    CheckpointConfig checkpoint,
+    LeaseConfig lease,
+    RecoveryConfig recovery,
+    SourceConfig source,
+    ShuffleConfig shuffle,
+    QueryConfig query) {
+
+  /**
+   * Binds {@code fileSettings}, overridden by the environment and then by {@code
+   * commandLineSettings}.
+   */
+  public static KeyflowConfig load(
+      Map<String, String> fileSettings, Map<String, String> commandLineSettings) {
+    var settings = new TreeMap<>(fileSettings);
+    settings.putAll(EnvironmentOverrides.extractSettings(System.getenv()));
+    settings.putAll(commandLineSettings);
+    return Settings.bind(KeyflowConfig.class, settings);
+  }
+
+  /** Omits the values, which can be secrets. */
+  @Override
+  public String toString() {
+    return "KeyflowConfig[" + node.name() + "]";
+  }
+}

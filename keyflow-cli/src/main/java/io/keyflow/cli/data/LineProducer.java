@@ -1,0 +1,99 @@
+package io.keyflow.cli.data;
+
+import io.keyflow.cli.CommandException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/** Sends each line of a stream, unchanged, to the partitions of a topic in turn. */
+final class LineProducer implements LineSplitter.Listener {
+  private static final int MAX_LINE_SIZE_BYTES = 8 << 20;
+  private static final Map<String, Object> DEFAULT_PROPERTIES =
+      Map.of(
+          "compression.type",
+          "lz4",
+          "batch.size",
+          256 << 10,
+          "max.request.size",
+          2 * MAX_LINE_SIZE_BYTES,
+          "max.block.ms",
+          20_000,
+          "enable.metrics.push",
+          false);
+
+  private final Producer<byte[], byte[]> producer;
+  private final String topic;
+  private final int partitionCount;
+  private final AtomicLong acknowledgedCount = new AtomicLong();
+  private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
+  private long sentCount;
+
+  private LineProducer(Producer<byte[], byte[]> producer, String topic) {
+    this.producer = producer;
+    this.topic = topic;
+    this.partitionCount = producer.partitionsFor(topic).size();
+  }
+
+  /** Returns the number of records that Kafka acknowledged. Stops at the first failure. */
+  static long produceLines(InputStream input, String topic, Map<String, String> kafkaProperties)
+      throws IOException {
+    var properties = new HashMap<>(DEFAULT_PROPERTIES);
+    properties.putAll(kafkaProperties);
+    try (var producer =
+        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
+      var lineProducer = new LineProducer(producer, topic);
+      LineSplitter.splitLines(input, MAX_LINE_SIZE_BYTES, lineProducer);
+      producer.flush();
+      lineProducer.throwIfFailed();
+      return lineProducer.acknowledgedCount.get();
+    } catch (KafkaException e) {
+      throw new CommandException(
+          "Cannot produce to topic '%s' on Kafka at %s: %s"
+              .formatted(topic, kafkaProperties.get("bootstrap.servers"), e.getMessage()),
+          e);
+    }
+  }
+
+  @Override
+  public void onLine(long lineNumber, byte[] line) {
+    var _ =
+        producer.send(
+            new ProducerRecord<>(topic, (int) (sentCount++ % partitionCount), null, line),
+            (_, exception) -> {
+              if (exception == null) {
+                acknowledgedCount.incrementAndGet();
+              } else {
+                firstFailure.compareAndSet(
+                    null,
+                    "Kafka did not accept line %d: %s"
+                        .formatted(lineNumber, exception.getMessage()));
+              }
+            });
+    throwIfFailed();
+  }
+
+  @Override
+  public void onOversizedLine(long lineNumber) {
+    firstFailure.compareAndSet(
+        null, "Line %d is longer than %d bytes".formatted(lineNumber, MAX_LINE_SIZE_BYTES));
+    throwIfFailed();
+  }
+
+  private void throwIfFailed() {
+    if (firstFailure.get() != null) {
+      producer.flush();
+      throw new CommandException(
+          "%s. Kafka acknowledged %d of the first %d records; the rest were not sent."
+              .formatted(firstFailure.get(), acknowledgedCount.get(), sentCount));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.keyflow.cli.data;
+
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Json;
+import io.keyflow.cli.admin.AdminClient;
+import io.keyflow.cli.admin.ClusterOptions;
+import io.keyflow.cli.config.EnvironmentOverrides;
+import io.keyflow.cli.local.ClusterFile;
+import io.keyflow.cli.node.JobInput;
+import io.keyflow.protocol.config.Settings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code keyflow produce}. */
+@Command(
+    name = "produce",
+    description = {
+      "Sends JSON Lines to the job's topic, spread over its partitions.",
+      "KEYFLOW_KAFKA_* environment variables add Kafka client properties, such as credentials."
+    })
+public final class ProduceCommand implements Runnable {
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Parameters(arity = "0..1", paramLabel = "FILE", description = "Default or '-': standard input.")
+  private String file = "-";
+
+  @Option(names = "--topic", description = "Default: the topic of the job's first Kafka source.")
+  private Optional<String> topic = Optional.empty();
+
+  @Override
+  public void run() {
+    JobInput jobInput = fetchJobInput();
+    String targetTopic = topic.orElse(jobInput.topic());
+    if (targetTopic.isEmpty()) {
+      throw new CommandException("The job has no Kafka source. Give --topic.");
+    }
+    var kafkaProperties =
+        new HashMap<>(
+            Settings.selectSection(EnvironmentOverrides.extractSettings(System.getenv()), "kafka"));
+    kafkaProperties.putIfAbsent("bootstrap.servers", jobInput.kafkaBootstrap());
+    try (InputStream input = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
+      System.out.printf(
+          "Produced %d records to topic %s.%n",
+          LineProducer.produceLines(input, targetTopic, kafkaProperties), targetTopic);
+    } catch (IOException e) {
+      throw new CommandException("Cannot read %s: %s".formatted(file, e), e);
+    }
+  }
+
+  private JobInput fetchJobInput() {
+    if (clusterOptions.getDirectory().isPresent()) {
+      ClusterFile cluster = ClusterFile.readFrom(clusterOptions.getDirectory().get());
+      return new JobInput(cluster.kafkaBootstrap(), cluster.topic());
+    }
+    try (var client = new AdminClient(clusterOptions.resolveAccess())) {
+      return Json.MAPPER.treeToValue(client.getJson(JobInput.PATH), JobInput.class);
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package io.keyflow.cli.init;
+
+import static io.keyflow.protocol.config.ConfigException.checkSetting;
+
+import io.keyflow.cli.PrivateFiles;
+import io.keyflow.cli.config.ConfigFile;
+import io.keyflow.cli.config.KeyflowConfig;
+import io.keyflow.cli.config.SetOption;
+import io.keyflow.protocol.config.Settings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code keyflow init}. */
+@Command(
+    name = "init",
+    description = {
+      "Writes a secured cluster's configuration, certificates and tokens, one directory per host.",
+      "A later run on the same directory adds hosts and renews certificates; it keeps the authority, the tokens and each keyflow.yaml."
+    })
+public final class InitCommand implements Runnable {
+  @Option(names = "--dir", required = true, paramLabel = "D", description = "The output directory.")
+  private Path directory = Path.of("");
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "HOST:PORT,...",
+      description = "Three coordinators, or one. Default: ${DEFAULT-VALUE}.")
+  private String coordinators = "127.0.0.1:7000";
+
+  @Option(
+      names = "--workers",
+      split = ",",
+      paramLabel = "HOST",
+      description = "Worker hosts. A wildcard such as *.workers.example.org covers many.")
+  private List<String> workerHosts = new ArrayList<>();
+
+  @Option(
+      names = "--kafka",
+      paramLabel = "HOST:PORT,...",
+      description = "Kafka's bootstrap servers. Default: ${DEFAULT-VALUE}.")
+  private String kafkaBootstrap = "127.0.0.1:9092";
+
+  @Option(
+      names = "--checkpoint-uri",
+      required = true,
+      paramLabel = "URI",
+      description = "s3://BUCKET/PREFIX, or a file: URI that every node shares.")
+  private String checkpointUri = "";
+
+  @Mixin private SetOption setOption = new SetOption();
+
+  @Override
+  public void run() {
+    var settings = new TreeMap<>(ClusterCredentials.getSecuritySettings(Path.of("")));
+    settings.putAll(
+        Map.of(
+            "cluster.coordinators",
+            coordinators,
+            "kafka.bootstrap.servers",
+            kafkaBootstrap,
+            "checkpoint.uri",
+            checkpointUri));
+    settings.putAll(setOption.getSettings());
+    workerHosts.forEach(
+        host ->
+            checkSetting(
+                host.matches("(\\*\\.)?[A-Za-z0-9:][A-Za-z0-9._:-]*"),
+                "--workers",
+                host,
+                "a host name or IP address"));
+    var hosts = new TreeSet<>(workerHosts);
+    Settings.bind(KeyflowConfig.class, settings)
+        .cluster()
+        .coordinators()
+        .forEach(address -> hosts.add(address.host()));
+    hosts.forEach(host -> writeHostDirectory(host, settings));
+    System.out.printf(
+        """
+        Wrote %2$d host directories. Copy %1$s/hosts/HOST to each host and run there:
+          keyflow coordinator --config keyflow.yaml
+          keyflow worker --config keyflow.yaml
+        Nodes that share a host each need --set node.port=P --set node.data-directory=D.
+        Clients need %1$s/ca.pem and read.token or admin.token. Keep %1$s/ca-key.pem off the nodes.
+        """,
+        directory, hosts.size());
+  }
+
+  private void writeHostDirectory(String host, Map<String, String> sharedSettings) {
+    Path hostDirectory = directory.resolve("hosts").resolve(host.replace("*", "_"));
+    ClusterCredentials.issueHostFiles(directory, host, hostDirectory);
+    var settings = new TreeMap<>(sharedSettings);
+    settings.putIfAbsent(
+        "node.listen-host", host.startsWith("127.") || host.equals("localhost") ? host : "0.0.0.0");
+    if (!host.startsWith("*")) {
+      settings.put("node.advertised-host", host);
+    }
+    Path configFile = hostDirectory.resolve("keyflow.yaml");
+    if (!Files.exists(configFile)) {
+      PrivateFiles.replaceFile(configFile, ConfigFile.formatSettings(settings));
+    }
+  }
+}

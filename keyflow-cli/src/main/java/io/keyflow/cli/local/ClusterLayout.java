@@ -1,0 +1,67 @@
+package io.keyflow.cli.local;
+
+import static java.util.stream.Collectors.joining;
+
+import io.keyflow.protocol.transport.NodeAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Chooses the names, ports and default settings of a local cluster. */
+final class ClusterLayout {
+  private ClusterLayout() {}
+
+  /** Returns the recorded cluster, or a new one, extended to what {@code options} ask for. */
+  static ClusterFile planCluster(LocalClusterOptions options) {
+    Path directory = options.directory();
+    ClusterFile file = new ClusterFile(ClusterFile.FORMAT_VERSION, "", "", List.of(), Map.of());
+    var missingRoles = new ArrayList<NodeRole>();
+    if (ClusterFile.existsIn(directory)) {
+      file = ClusterFile.readFrom(directory);
+    } else {
+      missingRoles.addAll(Collections.nCopies(options.coordinatorCount(), NodeRole.COORDINATOR));
+      missingRoles.add(NodeRole.KAFKA);
+    }
+    missingRoles.addAll(
+        Collections.nCopies(
+            Math.max(0, options.workerCount() - file.selectNodes(NodeRole.WORKER).size()),
+            NodeRole.WORKER));
+    for (NodeRole role : missingRoles) {
+      file =
+          file.withNode(planNode(file, role, options.basePort(), directory, options.customizer()));
+    }
+    var settings =
+        new TreeMap<>(
+            Map.of(
+                "cluster.coordinators",
+                    file.selectNodes(NodeRole.COORDINATOR).stream()
+                        .map(LocalNode::respAddress)
+                        .collect(joining(",")),
+                "kafka.bootstrap.servers", file.kafkaBootstrap(),
+                "checkpoint.uri", directory.resolve("checkpoints").toUri().toString()));
+    settings.putAll(file.settings());
+    settings.putAll(options.settings());
+    return file.withJob(file.topic(), settings);
+  }
+
+  /**
+   * Returns the next node of {@code role}. {@code basePort} applies to a cluster's first node; 0
+   * chooses one.
+   */
+  static LocalNode planNode(
+      ClusterFile file, NodeRole role, int basePort, Path directory, NodeCustomizer customizer) {
+    String name = role == NodeRole.KAFKA ? "kafka" : role + "-" + file.selectNodes(role).size();
+    int port;
+    if (file.nodes().isEmpty()) {
+      port = basePort == 0 ? PortAllocator.findFreeBlock() : basePort;
+    } else {
+      port =
+          PortAllocator.findFreeBlock(
+              file.nodes().getLast().getAddress().port() + PortAllocator.PORTS_PER_NODE);
+    }
+    return LocalNode.create(name, role, new NodeAddress(customizer.getHost(name), port), directory);
+  }
+}

@@ -1,0 +1,183 @@
+package io.keyflow.cli.local;
+
+
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.PrivateFiles;
+import io.keyflow.cli.admin.AdminClient;
+import io.keyflow.cli.config.ConfigFile;
+import io.keyflow.cli.config.KeyflowConfig;
+import io.keyflow.cli.node.ConnectorBindings;
+import io.keyflow.cli.node.LoadedJob;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Kafka, coordinators and workers as separate processes on this machine, described by {@code
+ * cluster.json}. The processes outlive this object unless it is closed. Thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+
+  private final Path directory;
+  private final NodeCustomizer customizer;
+  private final AdminClient adminClient;
+  private volatile ClusterFile file;
+
+  private LocalCluster(Path directory, ClusterFile file, NodeCustomizer customizer) {
+    this.directory = directory;
+    this.file = file;
+    this.customizer = customizer;
+    this.adminClient = new AdminClient(file.createAccess());
+  }
+
+  /** Returns the cluster recorded in {@code directory} without starting anything. */
+  public static LocalCluster open(Path directory) {
+    return new LocalCluster(
+        directory.toAbsolutePath().normalize(),
+        ClusterFile.readFrom(directory),
+        new NodeCustomizer() {});
+  }
+
+  /**
+   * Starts every node that is not running and returns when every key group is served. If that fails
+   * or the JVM exits first, it kills the nodes that it started.
+   */
+  public static LocalCluster start(LocalClusterOptions options) {
+    ClusterFile layout = ClusterLayout.planCluster(options);
+    KeyflowConfig config = KeyflowConfig.load(layout.settings(), Map.of());
+    List<String> topics =
+        ConnectorBindings.resolve(config, LoadedJob.load(config.job()).graph()).listKafkaTopics();
+    var cluster =
+        new LocalCluster(
+            options.directory(),
+            layout.withJob(topics.isEmpty() ? "" : topics.getFirst(), layout.settings()),
+            options.customizer());
+    List<LocalNode> stoppedNodes =
+        layout.nodes().stream().filter(node -> node.findProcess().isEmpty()).toList();
+    stoppedNodes.forEach(PortAllocator::checkBlockIsFree);
+    Runnable killStartedNodes =
+        () ->
+            NodeProcesses.killProcesses(
+                stoppedNodes.stream().map(node -> cluster.getNode(node.name())).toList());
+    var shutdownHook = new Thread(killStartedNodes);
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
+    try {
+      stoppedNodes.stream()
+          .filter(node -> node.role() == NodeRole.KAFKA)
+          .forEach(cluster::launchNode);
+      stoppedNodes.stream()
+          .filter(node -> node.role() == NodeRole.WORKER)
+          .forEach(cluster::launchNode);
+      cluster
+          .getNodes(NodeRole.KAFKA)
+          .forEach(broker -> LocalKafka.createTopics(broker, topics, options.partitionCount()));
+      stoppedNodes.stream()
+          .filter(node -> node.role() == NodeRole.COORDINATOR)
+          .forEach(cluster::launchNode);
+      new ReadinessCheck(cluster.adminClient, cluster.file.nodes()).waitUntilReady(START_TIMEOUT);
+      return cluster;
+    } catch (RuntimeException e) {
+      killStartedNodes.run();
+      throw e;
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(shutdownHook);
+    }
+  }
+
+  public Path getDirectory() {
+    return directory;
+  }
+
+  /**
+   * Returns the current content of {@code cluster.json}: Kafka's address, the topic, nodes and
+   * settings.
+   */
+  public ClusterFile getClusterFile() {
+    return file;
+  }
+
+  public AdminClient getAdminClient() {
+    return adminClient;
+  }
+
+  public List<LocalNode> getNodes(NodeRole role) {
+    return file.selectNodes(role);
+  }
+
+  public LocalNode getNode(String name) {
+    return file.nodes().stream()
+        .filter(node -> node.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    "No node is named '%s'. The nodes are %s"
+                        .formatted(name, file.nodes().stream().map(LocalNode::name).toList())));
+  }
+
+  /** Waits until every key group is served and every worker whose process is alive owns some. */
+  public void waitUntilReady(Duration timeout) {
+    new ReadinessCheck(
+            adminClient,
+            file.nodes().stream().filter(node -> node.findProcess().isPresent()).toList())
+        .waitUntilReady(timeout);
+  }
+
+  /** Sends a signal, such as {@code STOP}, {@code CONT} or {@code TERM}, to a running node. */
+  public void sendSignal(String nodeName, String signalName) {
+    NodeProcesses.sendSignal(getNode(nodeName), signalName);
+  }
+
+  /** Sends SIGKILL to the node if it is running, and waits for its exit. */
+  public void killNode(String nodeName) {
+    NodeProcesses.killProcesses(List.of(getNode(nodeName)));
+  }
+
+  /**
+   * Kills the node if it is running and starts it on the same ports and data directory, without
+   * waiting for it.
+   */
+  public synchronized LocalNode restartNode(String nodeName) {
+    killNode(nodeName);
+    return launchNode(getNode(nodeName));
+  }
+
+  /** Starts one more worker, without waiting for it. */
+  public synchronized LocalNode addWorker() {
+    return launchNode(ClusterLayout.planNode(file, NodeRole.WORKER, 0, directory, customizer));
+  }
+
+  private synchronized LocalNode launchNode(LocalNode node) {
+    if (node.role() == NodeRole.KAFKA) {
+      LocalKafka.prepareBroker(node, customizer.getSettings(node));
+    } else {
+      var settings = new TreeMap<>(file.settings());
+      settings.putAll(
+          Map.of(
+              "node.name",
+              node.name(),
+              "node.listen-host",
+              node.getAddress().host(),
+              "node.port",
+              Integer.toString(node.getAddress().port()),
+              "node.data-directory",
+              node.dataDirectory()));
+      settings.putAll(customizer.getSettings(node));
+      PrivateFiles.replaceFile(node.getConfigFile(), ConfigFile.formatSettings(settings));
+    }
+    LocalNode startedNode = node.withPid(NodeProcesses.startProcess(node, customizer));
+    file = file.withNode(startedNode);
+    file.writeTo(directory);
+    return startedNode;
+  }
+
+  /** Kills every process and keeps the data. A later start resumes from the last checkpoint. */
+  @Override
+  public synchronized void close() {
+    NodeProcesses.killProcesses(file.nodes());
+    adminClient.close();
+  }
+}

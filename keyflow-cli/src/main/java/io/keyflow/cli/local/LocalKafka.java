@@ -1,0 +1,105 @@
+package io.keyflow.cli.local;
+
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Installation;
+import io.keyflow.cli.Polling;
+import io.keyflow.cli.PrivateFiles;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Uuid;
+
+/** Configures the single Kafka broker of a local cluster and creates its topics. */
+final class LocalKafka {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
+
+  private LocalKafka() {}
+
+  /** Writes the broker's configuration, and formats its storage on the first start. */
+  static void prepareBroker(LocalNode broker, Map<String, String> overrides) {
+    var properties = new Properties();
+    var text = new StringWriter();
+    try (var defaults =
+        Files.newBufferedReader(Installation.getHome().resolve("conf/local-kafka.properties"))) {
+      properties.load(defaults);
+      properties.setProperty(
+          "listeners",
+          "PLAINTEXT://%s,CONTROLLER://%s".formatted(broker.respAddress(), broker.httpAddress()));
+      properties.setProperty("controller.quorum.voters", "1@" + broker.httpAddress());
+      properties.setProperty("log.dirs", broker.dataDirectory());
+      properties.putAll(overrides);
+      properties.store(text, null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    PrivateFiles.replaceFile(broker.getConfigFile(), text.toString());
+    if (!Files.exists(Path.of(broker.dataDirectory(), "meta.properties"))) {
+      NodeProcesses.runProgram(
+          List.of(
+              Installation.getJavaExecutable(),
+              "@" + Installation.getHome().resolve("conf/command.jvm"),
+              "-cp",
+              Installation.getHome() + "/kafka/*",
+              "kafka.tools.StorageTool",
+              "format",
+              "--cluster-id=" + Uuid.randomUuid(),
+              "--config",
+              broker.getConfigFile().toString()));
+    }
+  }
+
+  /** Waits for the broker and creates those of {@code topics} that do not exist. */
+  static void createTopics(LocalNode broker, Collection<String> topics, int partitionCount) {
+    Admin admin =
+        Admin.create(
+            Map.of(
+                "bootstrap.servers",
+                broker.respAddress(),
+                "reconnect.backoff.max.ms",
+                "100",
+                "default.api.timeout.ms",
+                Long.toString(START_TIMEOUT.toMillis())));
+    try {
+      Set<String> existingTopics = awaitResult(broker, admin.listTopics().names());
+      var _ =
+          awaitResult(
+              broker,
+              admin
+                  .createTopics(
+                      topics.stream()
+                          .distinct()
+                          .filter(topic -> !existingTopics.contains(topic))
+                          .map(topic -> new NewTopic(topic, partitionCount, (short) 1))
+                          .toList())
+                  .all());
+    } finally {
+      admin.close(Duration.ZERO);
+    }
+  }
+
+  private static <T> T awaitResult(LocalNode broker, KafkaFuture<T> result) {
+    Polling.waitUntil(START_TIMEOUT, () -> result.isDone() || broker.findProcess().isEmpty());
+    if (broker.findProcess().isEmpty()) {
+      throw NodeProcesses.createExitException(broker);
+    }
+    try {
+      return result.toCompletionStage().toCompletableFuture().join();
+    } catch (CompletionException e) {
+      throw new CommandException(
+          "Cannot create topics on Kafka at %s: %s".formatted(broker.respAddress(), e.getCause()),
+          e);
+    }
+  }
+}

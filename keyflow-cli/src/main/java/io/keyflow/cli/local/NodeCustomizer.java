@@ -1,0 +1,33 @@
+package io.keyflow.cli.local;
+
+import java.util.List;
+import java.util.Map;
+
+/** Adjusts how a local cluster starts each process, for benchmarks and fault injection. */
+public interface NodeCustomizer {
+  /**
+   * Returns the address that the node binds and advertises. Any other than loopback implies {@code
+   * --insecure}.
+   */
+  default String getHost(String nodeName) {
+    return "127.0.0.1";
+  }
+
+  /**
+   * Returns a program that replaces itself by the JVM, with its arguments, such as {@code taskset
+   * -c 0-7}.
+   */
+  default List<String> getCommandPrefix(LocalNode node) {
+    return List.of();
+  }
+
+  /** Returns JVM options that follow the defaults. */
+  default List<String> getJvmOptions(LocalNode node) {
+    return List.of();
+  }
+
+  /** Returns settings for this node alone; for Kafka, broker properties. */
+  default Map<String, String> getSettings(LocalNode node) {
+    return Map.of();
+  }
+}

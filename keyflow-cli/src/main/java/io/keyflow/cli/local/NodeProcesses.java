@@ -1,0 +1,128 @@
+package io.keyflow.cli.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Installation;
+import io.keyflow.cli.KeyflowCommand;
+import io.keyflow.cli.Polling;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Starts and signals the JVMs of local nodes. */
+final class NodeProcesses {
+  private static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(60);
+  private static final int LOG_TAIL_LINE_COUNT = 12;
+
+  private NodeProcesses() {}
+
+  /** Starts {@code node} from its configuration file and returns the process ID. */
+  static long startProcess(LocalNode node, NodeCustomizer customizer) {
+    try {
+      Process process =
+          new ProcessBuilder(buildCommand(node, customizer))
+              .redirectErrorStream(true)
+              .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()))
+              .start();
+      process.getOutputStream().close();
+      // The arguments that identify a process are unreadable while a command prefix executes the
+      // JVM.
+      Polling.waitUntil(
+          PROCESS_TIMEOUT,
+          () ->
+              !process.isAlive()
+                  || (process.info().command().orElse("").endsWith("java")
+                      && node.withPid(process.pid()).findProcess().isPresent()));
+      return process.pid();
+    } catch (IOException e) {
+      throw new CommandException("Cannot start %s: %s".formatted(node.name(), e.getMessage()), e);
+    }
+  }
+
+  private static List<String> buildCommand(LocalNode node, NodeCustomizer customizer) {
+    Path home = Installation.getHome();
+    var command = new ArrayList<>(customizer.getCommandPrefix(node));
+    command.addAll(
+        List.of(
+            Installation.getJavaExecutable(),
+            node.getMarkerOption(),
+            "@" + home.resolve("conf/common.jvm"),
+            "@" + home.resolve("conf/" + node.role() + ".jvm")));
+    command.addAll(customizer.getJvmOptions(node));
+    if (node.role() == NodeRole.KAFKA) {
+      command.addAll(
+          List.of("-cp", home + "/kafka/*", "kafka.Kafka", node.getConfigFile().toString()));
+      return command;
+    }
+    command.addAll(
+        List.of(
+            "-Dkeyflow.home=" + home,
+            "-cp",
+            home + "/lib/*",
+            KeyflowCommand.class.getName(),
+            node.role().toString(),
+            "--config",
+            node.getConfigFile().toString()));
+    if (!node.getAddress().host().startsWith("127.")) {
+      command.add("--insecure");
+    }
+    return command;
+  }
+
+  static void sendSignal(LocalNode node, String signalName) {
+    ProcessHandle process = node.findProcess().orElseThrow(() -> createExitException(node));
+    runProgram(
+        List.of("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, Long.toString(process.pid())));
+  }
+
+  /**
+   * Sends SIGKILL to all of {@code nodes}, then waits until they have exited and released their
+   * ports.
+   */
+  static void killProcesses(List<LocalNode> nodes) {
+    List<LocalNode> runningNodes =
+        nodes.stream().filter(node -> node.findProcess().isPresent()).toList();
+    runningNodes.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
+    for (LocalNode node : runningNodes) {
+      if (!Polling.waitUntil(
+          PROCESS_TIMEOUT, () -> node.findProcess().isEmpty() && PortAllocator.isBlockFree(node))) {
+        throw new CommandException(
+            "%s (process %d) did not exit after SIGKILL".formatted(node.name(), node.pid()));
+      }
+    }
+  }
+
+  /** Runs a short program to completion. */
+  static void runProgram(List<String> command) {
+    try {
+      Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      if (process.onExit().join().exitValue() != 0) {
+        throw new CommandException("%s failed: %s".formatted(command, output));
+      }
+    } catch (IOException e) {
+      throw new CommandException("Cannot run %s: %s".formatted(command, e.getMessage()), e);
+    }
+  }
+
+  static CommandException createExitException(LocalNode node) {
+    String message = "%s is not running. Its log is %s".formatted(node.name(), node.getLogFile());
+    try {
+      List<String> lines =
+          new String(Files.readAllBytes(node.getLogFile()), UTF_8).lines().toList();
+      return new CommandException(
+          message
+              + ", which ends with:\n"
+              + String.join(
+                  "\n",
+                  lines.subList(Math.max(0, lines.size() - LOG_TAIL_LINE_COUNT), lines.size())));
+    } catch (IOException e) {
+      return new CommandException(message, e);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.keyflow.cli.node;
+
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.SinkNode;
+import io.keyflow.api.graph.SourceNode;
+import io.keyflow.cli.config.KeyflowConfig;
+import io.keyflow.protocol.config.ConfigException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The connector URI of each source and sink for which the job supplies no connector. */
+public record ConnectorBindings(Map<String, String> sourceUris, Map<String, String> sinkUris) {
+  private static final String KAFKA_PREFIX = "kafka:";
+
+  public static ConnectorBindings resolve(KeyflowConfig config, JobGraph graph) {
+    return new ConnectorBindings(
+        resolveUris(
+            "sources",
+            config.sources(),
+            graph.sources().stream()
+                .filter(source -> source.connector() == null)
+                .map(SourceNode::name)
+                .toList()),
+        resolveUris(
+            "sinks",
+            config.sinks(),
+            graph.sinks().stream()
+                .filter(sink -> sink.connector() == null)
+                .map(SinkNode::name)
+                .toList()));
+  }
+
+  /** Returns the Kafka topics of the sources, then those of the sinks. */
+  public List<String> listKafkaTopics() {
+    return Stream.concat(sourceUris.values().stream(), sinkUris.values().stream())
+        .filter(uri -> uri.startsWith(KAFKA_PREFIX))
+        .map(uri -> uri.substring(KAFKA_PREFIX.length()))
+        .toList();
+  }
+
+  private static Map<String, String> resolveUris(
+      String section, Map<String, String> configuredUris, List<String> names) {
+    for (String name : configuredUris.keySet()) {
+      if (!names.contains(name)) {
+        throw new ConfigException(
+            "Unknown configuration key '%s.%s'. The job's %s are %s."
+                .formatted(section, name, section, names));
+      }
+    }
+    var uris = new LinkedHashMap<String, String>();
+    names.forEach(name -> uris.put(name, configuredUris.getOrDefault(name, KAFKA_PREFIX + name)));
+    return uris;
+  }
+}

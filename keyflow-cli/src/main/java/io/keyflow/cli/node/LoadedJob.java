@@ -1,0 +1,54 @@
+package io.keyflow.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.api.Job;
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.cli.Installation;
+import io.keyflow.cli.config.JobConfig;
+import io.keyflow.protocol.config.ConfigException;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+import java.util.Objects;
+
+/**
+ * A job loaded from its jar.
+ *
+ * @param fingerprint a digest of the jar, the class name and the parameters, equal on all nodes
+ */
+public record LoadedJob(JobGraph graph, String fingerprint) {
+  public static LoadedJob load(JobConfig config) {
+    Path jar = config.jar().orElse(Installation.getExamplesJar());
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(Files.readAllBytes(jar));
+      digest.update((config.className() + config.parameters()).getBytes(UTF_8));
+      var classLoader =
+          new URLClassLoader(new URL[] {jar.toUri().toURL()}, Job.class.getClassLoader());
+      Job job =
+          classLoader
+              .loadClass(config.className())
+              .asSubclass(Job.class)
+              .getConstructor()
+              .newInstance();
+      return new LoadedJob(JobBuilder.buildGraph(job), HexFormat.of().formatHex(digest.digest()));
+    } catch (IOException e) {
+      throw new ConfigException("Cannot read job.jar %s: %s".formatted(jar, e), e);
+    } catch (ReflectiveOperationException
+        | LinkageError
+        | RuntimeException
+        | NoSuchAlgorithmException e) {
+      throw new ConfigException(
+          "Cannot load job.class-name %s from %s: %s. Expected a public io.keyflow.api.Job with a constructor without parameters that defines a valid graph."
+              .formatted(config.className(), jar, Objects.requireNonNullElse(e.getCause(), e)),
+          e);
+    }
+  }
+}
