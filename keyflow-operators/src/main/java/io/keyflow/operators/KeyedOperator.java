@@ -74,7 +74,10 @@ public interface KeyedOperator extends AutoCloseable {
    */
   boolean rollBack(long checkpointId);
 
-  /** Takes over a key group that holds the checkpoint of the last {@link #rollBack}. O(1). */
+  /**
+   * Takes over a key group that holds the checkpoint of the last {@link #rollBack}. It takes
+   * constant time, unless its schema must be converted.
+   */
   void adoptKeyGroup(DetachedKeyGroup keyGroup);
 
   /** Frees a key group, if the operator has it. */

@@ -1,0 +1,114 @@
+package io.keyflow.operators;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.state.ListState;
+import io.keyflow.api.state.ListStateDescriptor;
+import io.keyflow.api.state.MapState;
+import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.ValueState;
+import io.keyflow.api.state.ValueStateDescriptor;
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.state.store.KeyTransaction;
+
+/**
+ * The {@link KeyedContext} of one operator: the store's current transaction, the metadata of the
+ * current record or timer, and the operator's times.
+ *
+ * <p>Thread ownership: the keyed task.
+ */
+final class FunctionContext<O> implements KeyedContext<O> {
+  private final StateSlots slots;
+  private final KeyTransaction transaction;
+  private final OperatorOutput<O> output;
+  private final CurrentEvent event;
+  private final RecordMetadata metadata;
+  private final ByteWriter keyScratch = new ByteWriter();
+  private long watermark = Long.MIN_VALUE;
+  private long processingTime;
+
+  FunctionContext(
+      StageNode<O> stage,
+      KeyTransaction transaction,
+      OperatorOutput<O> output,
+      CurrentEvent event,
+      RecordMetadata metadata) {
+    this.slots = new StateSlots(stage);
+    this.transaction = transaction;
+    this.output = output;
+    this.event = event;
+    this.metadata = metadata;
+  }
+
+  /** Returns the number under which checkpoints store the timers of {@code domain}. */
+  static int getDomainId(TimeDomain domain) {
+    return domain == TimeDomain.EVENT_TIME ? 0 : 1;
+  }
+
+  @Override
+  public String getKey() {
+    return transaction.getKey();
+  }
+
+  @Override
+  public <T> ValueState<T> get(ValueStateDescriptor<T> descriptor) {
+    return new WritableStates.ValueWriter<>(transaction, slots.getSlot(descriptor), descriptor);
+  }
+
+  @Override
+  public <T> ListState<T> get(ListStateDescriptor<T> descriptor) {
+    return new WritableStates.ListWriter<>(transaction, slots.getSlot(descriptor), descriptor);
+  }
+
+  @Override
+  public <K, V> MapState<K, V> get(MapStateDescriptor<K, V> descriptor) {
+    return new WritableStates.MapWriter<>(
+        transaction, slots.getSlot(descriptor), descriptor, keyScratch);
+  }
+
+  @Override
+  public void emit(O value) {
+    output.emit(requireNonNull(value, "output must not be null"), metadata);
+  }
+
+  @Override
+  public void rejectEvent(String cause) {
+    output.rejectEvent(getKey(), event.renderJson(), cause, metadata);
+  }
+
+  @Override
+  public long getTimestamp() {
+    return metadata.getTimestamp();
+  }
+
+  @Override
+  public long getWatermark() {
+    return watermark;
+  }
+
+  @Override
+  public long getProcessingTime() {
+    return processingTime;
+  }
+
+  @Override
+  public void registerTimer(TimeDomain domain, long timestamp) {
+    transaction.registerTimer(getDomainId(domain), timestamp);
+  }
+
+  @Override
+  public void deleteTimer(TimeDomain domain, long timestamp) {
+    transaction.deleteTimer(getDomainId(domain), timestamp);
+  }
+
+  void setWatermark(long watermark) {
+    this.watermark = watermark;
+  }
+
+  void setProcessingTime(long processingTime) {
+    this.processingTime = processingTime;
+  }
+}

@@ -1,0 +1,86 @@
+package io.keyflow.operators;
+
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.View;
+import io.keyflow.api.state.ListStateDescriptor;
+import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.ReadableList;
+import io.keyflow.api.state.ReadableMap;
+import io.keyflow.api.state.ReadableValue;
+import io.keyflow.api.state.StateReader;
+import io.keyflow.api.state.ValueStateDescriptor;
+import io.keyflow.state.store.KeyReader;
+import java.util.List;
+
+/**
+ * Runs a stage's view functions on validated copies of a key's state.
+ *
+ * <p>Thread ownership: one query thread.
+ */
+final class StageViewReader implements ViewReader, StateReader {
+  private final List<View<?>> views;
+  private final StateSlots slots;
+  private final KeyReader reader;
+  private final ByteWriter keyScratch = new ByteWriter();
+  private final ByteWriter json = new ByteWriter();
+
+  StageViewReader(StageNode<?> stage, KeyReader reader) {
+    this.views = stage.views();
+    this.slots = new StateSlots(stage);
+    this.reader = reader;
+  }
+
+  @Override
+  public Result readView(int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength) {
+    View<?> view = views.get(viewIndex);
+    return switch (reader.readKey(keyGroup, key, keyOffset, keyLength, () -> renderView(view))) {
+      case FOUND -> json.getPosition() > 0 ? Result.FOUND : Result.ABSENT;
+      case ABSENT -> Result.ABSENT;
+      case NOT_OWNED -> Result.NOT_OWNED;
+      case BUSY -> Result.BUSY;
+    };
+  }
+
+  @Override
+  public long getVersion() {
+    return reader.getVersion();
+  }
+
+  @Override
+  public byte[] getJsonArray() {
+    return json.getArray();
+  }
+
+  @Override
+  public int getJsonLength() {
+    return json.getPosition();
+  }
+
+  @Override
+  public String getKey() {
+    return reader.getKey();
+  }
+
+  @Override
+  public <T> ReadableValue<T> get(ValueStateDescriptor<T> descriptor) {
+    return new ReadableStates.ValueReader<>(reader, slots.getSlot(descriptor), descriptor);
+  }
+
+  @Override
+  public <T> ReadableList<T> get(ListStateDescriptor<T> descriptor) {
+    return new ReadableStates.ListReader<>(reader, slots.getSlot(descriptor), descriptor);
+  }
+
+  @Override
+  public <K, V> ReadableMap<K, V> get(MapStateDescriptor<K, V> descriptor) {
+    return new ReadableStates.MapReader<>(
+        reader, slots.getSlot(descriptor), descriptor, keyScratch);
+  }
+
+  private void renderView(View<?> view) {
+    json.reset();
+    view.renderJson(this, new JsonWriter(json));
+  }
+}

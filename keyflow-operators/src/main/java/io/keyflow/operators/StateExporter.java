@@ -1,0 +1,123 @@
+package io.keyflow.operators;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.Schema;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.evolution.StateSchema;
+import io.keyflow.api.evolution.StoredValues;
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.store.Elements;
+import io.keyflow.state.store.StoreFactory;
+import io.keyflow.state.store.StoredKey;
+import io.keyflow.state.store.StoredTimer;
+import java.util.function.Consumer;
+
+/**
+ * Renders checkpointed key groups as JSON from a stage's stored schema, without the job's classes.
+ *
+ * <pre>
+ * {"stage":"s","key":"k","version":7,"updated_at":1799370000000,"states":{"name":...}}
+ * {"stage":"s","key":"k","timer":{"domain":"EVENT_TIME","timestamp":1799370000000}}
+ * </pre>
+ *
+ * <p>A list is an array, a map is an array of {@code {"key","value"}}, and an empty state is
+ * omitted. Thread-safe.
+ */
+public final class StateExporter {
+  private final StageSchema stage;
+  private final StoreFactory stores;
+
+  public StateExporter(StageSchema stage, long hashSeed) {
+    this.stage = stage;
+    this.stores = new StoreFactory(StateLayouts.createLayout(stage, null), hashSeed);
+  }
+
+  /** Creates an empty key group, to which the caller applies the blocks, and which it closes. */
+  public DetachedKeyGroup createDetachedKeyGroup(int keyGroup) {
+    return stores.createDetachedKeyGroup(keyGroup);
+  }
+
+  /** Passes one UTF-8 JSON object, without a line break, for each key and for each timer. */
+  public void exportKeyGroup(DetachedKeyGroup keyGroup, Consumer<byte[]> consumer) {
+    stores.visitContents(
+        keyGroup,
+        key -> consumer.accept(renderKey(key)),
+        timer -> consumer.accept(renderTimer(timer)));
+  }
+
+  private byte[] renderKey(StoredKey key) {
+    JsonWriter json = beginLine(key.key());
+    json.writeName("version");
+    json.writeLong(key.version());
+    json.writeName("updated_at");
+    json.writeLong(key.timestamp());
+    json.writeName("states");
+    json.beginObject();
+    for (int slot = 0; slot < stage.states().size(); slot++) {
+      ByteReader elements = key.elementsBySlot().get(slot);
+      if (elements.hasRemaining()) {
+        renderState(stage.states().get(slot), elements, json);
+      }
+    }
+    json.endObject();
+    return endLine(json);
+  }
+
+  private byte[] renderTimer(StoredTimer timer) {
+    boolean isEventTime = timer.domain() == FunctionContext.getDomainId(TimeDomain.EVENT_TIME);
+    JsonWriter json = beginLine(timer.key());
+    json.writeName("timer");
+    json.beginObject();
+    json.writeName("domain");
+    json.writeString((isEventTime ? TimeDomain.EVENT_TIME : TimeDomain.PROCESSING_TIME).name());
+    json.writeName("timestamp");
+    json.writeLong(timer.timestamp());
+    json.endObject();
+    return endLine(json);
+  }
+
+  private JsonWriter beginLine(String key) {
+    var json = new JsonWriter(new ByteWriter());
+    json.beginObject();
+    json.writeName("stage");
+    json.writeString(stage.name());
+    json.writeName("key");
+    json.writeString(key);
+    return json;
+  }
+
+  private static byte[] endLine(JsonWriter json) {
+    json.endObject();
+    return json.getOutput().toByteArray();
+  }
+
+  private static void renderState(StateSchema state, ByteReader elements, JsonWriter json) {
+    json.writeName(state.name());
+    if (state.kind() == StateSchema.Kind.VALUE) {
+      renderElement(state.valueSchema(), elements, json);
+      return;
+    }
+    json.beginArray();
+    while (elements.hasRemaining()) {
+      json.beginElement();
+      if (state.keySchema() == null) {
+        renderElement(state.valueSchema(), elements, json);
+      } else {
+        json.beginObject();
+        json.writeName("key");
+        renderElement(state.keySchema(), elements, json);
+        json.writeName("value");
+        renderElement(state.valueSchema(), elements, json);
+        json.endObject();
+      }
+    }
+    json.endArray();
+  }
+
+  private static void renderElement(Schema schema, ByteReader elements, JsonWriter json) {
+    StoredValues.renderJson(schema, new ByteReader(Elements.readElement(elements)), json);
+  }
+}

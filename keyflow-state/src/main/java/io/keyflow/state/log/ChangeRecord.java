@@ -1,0 +1,155 @@
+package io.keyflow.state.log;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.DecodeException;
+import io.keyflow.state.memory.Memory;
+import io.keyflow.state.table.Cell;
+import io.keyflow.state.table.CellChange;
+import io.keyflow.state.table.Entry;
+import io.keyflow.state.table.EntryChange;
+import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.TableSchema;
+
+/**
+ * A reusable, decoded record of a block or an undo log. It refers to the array it was read from.
+ * Decoding and applying check everything that determines where bytes are written.
+ */
+final class ChangeRecord {
+  static final int VERSION_FLOOR_TAG = 3;
+  static final int DELETION_FLAG = 4;
+  static final int END_OF_CELLS = 0;
+
+  private final EntryChange change;
+  private int tag;
+  private long versionFloor;
+
+  ChangeRecord(TableSchema schema) {
+    change = new EntryChange(schema);
+  }
+
+  /**
+   * Reads the next record.
+   *
+   * @param isUndo whether the record's lists prepend their added elements
+   * @throws DecodeException if it is malformed
+   */
+  void readFrom(ByteReader input, boolean isUndo) {
+    tag = input.readByte();
+    if (tag == VERSION_FLOOR_TAG) {
+      versionFloor = input.readVarLong();
+      return;
+    }
+    int kind = tag & ~DELETION_FLAG;
+    if (kind < Entry.ROOT || kind > Entry.TIMER) {
+      throw new DecodeException("Unknown record tag " + tag);
+    }
+    int keyLength = input.readVarInt();
+    change.getKey().wrapBytes(kind, input.getArray(), input.skipBytes(keyLength), keyLength);
+    if (!change.getKey().isWellFormed()) {
+      throw new DecodeException("Malformed key of %d bytes with tag %d".formatted(keyLength, tag));
+    }
+    if (tag == Entry.ROOT) {
+      change.setVersionAndTimestamp(input.readVarLong(), input.readVarLong());
+    }
+    if (tag == kind) {
+      readCells(input, isUndo);
+    }
+  }
+
+  int getKeyHash() {
+    return change.getKey().getHash();
+  }
+
+  /** Applies the record, and returns the updated entry or the null address. */
+  long applyTo(KeyGroup group) {
+    if (tag == VERSION_FLOOR_TAG) {
+      group.setVersionFloor(versionFloor);
+      return Memory.NULL;
+    }
+    long entry = group.findEntry(change.getKey());
+    if ((tag & DELETION_FLAG) != 0) {
+      if (entry != Memory.NULL) {
+        group.removeEntry(entry, change.getKey());
+      }
+      return Memory.NULL;
+    }
+    checkKeptElements(entry);
+    if (entry == Memory.NULL && tag == Entry.MAP_ENTRY) {
+      ensureRootEntry(group, change.getKey().getRootKey());
+    }
+    return group.applyChange(entry, change);
+  }
+
+  private void readCells(ByteReader input, boolean isUndo) {
+    int nextSlotTag = input.readVarInt();
+    for (CellChange cellChange : change.getCells()) {
+      if (cellChange.getCell().getSlot() + 1 == nextSlotTag) {
+        readCell(input, cellChange, isUndo);
+        nextSlotTag = input.readVarInt();
+      } else {
+        cellChange.clear();
+      }
+    }
+    if (nextSlotTag != END_OF_CELLS) {
+      throw new DecodeException("The stage has no value or list state " + (nextSlotTag - 1));
+    }
+  }
+
+  private static void readCell(ByteReader input, CellChange cellChange, boolean isUndo) {
+    Cell cell = cellChange.getCell();
+    int keptCount = 0;
+    int keptLength = 0;
+    int addedCount;
+    int addedLength;
+    if (cell.isList()) {
+      keptCount = input.readVarInt();
+      keptLength = input.readVarInt();
+      addedCount = input.readVarInt();
+      addedLength = input.readVarInt();
+    } else {
+      addedLength = input.readVarInt();
+      addedCount = Math.min(addedLength, 1);
+    }
+    if (!isPlausible(keptCount, keptLength)
+        || !isPlausible(addedCount, addedLength)
+        || addedCount > cell.getMaxCount() - keptCount) {
+      throw new DecodeException(
+          "State %d cannot keep %d elements (%d bytes) and add %d (%d bytes)"
+              .formatted(cell.getSlot(), keptCount, keptLength, addedCount, addedLength));
+    }
+    cellChange.setKeptElements(isUndo, keptCount, keptLength);
+    cellChange.setAddedElements(
+        addedCount, input.getArray(), input.skipBytes(addedLength), addedLength);
+  }
+
+  private static boolean isPlausible(int elementCount, int length) {
+    return elementCount == 0 ? length == 0 : elementCount > 0 && length >= elementCount;
+  }
+
+  private void checkKeptElements(long entry) {
+    for (CellChange cellChange : change.getCells()) {
+      Cell cell = cellChange.getCell();
+      if (cellChange.isPresent()
+          && cellChange.getKeptCount() > 0
+          && (entry == Memory.NULL
+              || cellChange.getKeptCount() > cell.getCount(entry)
+              || cellChange.getKeptLength() > cell.getLength(entry))) {
+        throw new DecodeException(
+            "State %d lacks the %d elements (%d bytes) that a delta keeps"
+                .formatted(cell.getSlot(), cellChange.getKeptCount(), cellChange.getKeptLength()));
+      }
+    }
+  }
+
+  /** A block may list a map entry before its root entry, which is then created empty. */
+  private static void ensureRootEntry(KeyGroup group, EntryKey rootKey) {
+    if (group.findEntry(rootKey) == Memory.NULL) {
+      var creation = new EntryChange(group.getSchema());
+      creation
+          .getKey()
+          .wrapBytes(Entry.ROOT, rootKey.getArray(), rootKey.getOffset(), rootKey.getLength());
+      group.applyChange(Memory.NULL, creation);
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.keyflow.state.log;
+
+import io.keyflow.state.memory.SharedBytes;
+import io.keyflow.state.table.KeyGroup;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The checkpoint history of one key group: its completed blocks, the block whose checkpoint has no
+ * known outcome yet, and the deletions since that barrier.
+ *
+ * <p>Invariant (K3): a new delta starts with the records of the pending block, whose checkpoint was
+ * aborted, so it is always relative to the last completed checkpoint.
+ *
+ * <p>Thread ownership: the store's writer.
+ */
+final class CheckpointChain {
+  /**
+   * A base is replaced after 1 to 2 times this many checkpoints, so that old objects can expire.
+   */
+  static final int MIN_FORCED_BASE_AGE = 32;
+
+  /** Neighboring key groups share a forced age, so that their blocks stay in one ranged read. */
+  private static final int KEY_GROUPS_PER_AGE = 16;
+
+  private final KeyGroup group;
+  private @Nullable SegmentBuffer deletions;
+  private ChainSummary completed;
+  private @Nullable SegmentedBlock pendingBlock;
+
+  CheckpointChain(KeyGroup group, ChainSummary completed) {
+    this.group = group;
+    this.completed = completed;
+  }
+
+  KeyGroup getGroup() {
+    return group;
+  }
+
+  long getBaseCheckpointId() {
+    return completed.baseCheckpointId();
+  }
+
+  void recordDeletion(long entry) {
+    if (deletions == null) {
+      deletions = new SegmentBuffer();
+    }
+    RecordWriter.writeDeletion(deletions.getOutput(), group.getSchema(), entry);
+    deletions.endRecord();
+  }
+
+  /** Returns the estimated size of the next delta, which is 0 if no block is needed. */
+  long estimateDeltaBytes() {
+    return group.getDirtyBytes() + (pendingBlock == null ? 0 : pendingBlock.getSizeBytes());
+  }
+
+  /** Returns true if a restore of the next checkpoint would apply a delta. */
+  boolean hasDeltas() {
+    return completed.deltaBytes() + estimateDeltaBytes() > 0;
+  }
+
+  /** Returns true if the chain is too old, or too large for the key group, to be continued. */
+  boolean requiresBase(long checkpointId) {
+    if (completed.baseCheckpointId() < 0) {
+      return hasDeltas() || completed.equals(ChainSummary.UNUSABLE);
+    }
+    int maxAge = MIN_FORCED_BASE_AGE + group.getId() / KEY_GROUPS_PER_AGE % MIN_FORCED_BASE_AGE;
+    return checkpointId - completed.baseCheckpointId() >= maxAge
+        || completed.deltaBytes() + 2 * estimateDeltaBytes() > group.getEntryBytes() * 3 / 2;
+  }
+
+  SegmentedBlock encodeBase(BlockEncoder encoder) {
+    discardChanges();
+    pendingBlock = new SegmentedBlock(group, true, encoder.encodeAllEntries(group));
+    return pendingBlock;
+  }
+
+  SegmentedBlock encodeDelta(BlockEncoder encoder) {
+    var segments = new ArrayList<SharedBytes>();
+    boolean isSelfContained = false;
+    if (pendingBlock != null) {
+      isSelfContained = pendingBlock.isSelfContained();
+      segments.addAll(pendingBlock.retainSegments());
+      releasePendingBlock();
+    }
+    segments.addAll(takeDeletions());
+    if (group.getDirtyBytes() > 0) {
+      segments.addAll(encoder.encodeDirtyEntries(group));
+    }
+    pendingBlock = new SegmentedBlock(group, isSelfContained, segments);
+    return pendingBlock;
+  }
+
+  void completePendingBlock(long checkpointId) {
+    if (pendingBlock != null) {
+      completed =
+          completed.withBlock(
+              checkpointId, pendingBlock.isSelfContained(), pendingBlock.getSizeBytes());
+      releasePendingBlock();
+    }
+  }
+
+  /** Forgets everything since the last completed checkpoint. */
+  void discardChanges() {
+    releasePendingBlock();
+    takeDeletions().forEach(SharedBytes::release);
+  }
+
+  private List<SharedBytes> takeDeletions() {
+    List<SharedBytes> segments = deletions == null ? List.of() : deletions.takeSegments();
+    deletions = null;
+    return segments;
+  }
+
+  private void releasePendingBlock() {
+    if (pendingBlock != null) {
+      pendingBlock.releaseSegments();
+      pendingBlock = null;
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package io.keyflow.state.log;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.state.memory.Memory;
+import io.keyflow.state.memory.SharedBytes;
+import io.keyflow.state.table.Entry;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.Prefetcher;
+import io.keyflow.state.table.TableSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the records of undo log segments, newest first, in prefetched batches. */
+final class UndoApplier {
+  private final TableSchema schema;
+  private final IntFunction<@Nullable KeyGroup> groups;
+  private final Prefetcher prefetcher;
+  private final ByteWriter segmentCopy = new ByteWriter();
+  private final ByteReader input = new ByteReader();
+  private final List<ChangeRecord> records = new ArrayList<>();
+  private final List<KeyGroup> recordGroups = new ArrayList<>();
+
+  UndoApplier(TableSchema schema, IntFunction<@Nullable KeyGroup> groups) {
+    this.schema = schema;
+    this.groups = groups;
+    this.prefetcher = new Prefetcher(schema);
+  }
+
+  void undoSegment(SharedBytes segment) {
+    byte[] array = segmentCopy.ensureWritable(segment.getLength());
+    segment.copyTo(0, array, 0, segment.getLength());
+    input.wrap(array, 0, segment.getLength());
+    recordGroups.clear();
+    while (input.hasRemaining()) {
+      readRecord();
+    }
+    for (int end = recordGroups.size(); end > 0; end -= Prefetcher.BATCH_SIZE) {
+      undoBatch(Math.max(0, end - Prefetcher.BATCH_SIZE), end);
+    }
+  }
+
+  /** Reads one record, and skips it if its key group has been dropped. */
+  private void readRecord() {
+    KeyGroup group = groups.apply(input.readVarInt());
+    if (records.size() == recordGroups.size()) {
+      records.add(new ChangeRecord(schema));
+    }
+    records.get(recordGroups.size()).readFrom(input, true);
+    if (group != null) {
+      recordGroups.add(group);
+    }
+  }
+
+  private void undoBatch(int start, int end) {
+    for (int index = start; index < end; index++) {
+      prefetcher.addKey(recordGroups.get(index), records.get(index).getKeyHash());
+    }
+    prefetcher.prefetchKeys();
+    for (int index = end - 1; index >= start; index--) {
+      KeyGroup group = recordGroups.get(index);
+      group.getLock().beginWrite();
+      long entry = records.get(index).applyTo(group);
+      if (entry != Memory.NULL) {
+        schema.getShape(Entry.getKind(entry)).markClean(entry);
+      }
+      group.getLock().endWrite();
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.keyflow.state.memory;
+
+import static io.keyflow.state.memory.Memory.PAGE_BYTES;
+
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * Keeps the resident memory of the process near a multiple of its live state: it pre-faults free
+ * pages so that a restore or a snapshot meets no page fault, and returns the excess to the kernel.
+ * Memory that a recent checkpoint cycle needed is kept, because the next one needs it again.
+ *
+ * <p>Thread ownership: thread-safe and non-blocking. The stores' writers take turns doing the work.
+ */
+public final class ResidentReserve {
+  public static final ResidentReserve INSTANCE = new ResidentReserve();
+
+  private static final double RESIDENT_BYTES_PER_STATE_BYTE = 1.3;
+  private static final long PEAK_WINDOW_MILLIS = 12_000;
+  private static final long PREFAULT_INTERVAL_MILLIS = 20;
+  private static final int MAX_RELEASED_PAGES_PER_CALL = 16;
+
+  private final Allocator allocator = Allocator.INSTANCE;
+  private final AtomicLong stateBytes = new AtomicLong();
+  private final ReentrantLock lock = new ReentrantLock();
+  private long windowStartMillis;
+  private long lastPrefaultMillis;
+  private long previousPeakBytes;
+  private long currentPeakBytes;
+
+  private ResidentReserve() {}
+
+  /** Records a change in the live bytes of one store. */
+  public void addStateBytes(long deltaBytes) {
+    stateBytes.addAndGet(deltaBytes);
+  }
+
+  /** Moves the resident size one bounded step towards its target. */
+  public void adjustResidentSize(long nowMillis, boolean allowsPrefault) {
+    if (!lock.tryLock()) {
+      return;
+    }
+    try {
+      long targetBytes = (long) (stateBytes.get() * RESIDENT_BYTES_PER_STATE_BYTE);
+      long residentBytes = allocator.getResidentBytes();
+      long excessBytes = residentBytes - Math.max(targetBytes, updateRecentPeak(nowMillis));
+      long releaseCount = Math.min(excessBytes / PAGE_BYTES, MAX_RELEASED_PAGES_PER_CALL);
+      while (releaseCount > 0 && allocator.releasePage()) {
+        releaseCount--;
+      }
+      if (allowsPrefault
+          && residentBytes + PAGE_BYTES <= targetBytes
+          && Math.abs(nowMillis - lastPrefaultMillis) >= PREFAULT_INTERVAL_MILLIS) {
+        lastPrefaultMillis = nowMillis;
+        allocator.prefaultPage();
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private long updateRecentPeak(long nowMillis) {
+    if (Math.abs(nowMillis - windowStartMillis) >= PEAK_WINDOW_MILLIS) {
+      windowStartMillis = nowMillis;
+      previousPeakBytes = currentPeakBytes;
+      currentPeakBytes = 0;
+    }
+    currentPeakBytes = Math.max(currentPeakBytes, allocator.takePeakUsedBytes());
+    return Math.max(previousPeakBytes, currentPeakBytes);
+  }
+}

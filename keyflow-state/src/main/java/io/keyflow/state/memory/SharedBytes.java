@@ -1,0 +1,41 @@
+package io.keyflow.state.memory;
+
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** An immutable, reference-counted, off-heap byte string. Thread-safe. */
+public final class SharedBytes {
+  private final long address;
+  private final int length;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
+  /** Copies the first {@code length > 0} bytes of {@code source}. The caller owns one reference. */
+  public SharedBytes(byte[] source, int length) {
+    this.address = Allocator.INSTANCE.allocateChunk(length);
+    this.length = length;
+    Memory.putBytes(address, source, 0, length);
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  /** Copies {@code byteCount} bytes from {@code offset}. The caller must own a reference. */
+  public void copyTo(int offset, byte[] destination, int destinationOffset, int byteCount) {
+    Objects.checkFromIndexSize(offset, byteCount, length);
+    Memory.getBytes(address + offset, destination, destinationOffset, byteCount);
+    if (referenceCount.get() <= 0) {
+      throw new IllegalStateException("Read %d bytes after their release".formatted(byteCount));
+    }
+  }
+
+  public void retain() {
+    referenceCount.incrementAndGet();
+  }
+
+  public void release() {
+    if (referenceCount.decrementAndGet() == 0) {
+      Allocator.INSTANCE.freeChunk(address, length);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.keyflow.state.store;
+
+import io.keyflow.state.table.KeyGroup;
+
+/**
+ * Decides when a key group is compacted. Writes keep garbage under a quarter of the live bytes,
+ * which is cheap while entries grow; background maintenance lowers it further.
+ */
+final class Compaction {
+  private static final int URGENT_DIVISOR = 4;
+  private static final int BACKGROUND_DIVISOR = 24;
+  private static final int MIN_URGENT_GARBAGE_BYTES = 2048;
+
+  private Compaction() {}
+
+  /** Reclaims one chunk if that is urgent, and more only while garbage exceeds the live bytes. */
+  static void compactAfterWrite(KeyGroup group) {
+    if (isUrgent(group)) {
+      do {
+        group.compactOldestChunk();
+      } while (group.getGarbageBytes() > group.getEntryBytes());
+    }
+  }
+
+  static boolean isUrgent(KeyGroup group) {
+    long garbageBytes = group.getGarbageBytes();
+    return garbageBytes * URGENT_DIVISOR > group.getEntryBytes()
+        && garbageBytes > MIN_URGENT_GARBAGE_BYTES;
+  }
+
+  static boolean isWorthwhile(KeyGroup group) {
+    return group.getGarbageBytes() * BACKGROUND_DIVISOR > group.getEntryBytes();
+  }
+}

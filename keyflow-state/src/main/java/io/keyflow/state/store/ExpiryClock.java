@@ -1,0 +1,39 @@
+package io.keyflow.state.store;
+
+import io.keyflow.state.StateLayout;
+
+/**
+ * The source time of a store, and the TTL rule that runs on it (K6).
+ *
+ * <p>Thread ownership: the writer sets the time; any thread reads it.
+ */
+final class ExpiryClock {
+  private final long ttlMillis;
+  private volatile long sourceTimeMillis = Long.MIN_VALUE;
+
+  ExpiryClock(StateLayout layout) {
+    ttlMillis = layout.ttlMillis();
+  }
+
+  long getSourceTime() {
+    return sourceTimeMillis;
+  }
+
+  void setSourceTime(long sourceTimeMillis) {
+    this.sourceTimeMillis = sourceTimeMillis;
+  }
+
+  /** Returns true if a key whose last change has {@code timestamp} has expired. */
+  boolean isExpired(long timestamp) {
+    long now = sourceTimeMillis;
+    return ttlMillis != StateLayout.NO_TTL && now > timestamp && now - timestamp >= ttlMillis;
+  }
+
+  /**
+   * Returns the timestamp of a change. A record with an old timestamp does not shorten a key's
+   * life. A store without TTL keeps timestamps too, so that an upgrade can add a TTL.
+   */
+  long getChangeTimestamp(long previousTimestamp, long recordTimestamp) {
+    return Math.max(Math.max(previousTimestamp, recordTimestamp), sourceTimeMillis);
+  }
+}

@@ -1,0 +1,43 @@
+package io.keyflow.state.store;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.state.table.Entry;
+import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.TableSchema;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+
+/** Lists the logical contents of a key group that no other thread changes. */
+final class KeyGroupContents {
+  private KeyGroupContents() {}
+
+  static void visitContents(
+      KeyGroup group, Consumer<StoredKey> keyConsumer, Consumer<StoredTimer> timerConsumer) {
+    var key = new EntryKey(group.getSchema());
+    group.forEachEntry(
+        entry -> {
+          key.loadFromEntry(entry);
+          if (key.getKind() == Entry.ROOT) {
+            keyConsumer.accept(copyKey(group.getSchema(), entry, key));
+          } else if (key.getKind() == Entry.TIMER) {
+            timerConsumer.accept(
+                new StoredTimer(
+                    key.getRootKey().decodeText(), key.getNamespace(), key.getTimerTimestamp()));
+          }
+        });
+  }
+
+  private static StoredKey copyKey(TableSchema schema, long entry, EntryKey key) {
+    var copier = new EntryCopier(schema, length -> length);
+    var elementsBySlot = new ArrayList<ByteReader>();
+    for (int slot = 0; slot < schema.getLayout().slots().size(); slot++) {
+      var elements = new ByteWriter();
+      copier.copySlot(slot, entry, key, elements);
+      elementsBySlot.add(new ByteReader().wrap(elements.getArray(), 0, elements.getPosition()));
+    }
+    return new StoredKey(
+        key.decodeText(), Entry.getVersion(entry), Entry.getTimestamp(entry), elementsBySlot);
+  }
+}

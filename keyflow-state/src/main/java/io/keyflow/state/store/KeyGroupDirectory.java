@@ -1,0 +1,53 @@
+package io.keyflow.state.store;
+
+import io.keyflow.state.table.KeyGroup;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The key groups that a store holds.
+ *
+ * <p>Thread ownership: the store's writer, except that any thread may call {@link #findGroup}.
+ */
+final class KeyGroupDirectory {
+  private final AtomicReferenceArray<@Nullable KeyGroup> groups;
+  private final BitSet ids = new BitSet();
+
+  KeyGroupDirectory(int keyGroupCount) {
+    groups = new AtomicReferenceArray<>(keyGroupCount);
+  }
+
+  @Nullable KeyGroup findGroup(int id) {
+    return groups.getAcquire(id);
+  }
+
+  KeyGroup getGroup(int id) {
+    KeyGroup group = groups.getPlain(id);
+    if (group == null) {
+      throw new IllegalStateException("The store does not hold key group " + id);
+    }
+    return group;
+  }
+
+  /** Returns the key group with the lowest ID that is at least {@code minId}, if any. */
+  @Nullable KeyGroup findNextGroup(int minId) {
+    int id = ids.nextSetBit(minId);
+    return id < 0 ? null : getGroup(id);
+  }
+
+  List<KeyGroup> listGroups() {
+    return ids.stream().mapToObj(this::getGroup).toList();
+  }
+
+  void addGroup(KeyGroup group) {
+    ids.set(group.getId());
+    groups.set(group.getId(), group);
+  }
+
+  void removeGroup(KeyGroup group) {
+    ids.clear(group.getId());
+    groups.set(group.getId(), null);
+  }
+}

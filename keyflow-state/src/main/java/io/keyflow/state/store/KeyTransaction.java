@@ -1,0 +1,292 @@
+package io.keyflow.state.store;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codec;
+import io.keyflow.state.StateLimitException;
+import io.keyflow.state.log.ChangeTracker;
+import io.keyflow.state.memory.Memory;
+import io.keyflow.state.table.CellChange;
+import io.keyflow.state.table.Entry;
+import io.keyflow.state.table.EntryChange;
+import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.EntryShape;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.SequenceLock;
+import io.keyflow.state.table.TableSchema;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The reads and writes of one event on one key. Writes are buffered until {@link #commit}, so user
+ * code never runs inside a write section, and an event that throws changes nothing (K1). A key
+ * whose states all become empty is removed.
+ *
+ * <p>Thread ownership: the store's writer, which reuses one instance.
+ */
+public final class KeyTransaction implements KeyState {
+  private record TimerWrite(int domain, long timestamp, boolean isRegistered) {}
+
+  private final TableSchema schema;
+  private final ChangeTracker tracker;
+  private final ExpiryClock clock;
+  private final TimerIndex timerIndex;
+  private final ChildWriter childWriter;
+  private final EntryCopier copier;
+  private final EntryChange change;
+  private final EntryKey key;
+  private final EntryKey mapEntryKey;
+  private final PendingCell[] cells;
+  private final PendingMap[] maps;
+  private final List<TimerWrite> timerWrites = new ArrayList<>();
+  private final ByteWriter scratch = new ByteWriter();
+  private final ByteReader result = new ByteReader();
+  private KeyGroup group;
+  private long entry;
+  private boolean hasStateWrites;
+  private long childWriteBytes;
+
+  KeyTransaction(
+      TableSchema schema, ChangeTracker tracker, ExpiryClock clock, TimerIndex timerIndex) {
+    this.schema = schema;
+    this.tracker = tracker;
+    this.clock = clock;
+    this.timerIndex = timerIndex;
+    childWriter = new ChildWriter(schema, tracker);
+    copier = new EntryCopier(schema, length -> length);
+    change = new EntryChange(schema);
+    key = change.getKey();
+    mapEntryKey = new EntryKey(schema);
+    EntryShape shape = schema.getShape(Entry.ROOT);
+    cells = Arrays.stream(shape.getCells()).map(PendingCell::new).toArray(PendingCell[]::new);
+    maps = Arrays.stream(shape.getMapFields()).map(PendingMap::new).toArray(PendingMap[]::new);
+    group = new KeyGroup(0, schema);
+  }
+
+  @Override
+  public String getKey() {
+    return key.decodeText();
+  }
+
+  @Override
+  public ByteReader readElements(int slot) {
+    return getCell(slot).readResult(entry, copier, scratch, result);
+  }
+
+  @Override
+  public int getElementCount(int slot) {
+    return getCell(slot).getResultCount(entry);
+  }
+
+  @Override
+  public ByteReader readMapValue(int slot, byte[] mapKey) {
+    byte[] element = getMap(slot).findWrite(mapKey);
+    if (element != null) {
+      return result.wrap(element, 0, element.length);
+    }
+    scratch.reset();
+    copier.copyCell(schema.getMapValueCell(), findMapEntry(slot, mapKey), scratch);
+    return result.wrap(scratch.getArray(), 0, scratch.getPosition());
+  }
+
+  @Override
+  public int getMapSize(int slot) {
+    return getMap(slot).getResultSize(entry);
+  }
+
+  @Override
+  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps exactly one whole map key.
+  public ByteReader readMapEntries(int slot) {
+    PendingMap map = getMap(slot);
+    var output = new ByteWriter();
+    if (!map.isCleared()) {
+      copier.copyMap(slot, entry, key, map.getWrites().keySet(), output);
+    }
+    map.getWrites()
+        .forEach(
+            (mapKey, element) -> {
+              if (element.length > 0) {
+                Elements.writeElement(output, mapKey.array(), 0, mapKey.limit());
+                output.writeBytes(element);
+              }
+            });
+    return new ByteReader().wrap(output.getArray(), 0, output.getPosition());
+  }
+
+  /** Appends to a list, or replaces a value. */
+  public <T> void addElement(int slot, Codec<T> codec, T value) {
+    getCell(slot).addElement(codec, value);
+    hasStateWrites = true;
+  }
+
+  public void clearElements(int slot) {
+    getCell(slot).clearElements();
+    hasStateWrites = true;
+  }
+
+  /** Sets a map entry. The transaction keeps {@code mapKey}. */
+  public <V> void putMapEntry(int slot, byte[] mapKey, Codec<V> codec, V value) {
+    scratch.reset();
+    Elements.encodeElement(scratch, codec, value);
+    writeMapEntry(slot, mapKey, scratch.toByteArray());
+    childWriteBytes += mapKey.length + scratch.getPosition();
+  }
+
+  public void removeMapEntry(int slot, byte[] mapKey) {
+    writeMapEntry(slot, mapKey, PendingMap.REMOVED);
+  }
+
+  public void clearMap(int slot) {
+    getMap(slot).clearEntries();
+    hasStateWrites = true;
+  }
+
+  /** Adds a timer in time domain 0 or 1, unless the key already has it. */
+  public void registerTimer(int domain, long timestamp) {
+    timerWrites.add(new TimerWrite(domain, timestamp, true));
+    childWriteBytes += Long.BYTES;
+  }
+
+  public void deleteTimer(int domain, long timestamp) {
+    timerWrites.add(new TimerWrite(domain, timestamp, false));
+  }
+
+  /**
+   * Applies all writes in one write section and ends the transaction.
+   *
+   * @param sourceTimestamp the source time of the event, from which the key's TTL runs
+   * @throws StateLimitException if the key group would exceed its size limit; nothing is applied
+   */
+  public void commit(long sourceTimestamp) {
+    if (!hasStateWrites && timerWrites.isEmpty()) {
+      return;
+    }
+    boolean hasState = prepareChange(sourceTimestamp);
+    SequenceLock lock = group.getLock();
+    lock.beginWrite();
+    if (hasStateWrites) {
+      writeState(hasState);
+    }
+    if (!timerWrites.isEmpty()) {
+      writeTimers();
+    }
+    lock.endWrite();
+    Compaction.compactAfterWrite(group);
+  }
+
+  /** Starts a transaction, and discards the uncommitted writes of the previous one. */
+  void begin(KeyGroup keyGroup, byte[] array, int offset, int length, int hash) {
+    discardWrites();
+    group = keyGroup;
+    key.wrapHashedBytes(Entry.ROOT, array, offset, length, hash);
+    entry = keyGroup.findEntry(key);
+    if (entry != Memory.NULL && clock.isExpired(Entry.getTimestamp(entry))) {
+      removeExpiredKey();
+    }
+  }
+
+  private void removeExpiredKey() {
+    for (PendingMap map : maps) {
+      map.clearEntries();
+    }
+    group.getLock().beginWrite();
+    writeState(false);
+    group.getLock().endWrite();
+    discardWrites();
+  }
+
+  private void discardWrites() {
+    for (PendingCell cell : cells) {
+      cell.reset();
+    }
+    for (PendingMap map : maps) {
+      map.reset();
+    }
+    timerWrites.clear();
+    hasStateWrites = false;
+    childWriteBytes = 0;
+  }
+
+  /** Does the work that needs no write section. Returns true if the key will have any state. */
+  private boolean prepareChange(long sourceTimestamp) {
+    boolean hasState = false;
+    long addedBytes = childWriteBytes;
+    CellChange[] cellChanges = change.getCells();
+    for (int index = 0; index < cells.length; index++) {
+      CellChange cellChange = cellChanges[index];
+      cells[index].fillChange(entry, cellChange);
+      hasState |= cellChange.getLengthAfter(entry) > 0;
+      addedBytes += cellChange.isPresent() ? cellChange.getAddedLength() : 0;
+    }
+    int maxCreatedCount = timerWrites.size();
+    for (PendingMap map : maps) {
+      hasState |= map.getResultSize(entry) > 0;
+      maxCreatedCount += map.getWrites().size();
+    }
+    if (addedBytes > 0 && group.getEntryBytes() + addedBytes > KeyGroup.MAX_LIVE_BYTES) {
+      throw new StateLimitException(group.getId(), KeyGroup.MAX_LIVE_BYTES);
+    }
+    if (entry == Memory.NULL) {
+      maxCreatedCount++;
+      change.setVersionAndTimestamp(
+          group.getVersionFloor() + 1, clock.getChangeTimestamp(0, sourceTimestamp));
+    } else {
+      change.setVersionAndTimestamp(
+          Entry.getVersion(entry) + 1,
+          clock.getChangeTimestamp(Entry.getTimestamp(entry), sourceTimestamp));
+    }
+    group.reserveEntries(maxCreatedCount);
+    return hasState;
+  }
+
+  /** The root entry is created before its map entries and removed after them. */
+  private void writeState(boolean hasState) {
+    if (hasState) {
+      entry = tracker.updateEntry(group, entry, change);
+    } else if (entry == Memory.NULL) {
+      return;
+    }
+    for (PendingMap map : maps) {
+      childWriter.writeMap(group, entry, key, map);
+    }
+    if (!hasState) {
+      tracker.deleteEntry(group, entry, change);
+      entry = Memory.NULL;
+    }
+  }
+
+  private void writeTimers() {
+    for (TimerWrite write : timerWrites) {
+      childWriter.writeTimer(group, key, write.domain, write.timestamp, write.isRegistered);
+    }
+    timerIndex.updateKeyGroup(group);
+  }
+
+  private void writeMapEntry(int slot, byte[] mapKey, byte[] element) {
+    if (mapKey.length > EntryKey.MAX_SUFFIX_BYTES) {
+      throw new IllegalArgumentException(
+          "The map key has %d bytes; the limit is %d"
+              .formatted(mapKey.length, EntryKey.MAX_SUFFIX_BYTES));
+    }
+    PendingMap map = getMap(slot);
+    byte[] previous = map.findWrite(mapKey);
+    boolean keyExists =
+        previous == null ? findMapEntry(slot, mapKey) != Memory.NULL : previous.length > 0;
+    map.putWrite(mapKey, element, keyExists);
+    hasStateWrites = true;
+  }
+
+  private long findMapEntry(int slot, byte[] mapKey) {
+    mapEntryKey.setMapEntry(key, slot, mapKey);
+    return group.findEntry(mapEntryKey);
+  }
+
+  private PendingCell getCell(int slot) {
+    return cells[schema.getFieldIndex(slot)];
+  }
+
+  private PendingMap getMap(int slot) {
+    return maps[schema.getFieldIndex(slot)];
+  }
+}

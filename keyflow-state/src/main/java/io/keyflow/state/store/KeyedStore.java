@@ -1,0 +1,205 @@
+package io.keyflow.state.store;
+
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.SnapshotMode;
+import io.keyflow.state.StateSnapshot;
+import io.keyflow.state.StateStatistics;
+import io.keyflow.state.log.ChangeTracker;
+import io.keyflow.state.log.Snapshotter;
+import io.keyflow.state.log.UndoLog;
+import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.Prefetcher;
+import io.keyflow.state.table.TableSchema;
+import java.util.BitSet;
+import java.util.Objects;
+
+/**
+ * The state of one stage for the key groups of one task.
+ *
+ * <p>Thread ownership: one writer thread, except for {@link #createReader}. The writer calls no
+ * other method between the start and the commit of a transaction.
+ */
+public final class KeyedStore implements AutoCloseable {
+  /** The most keys that {@link #addPrefetchKey} accepts before {@link #prefetchKeys}. */
+  public static final int PREFETCH_BATCH_SIZE = Prefetcher.BATCH_SIZE;
+
+  /** The timestamp of the first timer when there is none. A timer at this time never fires. */
+  public static final long NO_TIMER = TimerIndex.NO_TIMER;
+
+  private static final int STATE_BYTES_PER_UNDO_BYTE = 2;
+
+  private final TableSchema schema;
+  private final long minUndoLimitBytes;
+  private final KeyGroupDirectory directory = new KeyGroupDirectory(StoreFactory.KEY_GROUP_LIMIT);
+  private final TimerIndex timerIndex = new TimerIndex(StoreFactory.KEY_GROUP_LIMIT);
+  private final BitSet droppedWithUndoRecords = new BitSet();
+  private final UndoLog undoLog;
+  private final Snapshotter snapshotter;
+  private final ExpiryClock clock;
+  private final KeyTransaction transaction;
+  private final Maintenance maintenance;
+  private final Prefetcher prefetcher;
+  private final EntryKey timerKey;
+
+  KeyedStore(TableSchema schema, long minUndoLimitBytes) {
+    this.schema = schema;
+    this.minUndoLimitBytes = minUndoLimitBytes;
+    undoLog = new UndoLog(schema, minUndoLimitBytes);
+    snapshotter = new Snapshotter(schema);
+    clock = new ExpiryClock(schema.getLayout());
+    transaction =
+        new KeyTransaction(
+            schema, new ChangeTracker(schema, undoLog, snapshotter), clock, timerIndex);
+    maintenance = new Maintenance(schema, directory, clock, transaction);
+    prefetcher = new Prefetcher(schema);
+    timerKey = new EntryKey(schema);
+  }
+
+  public int computeKeyHash(byte[] array, int offset, int length) {
+    return EntryKey.computeHash(schema, array, offset, length);
+  }
+
+  /** Announces a key on which a transaction will soon begin. */
+  public void addPrefetchKey(int keyGroup, int keyHash) {
+    prefetcher.addKey(directory.getGroup(keyGroup), keyHash);
+  }
+
+  /** Loads the announced keys into the cache, overlapping their misses. */
+  public void prefetchKeys() {
+    prefetcher.prefetchKeys();
+  }
+
+  /** Returns the instance that every transaction of this store uses. */
+  public KeyTransaction getTransaction() {
+    return transaction;
+  }
+
+  /** Begins a transaction on a key of at most 65,535 bytes, which must not change until it ends. */
+  public void beginTransaction(int keyGroup, byte[] array, int offset, int length, int keyHash) {
+    Objects.checkIndex(length, EntryKey.MAX_ROOT_KEY_BYTES + 1);
+    transaction.begin(directory.getGroup(keyGroup), array, offset, length, keyHash);
+  }
+
+  /** Returns the timestamp of the earliest timer of a time domain, or {@link #NO_TIMER}. */
+  public long getFirstTimerTimestamp(int domain) {
+    return timerIndex.getFirstTimestamp(domain);
+  }
+
+  /**
+   * Begins a transaction that deletes the earliest timer, which must exist, on that timer's key.
+   */
+  public void beginTimerTransaction(int domain) {
+    KeyGroup group = directory.getGroup(timerIndex.findFirstKeyGroup(domain));
+    timerKey.loadFromEntry(group.getFirstTimerEntry(domain));
+    EntryKey key = timerKey.getRootKey();
+    transaction.begin(group, key.getArray(), key.getOffset(), key.getLength(), key.getHash());
+    transaction.deleteTimer(domain, timerKey.getTimerTimestamp());
+  }
+
+  public long getSourceTime() {
+    return clock.getSourceTime();
+  }
+
+  public void advanceSourceTime(long sourceTimeMillis) {
+    clock.setSourceTime(Math.max(clock.getSourceTime(), sourceTimeMillis));
+  }
+
+  /** Runs a bounded step of background work, and returns true if more remains. */
+  public boolean runMaintenance(long nowMillis) {
+    undoLog.setLimitBytes(
+        Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_UNDO_BYTE));
+    return maintenance.runStep(nowMillis);
+  }
+
+  /** Captures the state. Every checkpoint between the two IDs must be aborted for good. */
+  public StateSnapshot takeSnapshot(long checkpointId, long baseCheckpointId, SnapshotMode mode) {
+    completeCheckpoint(baseCheckpointId);
+    undoLog.startGeneration(checkpointId);
+    return snapshotter.takeSnapshot(checkpointId, baseCheckpointId, mode);
+  }
+
+  /** Frees what a rollback to an earlier checkpoint needs, if the last snapshot has this ID. */
+  public void completeCheckpoint(long checkpointId) {
+    if (snapshotter.completeCheckpoint(checkpointId)) {
+      undoLog.discardBefore(checkpointId);
+    }
+  }
+
+  /** Returns to a completed checkpoint, or drops every key group and returns false (K2). */
+  public boolean rollBack(long checkpointId) {
+    boolean isRolledBack = undoLog.rollBack(checkpointId, directory::findGroup);
+    directory.listGroups().forEach(isRolledBack ? timerIndex::updateKeyGroup : this::freeGroup);
+    droppedWithUndoRecords.clear();
+    snapshotter.resetTo(checkpointId);
+    undoLog.startGeneration(checkpointId);
+    clock.setSourceTime(Long.MIN_VALUE);
+    maintenance.resetAfterRollback();
+    return isRolledBack;
+  }
+
+  /**
+   * Takes over a key group that holds the checkpoint of the last {@link #rollBack}, before the next
+   * snapshot. It replaces a key group with the same ID.
+   */
+  public void adoptKeyGroup(DetachedKeyGroup detached) {
+    RestoredKeyGroup restored = RestoredKeyGroup.resolveKeyGroup(detached, schema);
+    KeyGroup group = restored.takeGroup();
+    dropKeyGroup(group.getId());
+    if (droppedWithUndoRecords.get(group.getId())) {
+      // Those records would be applied to the new contents.
+      undoLog.clear();
+    }
+    snapshotter.addKeyGroup(group, restored.getChain());
+    timerIndex.updateKeyGroup(group);
+    directory.addGroup(group);
+  }
+
+  public void dropKeyGroup(int keyGroup) {
+    KeyGroup group = directory.findGroup(keyGroup);
+    if (group != null) {
+      droppedWithUndoRecords.set(keyGroup, undoLog.getSizeBytes() > 0);
+      freeGroup(group);
+    }
+  }
+
+  public boolean hasKeyGroup(int keyGroup) {
+    return directory.findGroup(keyGroup) != null;
+  }
+
+  public StateStatistics getStatistics() {
+    long keyCount = 0;
+    long timerCount = 0;
+    long stateBytes = 0;
+    long allocatedBytes = 0;
+    for (KeyGroup group : directory.listGroups()) {
+      keyCount += group.getKeyCount();
+      timerCount += group.getTimerCount(0) + group.getTimerCount(1);
+      stateBytes += group.getEntryBytes() + group.getIndexBytes();
+      allocatedBytes += group.getAllocatedBytes();
+    }
+    return new StateStatistics(
+        keyCount, timerCount, stateBytes, allocatedBytes, undoLog.getSizeBytes());
+  }
+
+  /** Creates a reader for one other thread. Any thread may call this. */
+  public KeyReader createReader() {
+    return new KeyReader(schema, directory::findGroup, clock);
+  }
+
+  @Override
+  public void close() {
+    directory.listGroups().forEach(this::freeGroup);
+    undoLog.clear();
+    maintenance.close();
+  }
+
+  private void freeGroup(KeyGroup group) {
+    directory.removeGroup(group);
+    // The section is never closed, so a reader that still has the group retries and misses it.
+    group.getLock().beginWrite();
+    group.clear();
+    snapshotter.removeKeyGroup(group);
+    timerIndex.updateKeyGroup(group);
+  }
+}

@@ -1,0 +1,169 @@
+package io.keyflow.state.store;
+
+import io.keyflow.state.StateLayout;
+import io.keyflow.state.memory.ResidentReserve;
+import io.keyflow.state.table.Entry;
+import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.TableSchema;
+
+/**
+ * The background work of a store, in bounded steps. Each round visits every key group, removes its
+ * expired keys, compacts it and measures it. Reads and writes already treat an expired key as
+ * absent, so the timing of a round affects memory only.
+ *
+ * <p>Thread ownership: the store's writer.
+ */
+final class Maintenance {
+  private static final long ROUND_INTERVAL_MILLIS = 250;
+  private static final long RESERVE_INTERVAL_MILLIS = 20;
+
+  /** Pre-faulting waits this long after a rollback, because the replay needs the processor. */
+  private static final long PREFAULT_DELAY_MILLIS = 5_000;
+
+  private static final long STEP_BUDGET_BYTES = 2 << 20;
+  private static final long ROUND_COMPACTION_BUDGET_BYTES = 48 << 20;
+
+  /** The cost of inspecting one entry or key group, as a number of copied bytes. */
+  private static final long VISIT_COST_BYTES = 512;
+
+  /** Bounds both the cost of the sweeps and the share of memory that expired keys hold. */
+  private static final int MAX_SWEEPS_PER_TTL = 64;
+
+  private static final int NO_ROUND = -1;
+
+  private final StateLayout layout;
+  private final KeyGroupDirectory directory;
+  private final ExpiryClock clock;
+  private final KeyTransaction transaction;
+  private final EntryKey expiredKey;
+  private int nextKeyGroup = NO_ROUND;
+  private boolean isSweeping;
+  private long lastSweepSourceTime;
+  private long lastRoundMillis;
+  private long lastReserveMillis;
+  private long prefaultDelayMillis;
+  private long compactionBudgetBytes;
+  private long roundStateBytes;
+  private long stateBytes;
+
+  Maintenance(
+      TableSchema schema,
+      KeyGroupDirectory directory,
+      ExpiryClock clock,
+      KeyTransaction transaction) {
+    this.layout = schema.getLayout();
+    this.directory = directory;
+    this.clock = clock;
+    this.transaction = transaction;
+    this.expiredKey = new EntryKey(schema);
+  }
+
+  /** Runs one step, and returns true if the round is not finished. */
+  boolean runStep(long nowMillis) {
+    adjustReserve(nowMillis);
+    if (nextKeyGroup == NO_ROUND && !tryStartRound(nowMillis)) {
+      return false;
+    }
+    for (long costBytes = 0; costBytes < STEP_BUDGET_BYTES; ) {
+      KeyGroup group = directory.findNextGroup(nextKeyGroup);
+      if (group == null) {
+        nextKeyGroup = NO_ROUND;
+        publishStateBytes(roundStateBytes);
+        return isSweepDue();
+      }
+      costBytes += maintainKeyGroup(group);
+    }
+    return true;
+  }
+
+  /** Returns the live bytes that the last round measured. */
+  long getStateBytes() {
+    return stateBytes;
+  }
+
+  void resetAfterRollback() {
+    lastSweepSourceTime = 0;
+    prefaultDelayMillis = PREFAULT_DELAY_MILLIS;
+  }
+
+  void close() {
+    publishStateBytes(0);
+  }
+
+  private boolean tryStartRound(long nowMillis) {
+    isSweeping = isSweepDue();
+    if (isSweeping) {
+      lastSweepSourceTime = clock.getSourceTime();
+    } else if (Math.abs(nowMillis - lastRoundMillis) < ROUND_INTERVAL_MILLIS) {
+      return false;
+    }
+    lastRoundMillis = nowMillis;
+    nextKeyGroup = 0;
+    roundStateBytes = 0;
+    compactionBudgetBytes = ROUND_COMPACTION_BUDGET_BYTES;
+    return true;
+  }
+
+  private boolean isSweepDue() {
+    long sourceTime = clock.getSourceTime();
+    return layout.hasTtl()
+        && sourceTime > lastSweepSourceTime
+        && sourceTime - lastSweepSourceTime >= layout.ttlMillis() / MAX_SWEEPS_PER_TTL;
+  }
+
+  /** Does the next unit of work on a key group, or moves past it. Returns the cost in bytes. */
+  private long maintainKeyGroup(KeyGroup group) {
+    if (isSweeping && clock.isExpired(group.getOldestTimestamp())) {
+      long costBytes = group.getEntryCount() * VISIT_COST_BYTES;
+      removeExpiredKeys(group);
+      return costBytes;
+    }
+    if (Compaction.isUrgent(group)
+        || (compactionBudgetBytes > 0 && Compaction.isWorthwhile(group))) {
+      long entryCount = group.getEntryCount();
+      long allocatedBytes = group.getAllocatedBytes();
+      long chunkBytes = group.compactOldestChunk();
+      long costBytes =
+          chunkBytes + (1 + entryCount * chunkBytes / allocatedBytes) * VISIT_COST_BYTES;
+      compactionBudgetBytes -= costBytes;
+      return costBytes;
+    }
+    roundStateBytes += group.getEntryBytes() + group.getIndexBytes();
+    nextKeyGroup = group.getId() + 1;
+    return VISIT_COST_BYTES;
+  }
+
+  private void removeExpiredKeys(KeyGroup group) {
+    group.setOldestTimestamp(Long.MAX_VALUE);
+    group.forEachEntry(
+        entry -> {
+          if (Entry.getKind(entry) != Entry.ROOT) {
+            return;
+          }
+          long timestamp = Entry.getTimestamp(entry);
+          if (clock.isExpired(timestamp)) {
+            // Starting a transaction on an expired key removes it.
+            expiredKey.loadFromEntry(entry);
+            transaction.begin(
+                group, expiredKey.getArray(), 0, expiredKey.getLength(), expiredKey.getHash());
+          } else {
+            group.setOldestTimestamp(Math.min(group.getOldestTimestamp(), timestamp));
+          }
+        });
+  }
+
+  private void adjustReserve(long nowMillis) {
+    long elapsedMillis = Math.abs(nowMillis - lastReserveMillis);
+    if (elapsedMillis >= RESERVE_INTERVAL_MILLIS) {
+      lastReserveMillis = nowMillis;
+      prefaultDelayMillis = Math.max(0, prefaultDelayMillis - elapsedMillis);
+      ResidentReserve.INSTANCE.adjustResidentSize(nowMillis, prefaultDelayMillis == 0);
+    }
+  }
+
+  private void publishStateBytes(long measuredBytes) {
+    ResidentReserve.INSTANCE.addStateBytes(measuredBytes - stateBytes);
+    stateBytes = measuredBytes;
+  }
+}

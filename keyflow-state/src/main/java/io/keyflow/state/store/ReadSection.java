@@ -1,0 +1,152 @@
+package io.keyflow.state.store;
+
+import io.keyflow.state.memory.Memory;
+import io.keyflow.state.table.Entry;
+import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.SequenceLock;
+import io.keyflow.state.table.TableSchema;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locates one key and runs copying code under its key group's sequence lock, with retries (K1).
+ *
+ * <p>Thread ownership: one reader thread.
+ */
+final class ReadSection {
+  /** How {@link #runCopy} ended. */
+  enum Outcome {
+    VALID,
+    NOT_OWNED,
+    BUSY
+  }
+
+  private static final int OPTIMISTIC_ATTEMPTS = 2;
+  private static final int SPINNING_ATTEMPTS = 256;
+  private static final int MAX_ATTEMPTS = 20_000;
+
+  private final IntFunction<@Nullable KeyGroup> groups;
+  private final ExpiryClock clock;
+  private final EntryKey key;
+  private KeyGroup group;
+  private int keyGroupId;
+  private long stamp;
+  private long entry;
+  private long version;
+  private boolean isPausingWriter;
+
+  ReadSection(TableSchema schema, IntFunction<@Nullable KeyGroup> groups, ExpiryClock clock) {
+    this.groups = groups;
+    this.clock = clock;
+    this.key = new EntryKey(schema);
+    this.group = new KeyGroup(0, schema);
+  }
+
+  void selectKey(int keyGroup, byte[] array, int offset, int length) {
+    keyGroupId = keyGroup;
+    key.wrapBytes(Entry.ROOT, array, offset, length);
+  }
+
+  /**
+   * Runs {@code copy} until it has run without a concurrent write. It may see arbitrary bytes, and
+   * must pass each length through {@link #validateLength}.
+   */
+  Outcome runCopy(Runnable copy) {
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      KeyGroup currentGroup = groups.apply(keyGroupId);
+      if (currentGroup == null) {
+        return Outcome.NOT_OWNED;
+      }
+      group = currentGroup;
+      if (isPausingWriter || attempt >= OPTIMISTIC_ATTEMPTS) {
+        pauseWriter();
+      }
+      if (tryCopy(copy)) {
+        return Outcome.VALID;
+      }
+      backOff(attempt);
+    }
+    return Outcome.BUSY;
+  }
+
+  /** Returns {@code length} if everything read so far is valid, and otherwise ends the attempt. */
+  int validateLength(int length) {
+    if (!group.getLock().isReadValid(stamp)) {
+      throw new ReadConflictException();
+    }
+    if (isPausingWriter) {
+      group.getLock().requestPause(length);
+    }
+    return length;
+  }
+
+  void pauseWriter() {
+    isPausingWriter = true;
+    group.getLock().requestPause(0);
+  }
+
+  void resumeWriter() {
+    if (isPausingWriter) {
+      isPausingWriter = false;
+      group.getLock().cancelPause();
+    }
+  }
+
+  EntryKey getKey() {
+    return key;
+  }
+
+  KeyGroup getGroup() {
+    return group;
+  }
+
+  /** Returns the root entry, or the null address if the key is absent or has expired. */
+  long getEntry() {
+    return entry;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  private boolean tryCopy(Runnable copy) {
+    SequenceLock lock = group.getLock();
+    stamp = lock.beginRead();
+    if (!lock.isReadValid(stamp)) {
+      return false;
+    }
+    try {
+      locateKey();
+      copy.run();
+    } catch (ReadConflictException | IndexOutOfBoundsException e) {
+      if (lock.isReadValid(stamp)) {
+        throw e;
+      }
+    }
+    return lock.isReadValid(stamp);
+  }
+
+  private void locateKey() {
+    entry = group.findEntry(key);
+    if (entry == Memory.NULL) {
+      version = group.getVersionFloor();
+    } else if (clock.isExpired(Entry.getTimestamp(entry))) {
+      // The removal will raise the version floor to at least this value.
+      version = Entry.getVersion(entry) + 1;
+      entry = Memory.NULL;
+    } else {
+      version = Entry.getVersion(entry);
+    }
+  }
+
+  /** A section that stays open suggests that the writer is waiting for this processor. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private static void backOff(int attempt) {
+    if (attempt < SPINNING_ATTEMPTS) {
+      Thread.onSpinWait();
+    } else {
+      Thread.yield();
+    }
+  }
+}

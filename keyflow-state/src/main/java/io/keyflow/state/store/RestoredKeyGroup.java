@@ -1,0 +1,84 @@
+package io.keyflow.state.store;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.log.BlockLoader;
+import io.keyflow.state.log.ChainSummary;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.TableSchema;
+
+/** The {@link DetachedKeyGroup} that a {@link StoreFactory} creates and its stores adopt. */
+final class RestoredKeyGroup implements DetachedKeyGroup {
+  private final StoreFactory factory;
+  private final KeyGroup group;
+  private ChainSummary chain = ChainSummary.EMPTY;
+  private boolean ownsGroup = true;
+
+  RestoredKeyGroup(StoreFactory factory, int keyGroup) {
+    this.factory = factory;
+    this.group = new KeyGroup(keyGroup, factory.getSchema());
+  }
+
+  @Override
+  public int getKeyGroup() {
+    return group.getId();
+  }
+
+  @Override
+  public void applyBlock(long checkpointId, byte[] block, int offset, int length) {
+    BlockLoader loader = factory.takeLoader();
+    chain =
+        loader.loadBlock(
+            getGroup(), chain, checkpointId, new ByteReader().wrap(block, offset, length));
+    factory.returnLoader(loader);
+    while (Compaction.isUrgent(group)) {
+      group.compactOldestChunk();
+    }
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return ownsGroup ? group.getAllocatedBytes() : 0;
+  }
+
+  @Override
+  public void close() {
+    if (ownsGroup) {
+      takeGroup().clear();
+    }
+  }
+
+  /** Returns the loaded form of a key group that a factory with {@code schema} created. */
+  static RestoredKeyGroup resolveKeyGroup(DetachedKeyGroup detached, TableSchema schema) {
+    DetachedKeyGroup loaded =
+        detached instanceof MigratingKeyGroup migrating ? migrating.finishMigration() : detached;
+    if (loaded instanceof RestoredKeyGroup restored && restored.group.getSchema().equals(schema)) {
+      return restored;
+    }
+    throw new IllegalArgumentException(
+        "Key group %d was created by another factory".formatted(detached.getKeyGroup()));
+  }
+
+  void requireNewBase() {
+    chain = ChainSummary.UNUSABLE;
+  }
+
+  ChainSummary getChain() {
+    return chain;
+  }
+
+  KeyGroup getGroup() {
+    if (!ownsGroup) {
+      throw new IllegalStateException(
+          "Key group %d is already adopted or closed".formatted(group.getId()));
+    }
+    return group;
+  }
+
+  /** Transfers the key group and its memory to the caller. */
+  KeyGroup takeGroup() {
+    KeyGroup result = getGroup();
+    ownsGroup = false;
+    return result;
+  }
+}

@@ -1,0 +1,75 @@
+package io.keyflow.state.store;
+
+import io.keyflow.api.evolution.StageMigration;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.StateLayout;
+import io.keyflow.state.log.BlockLoader;
+import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.TableSchema;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+
+/**
+ * Creates the stores of one stage, and the detached key groups that they can adopt. Thread-safe.
+ */
+public final class StoreFactory {
+  /** Key group IDs are below this number. */
+  public static final int KEY_GROUP_LIMIT = 1 << 14;
+
+  private static final long MIN_UNDO_LIMIT_BYTES = 32 << 20;
+
+  private final TableSchema schema;
+  private final Queue<BlockLoader> idleLoaders = new ConcurrentLinkedQueue<>();
+
+  /** Creates a factory. {@code hashSeed} should be random; snapshots do not depend on it. */
+  public StoreFactory(StateLayout layout, long hashSeed) {
+    schema = new TableSchema(layout, hashSeed);
+  }
+
+  /** Creates a store without key groups. */
+  public KeyedStore createStore() {
+    return new KeyedStore(schema, MIN_UNDO_LIMIT_BYTES);
+  }
+
+  public DetachedKeyGroup createDetachedKeyGroup(int keyGroup) {
+    return createEmptyGroup(keyGroup);
+  }
+
+  /** Returns a creator of detached key groups that take blocks of {@code storedLayout}. */
+  public IntFunction<DetachedKeyGroup> planMigration(
+      StateLayout storedLayout, StageMigration migration) {
+    var storedFactory = new StoreFactory(storedLayout, schema.getHashSeed());
+    return keyGroup ->
+        new MigratingKeyGroup(
+            storedFactory.createEmptyGroup(keyGroup), createEmptyGroup(keyGroup), migration);
+  }
+
+  /** Passes on a copy of each key and each timer of a detached key group of this factory. */
+  public void visitContents(
+      DetachedKeyGroup keyGroup,
+      Consumer<StoredKey> keyConsumer,
+      Consumer<StoredTimer> timerConsumer) {
+    KeyGroup group = RestoredKeyGroup.resolveKeyGroup(keyGroup, schema).getGroup();
+    KeyGroupContents.visitContents(group, keyConsumer, timerConsumer);
+  }
+
+  RestoredKeyGroup createEmptyGroup(int keyGroup) {
+    return new RestoredKeyGroup(this, Objects.checkIndex(keyGroup, KEY_GROUP_LIMIT));
+  }
+
+  TableSchema getSchema() {
+    return schema;
+  }
+
+  BlockLoader takeLoader() {
+    BlockLoader loader = idleLoaders.poll();
+    return loader == null ? new BlockLoader(schema) : loader;
+  }
+
+  void returnLoader(BlockLoader loader) {
+    idleLoaders.add(loader);
+  }
+}

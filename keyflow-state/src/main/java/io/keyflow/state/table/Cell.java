@@ -1,0 +1,208 @@
+package io.keyflow.state.table;
+
+import io.keyflow.state.memory.Memory;
+
+/**
+ * Accesses one value or list state in any entry of one shape. A list is a ring of bytes in which
+ * each element has a varint length prefix. A value is a list of at most one element.
+ *
+ * <p>The <em>base</em> of a dirty cell is what remains of its contents at the last barrier. It is a
+ * prefix of the ring, so a delta is "keep the base, append the rest", and an undo is "keep the
+ * base, prepend what was dropped".
+ *
+ * <p>Thread ownership: immutable. A position is a byte offset from the start of the oldest element.
+ */
+public final class Cell {
+  private static final int DATA_OFFSET = 0;
+  private static final int CAPACITY = 4;
+  private static final int LENGTH = 8;
+  private static final int VALUE_FIELD_BYTES = 12;
+  private static final int HEAD = 12;
+  private static final int COUNT = 16;
+  private static final int BASE_LENGTH = 20;
+  private static final int BASE_COUNT = 24;
+  private static final int LIST_FIELD_BYTES = 28;
+
+  /** Set in the {@code DATA_OFFSET} field. */
+  private static final int DIRTY_FLAG = Integer.MIN_VALUE;
+
+  private final int slot;
+  private final int fieldOffset;
+  private final boolean isList;
+  private final int maxCount;
+
+  Cell(int slot, int fieldOffset, boolean isList, int maxCount) {
+    this.slot = slot;
+    this.fieldOffset = fieldOffset;
+    this.isList = isList;
+    this.maxCount = maxCount;
+  }
+
+  public int getSlot() {
+    return slot;
+  }
+
+  public boolean isList() {
+    return isList;
+  }
+
+  public int getMaxCount() {
+    return maxCount;
+  }
+
+  /** Returns the size of the elements in bytes, with their length prefixes. */
+  public int getLength(long entry) {
+    return getField(entry, LENGTH);
+  }
+
+  public int getCount(long entry) {
+    return isList ? getField(entry, COUNT) : Math.min(getLength(entry), 1);
+  }
+
+  public boolean isDirty(long entry) {
+    return (getField(entry, DATA_OFFSET) & DIRTY_FLAG) != 0;
+  }
+
+  public int getBaseLength(long entry) {
+    return isList ? getField(entry, BASE_LENGTH) : 0;
+  }
+
+  public int getBaseCount(long entry) {
+    return isList ? getField(entry, BASE_COUNT) : 0;
+  }
+
+  public void markDirty(long entry, int baseCount, int baseLength) {
+    setField(entry, DATA_OFFSET, getField(entry, DATA_OFFSET) | DIRTY_FLAG);
+    if (isList) {
+      setField(entry, BASE_COUNT, baseCount);
+      setField(entry, BASE_LENGTH, baseLength);
+    }
+  }
+
+  void markClean(long entry) {
+    setField(entry, DATA_OFFSET, getField(entry, DATA_OFFSET) & ~DIRTY_FLAG);
+  }
+
+  /** Copies {@code length} bytes from {@code position}. */
+  public void copyTo(long entry, int position, int length, byte[] destination, int offset) {
+    long data = getDataAddress(entry);
+    int capacity = getCapacity(entry);
+    int start = wrapIndex(getHead(entry), position, capacity);
+    int firstLength = Math.min(length, capacity - start);
+    Memory.getBytes(data + start, destination, offset, firstLength);
+    if (firstLength < length) {
+      Memory.getBytes(data, destination, offset + firstLength, length - firstLength);
+    }
+  }
+
+  /** Returns the position that follows the oldest {@code elementCount} elements. */
+  public int skipElements(long entry, int elementCount) {
+    int length = getLength(entry);
+    int position = 0;
+    for (int i = 0; i < elementCount; i++) {
+      int next = Memory.getByte(getAddress(entry, position++));
+      int elementLength = next & 0x7F;
+      for (int shift = 7; next < 0 && position < length; shift += 7) {
+        next = Memory.getByte(getAddress(entry, position++));
+        elementLength |= (next & 0x7F) << shift;
+      }
+      if (elementLength < 0 || elementLength > length - position) {
+        throw new IllegalStateException(
+            "Element %d of state %d ends beyond the list's %d bytes".formatted(i, slot, length));
+      }
+      position += elementLength;
+    }
+    return position;
+  }
+
+  long getAddress(long entry, int position) {
+    return getDataAddress(entry) + wrapIndex(getHead(entry), position, getCapacity(entry));
+  }
+
+  int getFieldBytes() {
+    return isList ? LIST_FIELD_BYTES : VALUE_FIELD_BYTES;
+  }
+
+  int getCapacity(long entry) {
+    return getField(entry, CAPACITY);
+  }
+
+  /** Applies a change whose result fits the capacity. */
+  void applyChange(long entry, CellChange change) {
+    if (isList) {
+      applyListChange(entry, change);
+    } else {
+      Memory.putBytes(
+          getDataAddress(entry), change.getArray(), change.getOffset(), change.getAddedLength());
+    }
+    setField(entry, LENGTH, change.getResultLength());
+  }
+
+  /** Gives the cell its space in a new entry. */
+  void setDataRange(long entry, int dataOffset, int capacity) {
+    setField(entry, DATA_OFFSET, dataOffset | (getField(entry, DATA_OFFSET) & DIRTY_FLAG));
+    setField(entry, CAPACITY, capacity);
+  }
+
+  /** Fills the cell of {@code target} with the bytes of {@code source} that the change keeps. */
+  void copyKeptBytes(long source, long target, CellChange change) {
+    int sourceLength = getLength(source);
+    int length = change.isPresent() ? change.getKeptLength() : sourceLength;
+    int position = change.isPrepend() ? 0 : sourceLength - length;
+    long sourceData = getDataAddress(source);
+    long targetData = getDataAddress(target);
+    int capacity = getCapacity(source);
+    int start = wrapIndex(getHead(source), position, capacity);
+    int firstLength = Math.min(length, capacity - start);
+    Memory.copyBytes(sourceData + start, targetData, firstLength);
+    Memory.copyBytes(sourceData, targetData + firstLength, length - firstLength);
+    setField(target, LENGTH, length);
+    if (isList) {
+      setField(target, HEAD, 0);
+    }
+  }
+
+  private void applyListChange(long entry, CellChange change) {
+    int capacity = getCapacity(entry);
+    int addedLength = change.getAddedLength();
+    int head = getField(entry, HEAD);
+    int start;
+    if (change.isPrepend()) {
+      head = wrapIndex(head, capacity - addedLength, capacity);
+      start = head;
+    } else {
+      head = wrapIndex(head, getLength(entry) - change.getKeptLength(), capacity);
+      start = wrapIndex(head, change.getKeptLength(), capacity);
+    }
+    long data = getDataAddress(entry);
+    int firstLength = Math.min(addedLength, capacity - start);
+    Memory.putBytes(data + start, change.getArray(), change.getOffset(), firstLength);
+    if (firstLength < addedLength) {
+      Memory.putBytes(
+          data, change.getArray(), change.getOffset() + firstLength, addedLength - firstLength);
+    }
+    setField(entry, HEAD, head);
+    setField(entry, COUNT, change.getResultCount());
+  }
+
+  private int getHead(long entry) {
+    return isList ? getField(entry, HEAD) : 0;
+  }
+
+  private long getDataAddress(long entry) {
+    return entry + (getField(entry, DATA_OFFSET) & ~DIRTY_FLAG);
+  }
+
+  private int getField(long entry, int field) {
+    return Memory.getInt(entry + fieldOffset + field);
+  }
+
+  private void setField(long entry, int field, int value) {
+    Memory.putInt(entry + fieldOffset + field, value);
+  }
+
+  private static int wrapIndex(int index, int distance, int capacity) {
+    int wrapped = index - capacity + distance;
+    return wrapped + (capacity & (wrapped >> 31));
+  }
+}

@@ -1,0 +1,97 @@
+package io.keyflow.state.table;
+
+import io.keyflow.state.memory.Memory;
+
+/**
+ * A reusable description of a change to one cell: keep some elements at one end and add others. An
+ * append keeps the newest elements, and a prepend keeps the oldest.
+ */
+public final class CellChange {
+  private final Cell cell;
+  private boolean isPresent;
+  private boolean isPrepend;
+  private int keptCount;
+  private int keptLength;
+  private int addedCount;
+  private int addedLength;
+  private byte[] array = new byte[0];
+  private int offset;
+
+  CellChange(Cell cell) {
+    this.cell = cell;
+  }
+
+  public void setKeptElements(boolean isPrepend, int count, int length) {
+    this.isPresent = true;
+    this.isPrepend = isPrepend;
+    this.keptCount = count;
+    this.keptLength = length;
+  }
+
+  /** Sets the length-prefixed elements to add. The array is not copied. */
+  public void setAddedElements(int count, byte[] array, int offset, int length) {
+    this.addedCount = count;
+    this.array = array;
+    this.offset = offset;
+    this.addedLength = length;
+  }
+
+  /** Makes this change remove every element. */
+  public void setEmpty() {
+    setKeptElements(false, 0, 0);
+    setAddedElements(0, array, 0, 0);
+  }
+
+  /** Makes this change leave the cell as it is. */
+  public void clear() {
+    isPresent = false;
+  }
+
+  public Cell getCell() {
+    return cell;
+  }
+
+  public boolean isPresent() {
+    return isPresent;
+  }
+
+  public int getKeptCount() {
+    return keptCount;
+  }
+
+  public int getKeptLength() {
+    return keptLength;
+  }
+
+  public int getAddedLength() {
+    return addedLength;
+  }
+
+  public int getResultLength() {
+    return keptLength + addedLength;
+  }
+
+  public int getResultCount() {
+    return keptCount + addedCount;
+  }
+
+  /** Returns the length that the cell of {@code entry}, which may be null, has after the change. */
+  public int getLengthAfter(long entry) {
+    if (isPresent) {
+      return getResultLength();
+    }
+    return entry == Memory.NULL ? 0 : cell.getLength(entry);
+  }
+
+  boolean isPrepend() {
+    return isPrepend;
+  }
+
+  byte[] getArray() {
+    return array;
+  }
+
+  int getOffset() {
+    return offset;
+  }
+}

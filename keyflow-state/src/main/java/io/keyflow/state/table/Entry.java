@@ -1,0 +1,103 @@
+package io.keyflow.state.table;
+
+import io.keyflow.state.memory.Memory;
+
+/**
+ * The header of an off-heap entry. Each method takes the entry's address.
+ *
+ * <pre>
+ *  0 int32  allocated size, negated once the entry is freed
+ *  4 int32  key length and kind
+ *  8 int32  key hash and flags
+ * 12 int64  root: version     map entry: next entry     timer: index in its heap
+ * 20 int64  root: timestamp   map entry: address of the pointer to this entry
+ * 28        the fields of each state, the key, then the data of each cell (see EntryShape)
+ * </pre>
+ */
+public final class Entry {
+  public static final int ROOT = 0;
+  public static final int MAP_ENTRY = 1;
+  public static final int TIMER = 2;
+
+  static final int ALIGNMENT_BITS = 3;
+  static final int HASH_BITS = 26;
+  static final int FIRST_WORD_OFFSET = 12;
+  static final int SECOND_WORD_OFFSET = 20;
+  static final int HEADER_BYTES = 28;
+
+  private static final int KEY_DESCRIPTOR_OFFSET = 4;
+  private static final int HASH_OFFSET = 8;
+  private static final int KIND_BITS = 2;
+  private static final int DIRTY_FLAG = 1 << HASH_BITS;
+  private static final int CREATED_FLAG = 2 << HASH_BITS;
+
+  private Entry() {}
+
+  public static int getKind(long entry) {
+    return Memory.getInt(entry + KEY_DESCRIPTOR_OFFSET) & ((1 << KIND_BITS) - 1);
+  }
+
+  public static int getKeyLength(long entry) {
+    return Memory.getInt(entry + KEY_DESCRIPTOR_OFFSET) >>> KIND_BITS;
+  }
+
+  public static long getVersion(long rootEntry) {
+    return Memory.getLong(rootEntry + FIRST_WORD_OFFSET);
+  }
+
+  /** Returns the source time of the key's last change. */
+  public static long getTimestamp(long rootEntry) {
+    return Memory.getLong(rootEntry + SECOND_WORD_OFFSET);
+  }
+
+  /** Returns true if the entry has changed since the last barrier. */
+  public static boolean isDirty(long entry) {
+    return (Memory.getInt(entry + HASH_OFFSET) & DIRTY_FLAG) != 0;
+  }
+
+  public static boolean isCreatedSinceBarrier(long entry) {
+    return (Memory.getInt(entry + HASH_OFFSET) & CREATED_FLAG) != 0;
+  }
+
+  static void markClean(long entry) {
+    Memory.putInt(entry + HASH_OFFSET, getHash(entry));
+  }
+
+  static void markDirty(long entry, boolean isCreated) {
+    Memory.putInt(
+        entry + HASH_OFFSET, getHash(entry) | DIRTY_FLAG | (isCreated ? CREATED_FLAG : 0));
+  }
+
+  static int getSize(long entry) {
+    return Memory.getInt(entry);
+  }
+
+  static void setSize(long entry, int size) {
+    Memory.putInt(entry, size);
+  }
+
+  static int getHash(long entry) {
+    return Memory.getInt(entry + HASH_OFFSET) & (DIRTY_FLAG - 1);
+  }
+
+  static void setVersionAndTimestamp(long rootEntry, long version, long timestamp) {
+    Memory.putLong(rootEntry + FIRST_WORD_OFFSET, version);
+    Memory.putLong(rootEntry + SECOND_WORD_OFFSET, timestamp);
+  }
+
+  static void writeKey(long entry, EntryKey key) {
+    Memory.putInt(entry + KEY_DESCRIPTOR_OFFSET, getKeyDescriptor(key));
+    Memory.putInt(entry + HASH_OFFSET, key.getHash());
+    Memory.putBytes(
+        key.getShape().getKeyAddress(entry), key.getArray(), key.getOffset(), key.getLength());
+  }
+
+  static boolean hasKey(long entry, EntryKey key) {
+    return Memory.getInt(entry + KEY_DESCRIPTOR_OFFSET) == getKeyDescriptor(key)
+        && key.equalsBytesAt(key.getShape().getKeyAddress(entry));
+  }
+
+  private static int getKeyDescriptor(EntryKey key) {
+    return (key.getLength() << KIND_BITS) | key.getKind();
+  }
+}

@@ -1,0 +1,133 @@
+package io.keyflow.state.table;
+
+import io.keyflow.state.memory.Allocator;
+import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
+
+/**
+ * The memory of one key group's entries: a queue of chunks that are filled sequentially. Compaction
+ * moves the live entries of the oldest chunk to the newest, so memory follows the live size
+ * whatever the history of entry sizes.
+ *
+ * <p>Thread ownership: the key group's writer.
+ */
+final class EntryArena {
+  private static final int MIN_CHUNK_BYTES = 256;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+  private static final int TARGET_CHUNK_COUNT = 12;
+  private static final int ALIGNMENT = 1 << Entry.ALIGNMENT_BITS;
+
+  private record Chunk(long start, long end, long limit) {}
+
+  private final ArrayDeque<Chunk> fullChunks = new ArrayDeque<>(0);
+  private long start;
+  private long position;
+  private long limit;
+  private long liveBytes;
+  private long freedBytes;
+  private long allocatedBytes;
+  private long expectedBytes;
+
+  /** Allocates an entry of at least {@code minSize} bytes, and sets only its size field. */
+  long allocateEntry(int minSize) {
+    int size = (minSize + ALIGNMENT - 1) & -ALIGNMENT;
+    if (size > limit - position) {
+      openChunk(size);
+    }
+    long entry = position;
+    position += size;
+    liveBytes += size;
+    Entry.setSize(entry, size);
+    return entry;
+  }
+
+  void freeEntry(long entry) {
+    int size = Entry.getSize(entry);
+    Entry.setSize(entry, -size);
+    liveBytes -= size;
+    freedBytes += size;
+  }
+
+  /** Sizes new chunks as if the arena already held {@code bytes}. */
+  void setExpectedBytes(long bytes) {
+    expectedBytes = bytes;
+  }
+
+  long getLiveBytes() {
+    return liveBytes;
+  }
+
+  long getAllocatedBytes() {
+    return allocatedBytes;
+  }
+
+  long getFreedBytes() {
+    return freedBytes;
+  }
+
+  void forEachEntry(LongConsumer consumer) {
+    for (Chunk chunk : fullChunks) {
+      visitRange(chunk.start, chunk.end, consumer);
+    }
+    visitRange(start, position, consumer);
+  }
+
+  /**
+   * Frees the oldest chunk and returns its size.
+   *
+   * @param mover moves a live entry: allocates a new one and frees the old one
+   */
+  long evacuateOldestChunk(LongConsumer mover) {
+    if (fullChunks.isEmpty()) {
+      closeChunk();
+    }
+    Chunk chunk = fullChunks.removeFirst();
+    visitRange(chunk.start, chunk.end, mover);
+    freedBytes -= chunk.end - chunk.start;
+    freeChunk(chunk);
+    return chunk.limit - chunk.start;
+  }
+
+  void clear() {
+    closeChunk();
+    fullChunks.forEach(this::freeChunk);
+    fullChunks.clear();
+    liveBytes = 0;
+    freedBytes = 0;
+  }
+
+  private void openChunk(int entrySize) {
+    closeChunk();
+    long targetSize = Math.max(liveBytes, expectedBytes) / TARGET_CHUNK_COUNT;
+    long entryCount = Math.clamp(targetSize, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) / entrySize;
+    long size = Allocator.roundUpSize(Math.max(1, entryCount) * entrySize);
+    start = Allocator.INSTANCE.allocateChunk(size);
+    position = start;
+    limit = start + size;
+    allocatedBytes += size;
+  }
+
+  private void closeChunk() {
+    if (limit > start) {
+      fullChunks.addLast(new Chunk(start, position, limit));
+      start = 0;
+      position = 0;
+      limit = 0;
+    }
+  }
+
+  private void freeChunk(Chunk chunk) {
+    allocatedBytes -= chunk.limit - chunk.start;
+    Allocator.INSTANCE.freeChunk(chunk.start, chunk.limit - chunk.start);
+  }
+
+  private static void visitRange(long start, long end, LongConsumer consumer) {
+    for (long entry = start; entry < end; ) {
+      int size = Entry.getSize(entry);
+      if (size > 0) {
+        consumer.accept(entry);
+      }
+      entry += Math.abs(size);
+    }
+  }
+}

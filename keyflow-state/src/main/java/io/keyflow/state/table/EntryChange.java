@@ -1,0 +1,47 @@
+package io.keyflow.state.table;
+
+import java.util.Arrays;
+
+/**
+ * A reusable description of the update of one entry, which is created if it does not exist. Events,
+ * deltas and undo records all reach a {@link KeyGroup} in this form.
+ */
+public final class EntryChange {
+  private final EntryKey key;
+  private final CellChange[][] cellsByKind = new CellChange[Entry.TIMER + 1][];
+  private long version;
+  private long timestamp;
+
+  public EntryChange(TableSchema schema) {
+    key = new EntryKey(schema);
+    for (int kind = 0; kind < cellsByKind.length; kind++) {
+      cellsByKind[kind] =
+          Arrays.stream(schema.getShape(kind).getCells())
+              .map(CellChange::new)
+              .toArray(CellChange[]::new);
+    }
+  }
+
+  public EntryKey getKey() {
+    return key;
+  }
+
+  /** Returns one change for each cell that an entry of the key's kind has. */
+  public CellChange[] getCells() {
+    return cellsByKind[key.getKind()];
+  }
+
+  /** Sets the header fields of a root entry. */
+  public void setVersionAndTimestamp(long version, long timestamp) {
+    this.version = version;
+    this.timestamp = timestamp;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  long getTimestamp() {
+    return timestamp;
+  }
+}

@@ -1,0 +1,201 @@
+package io.keyflow.state.table;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.state.memory.Memory;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable, hashed key of an entry. The key of a child entry (a map entry or a timer) is its root
+ * key, a suffix (the map key or the int64 timestamp), a uint16 namespace (the slot or the time
+ * domain) and the uint16 length of the root key, all little-endian.
+ */
+public final class EntryKey {
+  public static final int MAX_ROOT_KEY_BYTES = 0xFFFF;
+  public static final int MAX_SUFFIX_BYTES = 1 << 24;
+  public static final int TIME_DOMAIN_COUNT = 2;
+  static final int CHILD_TRAILER_BYTES = 4;
+
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final VarHandle NATIVE_INT64 =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final VarHandle INT64 =
+      MethodHandles.byteArrayViewVarHandle(long[].class, LITTLE_ENDIAN);
+  private static final VarHandle UINT16 =
+      MethodHandles.byteArrayViewVarHandle(char[].class, LITTLE_ENDIAN);
+
+  private final TableSchema schema;
+  private byte[] ownArray = new byte[0];
+  private byte[] array = ownArray;
+  private int offset;
+  private int length;
+  private int kind;
+  private int hash;
+  private @Nullable EntryKey rootKey;
+
+  public EntryKey(TableSchema schema) {
+    this.schema = schema;
+  }
+
+  /** Refers to an encoded key without copying it. */
+  public void wrapBytes(int kind, byte[] array, int offset, int length) {
+    wrapHashedBytes(kind, array, offset, length, computeHash(schema, array, offset, length));
+  }
+
+  /** Like {@link #wrapBytes}, with the result of an earlier {@link #computeHash}. */
+  public void wrapHashedBytes(int kind, byte[] array, int offset, int length, int hash) {
+    this.kind = kind;
+    this.array = array;
+    this.offset = offset;
+    this.length = length;
+    this.hash = hash;
+  }
+
+  /** Copies the key of a stored entry. */
+  public void loadFromEntry(long entry) {
+    int entryKind = Entry.getKind(entry);
+    int keyLength = Entry.getKeyLength(entry);
+    ensureOwnCapacity(keyLength);
+    Memory.getBytes(schema.getShape(entryKind).getKeyAddress(entry), ownArray, 0, keyLength);
+    wrapBytes(entryKind, ownArray, 0, keyLength);
+  }
+
+  public void setMapEntry(EntryKey root, int slot, byte[] mapKey) {
+    int childLength = frameChildKey(root, slot, mapKey.length);
+    System.arraycopy(mapKey, 0, ownArray, root.length, mapKey.length);
+    wrapBytes(Entry.MAP_ENTRY, ownArray, 0, childLength);
+  }
+
+  public void setTimer(EntryKey root, int domain, long timestamp) {
+    int childLength = frameChildKey(root, domain, Long.BYTES);
+    INT64.set(ownArray, root.length, timestamp);
+    wrapBytes(Entry.TIMER, ownArray, 0, childLength);
+  }
+
+  /** Returns the root key of this child key, valid until this key changes. */
+  public EntryKey getRootKey() {
+    if (rootKey == null) {
+      rootKey = new EntryKey(schema);
+    }
+    rootKey.wrapBytes(Entry.ROOT, array, offset, getRootKeyLength());
+    return rootKey;
+  }
+
+  /** Returns true if the bytes, which came from a block, are a key of their kind in this schema. */
+  public boolean isWellFormed() {
+    if (kind == Entry.ROOT) {
+      return length <= MAX_ROOT_KEY_BYTES;
+    }
+    if (length < CHILD_TRAILER_BYTES) {
+      return false;
+    }
+    int suffixLength = length - CHILD_TRAILER_BYTES - getRootKeyLength();
+    if (kind == Entry.TIMER) {
+      return suffixLength == Long.BYTES && getNamespace() < TIME_DOMAIN_COUNT;
+    }
+    return suffixLength >= 0
+        && suffixLength <= MAX_SUFFIX_BYTES
+        && schema.getLayout().isMapSlot(getNamespace());
+  }
+
+  /** Returns a root key as a string. */
+  public String decodeText() {
+    return new String(array, offset, length, UTF_8);
+  }
+
+  public int getKind() {
+    return kind;
+  }
+
+  public byte[] getArray() {
+    return array;
+  }
+
+  public int getOffset() {
+    return offset;
+  }
+
+  public int getLength() {
+    return length;
+  }
+
+  public int getHash() {
+    return hash;
+  }
+
+  /** Returns the slot of a map entry or the time domain of a timer. */
+  public int getNamespace() {
+    return (char) UINT16.get(array, offset + length - CHILD_TRAILER_BYTES);
+  }
+
+  public long getTimerTimestamp() {
+    return (long) INT64.get(array, offset + getRootKeyLength());
+  }
+
+  /** Hashes with one folded 128-bit multiplication for each 8 bytes. */
+  public static int computeHash(TableSchema schema, byte[] array, int offset, int length) {
+    long state = foldProduct(schema.getHashSeed() + length);
+    long lastWord = 0;
+    if (length >= Long.BYTES) {
+      int lastOffset = offset + length - Long.BYTES;
+      for (int index = offset; index < lastOffset; index += Long.BYTES) {
+        state = foldProduct(state ^ (long) INT64.get(array, index));
+      }
+      lastWord = (long) INT64.get(array, lastOffset);
+    } else {
+      for (int index = 0; index < length; index++) {
+        lastWord = (lastWord << Byte.SIZE) | (array[offset + index] & 0xFF);
+      }
+    }
+    return (int) ((foldProduct(state ^ lastWord) * HASH_MULTIPLIER) >>> (64 - Entry.HASH_BITS));
+  }
+
+  EntryShape getShape() {
+    return schema.getShape(kind);
+  }
+
+  boolean equalsBytesAt(long address) {
+    long difference = 0;
+    if (length < Long.BYTES) {
+      for (int index = 0; index < length; index++) {
+        difference |= Memory.getByte(address + index) ^ array[offset + index];
+      }
+      return difference == 0;
+    }
+    int lastIndex = length - Long.BYTES;
+    for (int index = 0; ; index = Math.min(index + Long.BYTES, lastIndex)) {
+      difference = Memory.getLong(address + index) ^ (long) NATIVE_INT64.get(array, offset + index);
+      if (difference != 0 || index == lastIndex) {
+        return difference == 0;
+      }
+    }
+  }
+
+  private int getRootKeyLength() {
+    return (char) UINT16.get(array, offset + length - Character.BYTES);
+  }
+
+  /** Writes all of a child key except its suffix into {@code ownArray}, and returns its length. */
+  private int frameChildKey(EntryKey root, int namespace, int suffixLength) {
+    int childLength = root.length + suffixLength + CHILD_TRAILER_BYTES;
+    ensureOwnCapacity(childLength);
+    System.arraycopy(root.array, root.offset, ownArray, 0, root.length);
+    UINT16.set(ownArray, childLength - CHILD_TRAILER_BYTES, (char) namespace);
+    UINT16.set(ownArray, childLength - Character.BYTES, (char) root.length);
+    return childLength;
+  }
+
+  private void ensureOwnCapacity(int capacity) {
+    if (ownArray.length < capacity) {
+      ownArray = new byte[2 * capacity];
+    }
+  }
+
+  private static long foldProduct(long value) {
+    return (value * HASH_MULTIPLIER) ^ Math.unsignedMultiplyHigh(value, HASH_MULTIPLIER);
+  }
+}

@@ -1,0 +1,204 @@
+package io.keyflow.state.table;
+
+import io.keyflow.state.memory.Allocator;
+import io.keyflow.state.memory.Memory;
+import java.util.function.LongConsumer;
+
+/**
+ * An off-heap, linear-probing index. Each 8-byte bucket holds an entry's hash, a dirty bit and its
+ * address, so resizing and finding the changed entries touch no entry.
+ *
+ * <p>Thread ownership: one writer. {@link #findEntry} may race with it under a sequence lock.
+ */
+final class HashIndex {
+  private static final int MIN_CAPACITY = Memory.CACHE_LINE_BYTES / Long.BYTES;
+  private static final long DIRTY_BIT = 1L << (Memory.ADDRESS_BITS - Entry.ALIGNMENT_BITS);
+  private static final int HASH_SHIFT = Long.SIZE - Entry.HASH_BITS;
+  private static final long EMPTY = 0;
+
+  /** The null address reads as an empty bucket, so an index without a table needs no branch. */
+  private long table = Memory.NULL;
+
+  private int capacity;
+  private int size;
+
+  int getSize() {
+    return size;
+  }
+
+  long getSizeBytes() {
+    return (long) capacity * Long.BYTES;
+  }
+
+  long findEntry(EntryKey key) {
+    int hash = key.getHash();
+    int index = getHomeIndex(hash, capacity);
+    // The probe limit matters only to a reader that races with a resize.
+    for (int remaining = capacity; remaining > 0; remaining--, index = getNextIndex(index)) {
+      long bucket = getBucket(index);
+      if (bucket == EMPTY) {
+        break;
+      }
+      if (getHash(bucket) == hash && Entry.hasKey(getEntry(bucket), key)) {
+        return getEntry(bucket);
+      }
+    }
+    return Memory.NULL;
+  }
+
+  long getHomeAddress(int hash) {
+    return table + (long) getHomeIndex(hash, capacity) * Long.BYTES;
+  }
+
+  /** Returns the first entry with this hash, or the null address, without reading any entry. */
+  long findCandidate(int hash) {
+    for (int index = getHomeIndex(hash, capacity); ; index = getNextIndex(index)) {
+      long bucket = getBucket(index);
+      if (bucket == EMPTY || getHash(bucket) == hash) {
+        return getEntry(bucket);
+      }
+    }
+  }
+
+  /** Adds an entry, after {@link #growFor} has made room for it. */
+  void insertEntry(int hash, long entry) {
+    insertBucket(table, capacity, ((long) hash << HASH_SHIFT) | (entry >>> Entry.ALIGNMENT_BITS));
+    size++;
+  }
+
+  void replaceEntry(long oldEntry, long newEntry) {
+    int index = findIndex(oldEntry);
+    setBucket(index, (getBucket(index) & -DIRTY_BIT) | (newEntry >>> Entry.ALIGNMENT_BITS));
+  }
+
+  /** Removes an entry and shifts later buckets back, so that no tombstone remains. */
+  void removeEntry(long entry) {
+    int mask = capacity - 1;
+    int emptyIndex = findIndex(entry);
+    for (int index = getNextIndex(emptyIndex); ; index = getNextIndex(index)) {
+      long bucket = getBucket(index);
+      if (bucket == EMPTY) {
+        break;
+      }
+      int probeDistance = (index - getHomeIndex(getHash(bucket), capacity)) & mask;
+      if (probeDistance >= ((index - emptyIndex) & mask)) {
+        setBucket(emptyIndex, bucket);
+        emptyIndex = index;
+      }
+    }
+    setBucket(emptyIndex, EMPTY);
+    size--;
+  }
+
+  void markDirty(long entry) {
+    int index = findIndex(entry);
+    setBucket(index, getBucket(index) | DIRTY_BIT);
+  }
+
+  /** Passes on each dirty entry and clears its bit in the index. */
+  void drainDirtyEntries(LongConsumer consumer) {
+    for (int index = 0; index < capacity; index++) {
+      long bucket = getBucket(index);
+      if ((bucket & DIRTY_BIT) != 0) {
+        setBucket(index, bucket & ~DIRTY_BIT);
+        consumer.accept(getEntry(bucket));
+      }
+    }
+  }
+
+  void clearDirtyBits() {
+    for (int index = 0; index < capacity; index++) {
+      setBucket(index, getBucket(index) & ~DIRTY_BIT);
+    }
+  }
+
+  /** Grows the table if {@code entryCount} entries would fill more than 3/4 of it. */
+  void growFor(int entryCount, SequenceLock lock) {
+    if (entryCount > capacity - capacity / 4) {
+      resizeTable(getCapacityFor(entryCount), lock);
+    }
+  }
+
+  void shrinkIfSparse(SequenceLock lock) {
+    if (size < capacity / 8) {
+      resizeTable(size == 0 ? 0 : getCapacityFor(size), lock);
+    }
+  }
+
+  void clear() {
+    replaceTable(Memory.NULL, 0);
+    size = 0;
+  }
+
+  /** Builds the new table beside the old one, so that readers are excluded only for the switch. */
+  private void resizeTable(int newCapacity, SequenceLock lock) {
+    long sizeBytes = (long) newCapacity * Long.BYTES;
+    long newTable = newCapacity == 0 ? Memory.NULL : Allocator.INSTANCE.allocateChunk(sizeBytes);
+    Memory.clearBytes(newTable, sizeBytes);
+    for (int index = 0; index < capacity; index++) {
+      long bucket = getBucket(index);
+      if (bucket != EMPTY) {
+        insertBucket(newTable, newCapacity, bucket);
+      }
+    }
+    lock.beginWrite();
+    replaceTable(newTable, newCapacity);
+    lock.endWrite();
+  }
+
+  private void replaceTable(long newTable, int newCapacity) {
+    if (table != Memory.NULL) {
+      Allocator.INSTANCE.freeChunk(table, getSizeBytes());
+    }
+    table = newTable;
+    capacity = newCapacity;
+  }
+
+  private int findIndex(long entry) {
+    for (int index = getHomeIndex(Entry.getHash(entry), capacity); ; index = getNextIndex(index)) {
+      long bucket = getBucket(index);
+      if (getEntry(bucket) == entry) {
+        return index;
+      }
+      if (bucket == EMPTY) {
+        throw new IllegalStateException("The index has no entry at address " + entry);
+      }
+    }
+  }
+
+  private int getNextIndex(int index) {
+    return (index + 1) & (capacity - 1);
+  }
+
+  private long getBucket(int index) {
+    return Memory.getLong(table + (long) index * Long.BYTES);
+  }
+
+  private void setBucket(int index, long bucket) {
+    Memory.putLong(table + (long) index * Long.BYTES, bucket);
+  }
+
+  private static void insertBucket(long table, int capacity, long bucket) {
+    long index = getHomeIndex(getHash(bucket), capacity);
+    while (Memory.getLong(table + index * Long.BYTES) != EMPTY) {
+      index = (index + 1) & (capacity - 1);
+    }
+    Memory.putLong(table + index * Long.BYTES, bucket);
+  }
+
+  private static int getCapacityFor(int entryCount) {
+    return Math.max(MIN_CAPACITY, Integer.highestOneBit(entryCount + entryCount / 3) * 2);
+  }
+
+  private static int getHomeIndex(int hash, int capacity) {
+    return (int) (((long) hash * capacity) >>> Entry.HASH_BITS);
+  }
+
+  private static int getHash(long bucket) {
+    return (int) (bucket >>> HASH_SHIFT);
+  }
+
+  private static long getEntry(long bucket) {
+    return (bucket & (DIRTY_BIT - 1)) << Entry.ALIGNMENT_BITS;
+  }
+}

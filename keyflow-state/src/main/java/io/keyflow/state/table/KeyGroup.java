@@ -1,0 +1,275 @@
+package io.keyflow.state.table;
+
+import io.keyflow.state.memory.Memory;
+import java.util.function.LongConsumer;
+
+/**
+ * The entries of one key group, with their index, map links and timer heaps. It logs nothing.
+ *
+ * <p>Thread ownership: one writer, which opens a section of {@link #getLock} around each set of
+ * changes that readers must see together. Readers call {@link #findEntry} and {@link
+ * #getVersionFloor} only. An entry's address is valid until that entry changes or is compacted.
+ *
+ * <p>Invariant: every map entry has a root entry.
+ */
+public final class KeyGroup {
+  /** Keeps every entry and every snapshot block within the range of an array. */
+  public static final long MAX_LIVE_BYTES = 1L << 30;
+
+  private final int id;
+  private final TableSchema schema;
+  private final SequenceLock lock = new SequenceLock();
+  private final HashIndex index = new HashIndex();
+  private final EntryArena arena = new EntryArena();
+  private final TimerHeap[] timerHeaps = {new TimerHeap(), new TimerHeap()};
+  private int keyCount;
+  private long versionFloor;
+  private long oldestTimestamp = Long.MAX_VALUE;
+  private long dirtyBytes;
+
+  public KeyGroup(int id, TableSchema schema) {
+    this.id = id;
+    this.schema = schema;
+  }
+
+  public int getId() {
+    return id;
+  }
+
+  public TableSchema getSchema() {
+    return schema;
+  }
+
+  public SequenceLock getLock() {
+    return lock;
+  }
+
+  /** Returns the address of the entry, or the null address. */
+  public long findEntry(EntryKey key) {
+    return index.findEntry(key);
+  }
+
+  /**
+   * Applies a change and returns the entry's address afterwards.
+   *
+   * @param oldEntry the result of {@link #findEntry} for the change's key
+   */
+  public long applyChange(long oldEntry, EntryChange change) {
+    long entry = oldEntry;
+    if (oldEntry == Memory.NULL) {
+      entry = createEntry(change);
+    } else if (!EntryAllocation.fitsInPlace(oldEntry, change)) {
+      entry = EntryAllocation.allocateEntry(arena, oldEntry, change);
+      replaceEntry(oldEntry, entry);
+    }
+    for (CellChange cellChange : change.getCells()) {
+      if (cellChange.isPresent()) {
+        cellChange.getCell().applyChange(entry, cellChange);
+      }
+    }
+    if (change.getKey().getKind() == Entry.ROOT) {
+      Entry.setVersionAndTimestamp(entry, change.getVersion(), change.getTimestamp());
+      oldestTimestamp = Math.min(oldestTimestamp, change.getTimestamp());
+    }
+    return entry;
+  }
+
+  /** Removes the entry of {@code key}. A root entry must have no map entries. */
+  public void removeEntry(long entry, EntryKey key) {
+    switch (key.getKind()) {
+      case Entry.ROOT -> {
+        if (hasMapEntries(entry)) {
+          throw new IllegalStateException("Cannot remove a key that still has map entries");
+        }
+        keyCount--;
+      }
+      case Entry.MAP_ENTRY ->
+          schema.getMapField(key.getNamespace()).unlinkEntry(getRootEntry(key), entry);
+      default -> timerHeaps[key.getNamespace()].removeEntry(entry);
+    }
+    index.removeEntry(entry);
+    arena.freeEntry(entry);
+  }
+
+  /** Grows the index for {@code count} more entries, without excluding readers meanwhile. */
+  public void reserveEntries(int count) {
+    index.growFor(index.getSize() + count, lock);
+  }
+
+  /** Sizes new chunks as if the key group already held {@code bytes}, until a call with 0. */
+  public void setExpectedBytes(long bytes) {
+    arena.setExpectedBytes(bytes);
+  }
+
+  /** Returns the size of the freed entries that compaction has not reclaimed yet. */
+  public long getGarbageBytes() {
+    return arena.getFreedBytes();
+  }
+
+  /** Reclaims the oldest chunk of a key group that has garbage, and returns the chunk's size. */
+  public long compactOldestChunk() {
+    lock.beginWrite();
+    long chunkBytes = arena.evacuateOldestChunk(this::moveEntry);
+    lock.endWrite();
+    index.shrinkIfSparse(lock);
+    return chunkBytes;
+  }
+
+  /** Visits all entries in allocation order. The consumer may remove entries, but not add any. */
+  public void forEachEntry(LongConsumer consumer) {
+    arena.forEachEntry(consumer);
+  }
+
+  /** Marks a clean entry as changed since the last barrier. */
+  public void markDirty(long entry, boolean isCreated) {
+    Entry.markDirty(entry, isCreated);
+    index.markDirty(entry);
+  }
+
+  /** Adjusts the estimated size of the next delta. */
+  public void addDirtyBytes(long byteCount) {
+    dirtyBytes = Math.max(1, dirtyBytes + byteCount);
+  }
+
+  /** Returns the estimated size of the next delta, which is 0 only if nothing has changed. */
+  public long getDirtyBytes() {
+    return dirtyBytes;
+  }
+
+  /** Passes each dirty entry to {@code consumer}, which must mark it and its cells clean. */
+  public void drainDirtyEntries(LongConsumer consumer) {
+    index.drainDirtyEntries(consumer);
+    dirtyBytes = 0;
+  }
+
+  /** Forgets which entries are dirty, after the caller has marked each of them clean. */
+  public void resetDirtyIndex() {
+    if (dirtyBytes > 0) {
+      index.clearDirtyBits();
+      dirtyBytes = 0;
+    }
+  }
+
+  /** Returns the version of every absent key: above the last version of any removed key. */
+  public long getVersionFloor() {
+    return versionFloor;
+  }
+
+  public void setVersionFloor(long versionFloor) {
+    this.versionFloor = versionFloor;
+  }
+
+  /** Returns a lower bound on the timestamps of the root entries. */
+  public long getOldestTimestamp() {
+    return oldestTimestamp;
+  }
+
+  public void setOldestTimestamp(long oldestTimestamp) {
+    this.oldestTimestamp = oldestTimestamp;
+  }
+
+  public int getTimerCount(int domain) {
+    return timerHeaps[domain].getSize();
+  }
+
+  /** Returns the timestamp of the earliest timer, or {@code Long.MAX_VALUE} if there is none. */
+  public long getFirstTimerTimestamp(int domain) {
+    return getTimerCount(domain) == 0 ? Long.MAX_VALUE : timerHeaps[domain].getFirstTimestamp();
+  }
+
+  /** Returns the entry of the earliest timer, which must exist. */
+  public long getFirstTimerEntry(int domain) {
+    return timerHeaps[domain].getFirstEntry();
+  }
+
+  public int getKeyCount() {
+    return keyCount;
+  }
+
+  public int getEntryCount() {
+    return index.getSize();
+  }
+
+  /** Returns the size of the live entries, with their spare capacity. */
+  public long getEntryBytes() {
+    return arena.getLiveBytes();
+  }
+
+  public long getIndexBytes() {
+    return index.getSizeBytes() + timerHeaps[0].getSizeBytes() + timerHeaps[1].getSizeBytes();
+  }
+
+  public long getAllocatedBytes() {
+    return arena.getAllocatedBytes() + getIndexBytes();
+  }
+
+  /** Removes everything and frees all memory. */
+  public void clear() {
+    index.clear();
+    arena.clear();
+    for (TimerHeap heap : timerHeaps) {
+      heap.clear();
+    }
+    keyCount = 0;
+    versionFloor = 0;
+    oldestTimestamp = Long.MAX_VALUE;
+    dirtyBytes = 0;
+  }
+
+  HashIndex getIndex() {
+    return index;
+  }
+
+  private long createEntry(EntryChange change) {
+    EntryKey key = change.getKey();
+    reserveEntries(1);
+    long entry = EntryAllocation.allocateEntry(arena, Memory.NULL, change);
+    switch (key.getKind()) {
+      case Entry.ROOT -> keyCount++;
+      case Entry.MAP_ENTRY ->
+          schema.getMapField(key.getNamespace()).linkEntry(getRootEntry(key), entry);
+      default -> timerHeaps[key.getNamespace()].addEntry(key.getTimerTimestamp(), entry);
+    }
+    index.insertEntry(key.getHash(), entry);
+    return entry;
+  }
+
+  private void moveEntry(long oldEntry) {
+    int size = Entry.getSize(oldEntry);
+    long entry = arena.allocateEntry(size);
+    Memory.copyBytes(oldEntry, entry, size);
+    replaceEntry(oldEntry, entry);
+  }
+
+  /** Redirects every reference to {@code oldEntry} to its copy, and frees it. */
+  private void replaceEntry(long oldEntry, long entry) {
+    index.replaceEntry(oldEntry, entry);
+    switch (Entry.getKind(entry)) {
+      case Entry.ROOT -> {
+        for (MapField field : schema.getShape(Entry.ROOT).getMapFields()) {
+          field.relinkMovedRoot(entry);
+        }
+      }
+      case Entry.MAP_ENTRY -> MapField.relinkMovedEntry(entry);
+      default -> timerHeaps[timerHeaps[0].containsEntry(oldEntry) ? 0 : 1].relinkMovedEntry(entry);
+    }
+    arena.freeEntry(oldEntry);
+  }
+
+  private long getRootEntry(EntryKey mapEntryKey) {
+    long rootEntry = findEntry(mapEntryKey.getRootKey());
+    if (rootEntry == Memory.NULL) {
+      throw new IllegalStateException("A map entry belongs to a key that does not exist");
+    }
+    return rootEntry;
+  }
+
+  public boolean hasMapEntries(long rootEntry) {
+    for (MapField field : schema.getShape(Entry.ROOT).getMapFields()) {
+      if (field.getSize(rootEntry) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

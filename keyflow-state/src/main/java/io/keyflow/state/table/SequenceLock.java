@@ -1,0 +1,92 @@
+package io.keyflow.state.table;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+
+/**
+ * Lets readers detect that the single writer changed a key group while they read it (K1). Unlike
+ * {@code StampedLock}, a write costs no atomic instruction, which would wait for the writer's
+ * outstanding cache misses.
+ *
+ * <p>A reader that keeps failing asks the writer to pause before its next write. The pause ends
+ * when the reader finishes or stops renewing the request, so a descheduled reader delays the writer
+ * by microseconds only.
+ *
+ * <p>Invariant: the sequence is odd exactly while a write section is open. Sections nest.
+ */
+public final class SequenceLock {
+  private static final int MIN_SPINS_PER_REQUEST = 1 << 10;
+  private static final int BYTES_PER_SPIN = 8;
+  private static final int MAX_SPINS_PER_PAUSE = 1 << 23;
+  private static final int NO_REQUEST = 0;
+  private static final VarHandle SEQUENCE;
+
+  static {
+    try {
+      SEQUENCE = MethodHandles.lookup().findVarHandle(SequenceLock.class, "sequence", long.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("Cannot access SequenceLock.sequence", e);
+    }
+  }
+
+  private long sequence;
+  private int writeDepth;
+
+  /** A renewal counter in the high half, and the requested spin count in the low half. */
+  private volatile long pauseRequest;
+
+  public void beginWrite() {
+    if (writeDepth++ == 0) {
+      if (pauseRequest != NO_REQUEST) {
+        pauseForReader();
+      }
+      SEQUENCE.setOpaque(this, sequence + 1);
+      VarHandle.storeStoreFence();
+    }
+  }
+
+  public void endWrite() {
+    if (--writeDepth == 0) {
+      SEQUENCE.setRelease(this, sequence + 1);
+    }
+  }
+
+  /** Returns the stamp for {@link #isReadValid}. */
+  public long beginRead() {
+    return (long) SEQUENCE.getAcquire(this) & ~1L;
+  }
+
+  /** Returns true if no write section has been open at any time since {@code stamp} was taken. */
+  public boolean isReadValid(long stamp) {
+    VarHandle.acquireFence();
+    return (long) SEQUENCE.getAcquire(this) == stamp;
+  }
+
+  /**
+   * Asks the writer to pause for long enough to copy {@code byteCount} bytes, or renews the
+   * request. An update that is lost between two readers only shortens the pause.
+   */
+  public void requestPause(int byteCount) {
+    long renewalCount = (pauseRequest >>> Integer.SIZE) + 1;
+    pauseRequest =
+        (renewalCount << Integer.SIZE) | (MIN_SPINS_PER_REQUEST + byteCount / BYTES_PER_SPIN);
+  }
+
+  public void cancelPause() {
+    pauseRequest = NO_REQUEST;
+  }
+
+  private void pauseForReader() {
+    long request = pauseRequest;
+    int spinLimit = (int) request;
+    for (int spinCount = 0; request != NO_REQUEST && spinCount < spinLimit; spinCount++) {
+      Thread.onSpinWait();
+      long latestRequest = pauseRequest;
+      if (latestRequest != request) {
+        request = latestRequest;
+        spinLimit = Math.min(spinCount + (int) request, MAX_SPINS_PER_PAUSE);
+      }
+    }
+    cancelPause();
+  }
+}

@@ -1,0 +1,115 @@
+package io.keyflow.state.table;
+
+import io.keyflow.state.memory.Allocator;
+import io.keyflow.state.memory.Memory;
+
+/**
+ * An off-heap binary min-heap of (timestamp, timer entry) nodes. Each entry records its index, so
+ * that any timer is removed in logarithmic time. The heap is derived from the entries and never
+ * logged.
+ *
+ * <p>Thread ownership: the key group's writer.
+ */
+final class TimerHeap {
+  private static final long NODE_BYTES = 16;
+  private static final int MIN_CAPACITY = 4;
+  private static final int INDEX_OFFSET = Entry.FIRST_WORD_OFFSET;
+
+  private long nodes = Memory.NULL;
+  private int capacity;
+  private int size;
+
+  int getSize() {
+    return size;
+  }
+
+  long getSizeBytes() {
+    return capacity * NODE_BYTES;
+  }
+
+  long getFirstTimestamp() {
+    return getTimestamp(0);
+  }
+
+  long getFirstEntry() {
+    return getEntry(0);
+  }
+
+  void addEntry(long timestamp, long entry) {
+    if (size == capacity) {
+      resizeNodes(Math.max(MIN_CAPACITY, capacity * 2));
+    }
+    siftNode(size++, timestamp, entry);
+  }
+
+  void removeEntry(long entry) {
+    int index = Memory.getInt(entry + INDEX_OFFSET);
+    if (index < --size) {
+      siftNode(index, getTimestamp(size), getEntry(size));
+    }
+    if (size < capacity / 4) {
+      resizeNodes(size == 0 ? 0 : capacity / 2);
+    }
+  }
+
+  void relinkMovedEntry(long entry) {
+    int index = Memory.getInt(entry + INDEX_OFFSET);
+    setNode(index, getTimestamp(index), entry);
+  }
+
+  boolean containsEntry(long entry) {
+    int index = Memory.getInt(entry + INDEX_OFFSET);
+    return index < size && getEntry(index) == entry;
+  }
+
+  void clear() {
+    size = 0;
+    resizeNodes(0);
+  }
+
+  /** Stores a node at the vacant {@code startIndex}, or wherever the heap order moves it. */
+  private void siftNode(int startIndex, long timestamp, long entry) {
+    int index = startIndex;
+    while (index > 0 && getTimestamp((index - 1) / 2) > timestamp) {
+      int parent = (index - 1) / 2;
+      setNode(index, getTimestamp(parent), getEntry(parent));
+      index = parent;
+    }
+    for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
+      if (child + 1 < size && getTimestamp(child + 1) < getTimestamp(child)) {
+        child++;
+      }
+      if (getTimestamp(child) >= timestamp) {
+        break;
+      }
+      setNode(index, getTimestamp(child), getEntry(child));
+      index = child;
+    }
+    setNode(index, timestamp, entry);
+  }
+
+  private void resizeNodes(int newCapacity) {
+    long newNodes =
+        newCapacity == 0 ? Memory.NULL : Allocator.INSTANCE.allocateChunk(newCapacity * NODE_BYTES);
+    if (nodes != Memory.NULL) {
+      Memory.copyBytes(nodes, newNodes, size * NODE_BYTES);
+      Allocator.INSTANCE.freeChunk(nodes, getSizeBytes());
+    }
+    nodes = newNodes;
+    capacity = newCapacity;
+  }
+
+  private long getTimestamp(int index) {
+    return Memory.getLong(nodes + index * NODE_BYTES);
+  }
+
+  private long getEntry(int index) {
+    return Memory.getLong(nodes + index * NODE_BYTES + Long.BYTES);
+  }
+
+  private void setNode(int index, long timestamp, long entry) {
+    Memory.putLong(nodes + index * NODE_BYTES, timestamp);
+    Memory.putLong(nodes + index * NODE_BYTES + Long.BYTES, entry);
+    Memory.putInt(entry + INDEX_OFFSET, index);
+  }
+}

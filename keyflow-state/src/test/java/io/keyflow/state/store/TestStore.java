@@ -1,0 +1,185 @@
+package io.keyflow.state.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.SnapshotMode;
+import io.keyflow.state.StateLayout;
+import io.keyflow.state.StateSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A store of strings with one state of each kind, and the block chains of its checkpoints. */
+final class TestStore implements AutoCloseable {
+  static final int VALUE = 0;
+  static final int MAP = 1;
+  static final int LIST = 2;
+  static final int SECOND_MAP = 3;
+  static final int MAX_LIST_LENGTH = 5;
+  static final long TTL_MILLIS = 1000;
+  static final StateLayout LAYOUT =
+      new StateLayout(
+          List.of(
+              StateLayout.Slot.ofValue(),
+              StateLayout.Slot.ofMap(),
+              StateLayout.Slot.ofList(MAX_LIST_LENGTH),
+              StateLayout.Slot.ofMap()),
+          TTL_MILLIS);
+
+  /** A copy of a snapshot block. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Block(long checkpointId, int keyGroup, boolean isSelfContained, byte[] bytes) {}
+
+  final StoreFactory factory;
+  final KeyedStore store;
+  final int keyGroupCount;
+  private final List<Block> completedBlocks = new ArrayList<>();
+  private List<Block> pendingBlocks = List.of();
+  private long lastCheckpointId;
+  private long completedCheckpointId;
+
+  TestStore(int keyGroupCount) {
+    this(LAYOUT, keyGroupCount, Long.MAX_VALUE);
+  }
+
+  TestStore(StateLayout layout, int keyGroupCount, long minUndoLimitBytes) {
+    this.keyGroupCount = keyGroupCount;
+    factory = new StoreFactory(layout, 42);
+    store = new KeyedStore(factory.getSchema(), minUndoLimitBytes);
+    recoverState();
+  }
+
+  int getKeyGroup(String key) {
+    return Math.floorMod(key.hashCode(), keyGroupCount);
+  }
+
+  KeyTransaction beginTransaction(String key) {
+    byte[] bytes = key.getBytes(UTF_8);
+    store.beginTransaction(
+        getKeyGroup(key), bytes, 0, bytes.length, store.computeKeyHash(bytes, 0, bytes.length));
+    return store.getTransaction();
+  }
+
+  void updateKey(String key, Consumer<KeyTransaction> writes) {
+    KeyTransaction transaction = beginTransaction(key);
+    writes.accept(transaction);
+    transaction.commit(0);
+  }
+
+  void addElement(String key, int slot, String element) {
+    updateKey(key, transaction -> transaction.addElement(slot, Codecs.STRING, element));
+  }
+
+  KeyReader.Result readKey(KeyReader reader, String key, Runnable function) {
+    byte[] bytes = key.getBytes(UTF_8);
+    return reader.readKey(getKeyGroup(key), bytes, 0, bytes.length, function);
+  }
+
+  /** Takes a snapshot, which aborts the previous one unless that was completed. */
+  List<Block> takeSnapshot(SnapshotMode mode) {
+    try (StateSnapshot snapshot =
+        store.takeSnapshot(++lastCheckpointId, completedCheckpointId, mode)) {
+      pendingBlocks =
+          snapshot.getBlocks().stream()
+              .map(
+                  block ->
+                      new Block(
+                          lastCheckpointId,
+                          block.getKeyGroup(),
+                          block.isSelfContained(),
+                          block.toByteArray()))
+              .toList();
+    }
+    return pendingBlocks;
+  }
+
+  /** Completes the last snapshot's checkpoint; the store learns of it only if notified. */
+  void completeCheckpoint(boolean notifiesStore) {
+    for (Block block : pendingBlocks) {
+      completedBlocks.removeIf(
+          old -> block.isSelfContained() && old.keyGroup() == block.keyGroup());
+      completedBlocks.add(block);
+    }
+    completedCheckpointId = lastCheckpointId;
+    if (notifiesStore) {
+      store.completeCheckpoint(completedCheckpointId);
+    }
+  }
+
+  List<Block> runCheckpoint() {
+    List<Block> blocks = takeSnapshot(SnapshotMode.INCREMENTAL);
+    completeCheckpoint(true);
+    return blocks;
+  }
+
+  /** Returns the blocks that a restore of the last completed checkpoint applies. */
+  List<Block> getCompletedBlocks() {
+    return List.copyOf(completedBlocks);
+  }
+
+  /** Returns to the last completed checkpoint, and returns true if that needed no restore. */
+  boolean recoverState() {
+    boolean isRolledBack = store.rollBack(completedCheckpointId);
+    for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
+      if (!store.hasKeyGroup(keyGroup)) {
+        restoreKeyGroup(keyGroup);
+      }
+    }
+    return isRolledBack;
+  }
+
+  void restoreKeyGroup(int keyGroup) {
+    store.adoptKeyGroup(applyBlocks(factory.createDetachedKeyGroup(keyGroup), completedBlocks));
+  }
+
+  void finishMaintenance(long nowMillis) {
+    boolean hasMoreWork = true;
+    while (hasMoreWork) {
+      hasMoreWork = store.runMaintenance(nowMillis);
+    }
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+
+  static DetachedKeyGroup applyBlocks(DetachedKeyGroup group, List<Block> blocks) {
+    for (Block block : blocks) {
+      if (block.keyGroup() == group.getKeyGroup()) {
+        group.applyBlock(block.checkpointId(), block.bytes(), 0, block.bytes().length);
+      }
+    }
+    return group;
+  }
+
+  static byte[] encodeMapKey(String mapKey) {
+    var output = new ByteWriter();
+    Codecs.STRING.encode(mapKey, output);
+    return output.toByteArray();
+  }
+
+  static List<String> decodeStrings(ByteReader elements) {
+    var strings = new ArrayList<String>();
+    while (elements.hasRemaining()) {
+      strings.add(Elements.decodeElement(elements, Codecs.STRING));
+    }
+    return strings;
+  }
+
+  static Map<String, String> decodeMap(ByteReader entries) {
+    List<String> strings = decodeStrings(entries);
+    var map = new TreeMap<String, String>();
+    for (int index = 0; index < strings.size(); index += 2) {
+      assertThat(map.put(strings.get(index), strings.get(index + 1))).isNull();
+    }
+    return map;
+  }
+}
