@@ -130,7 +130,7 @@ public final class AdminClient implements AutoCloseable {
     }
   }
 
-  private static SSLContext createSslContext(Path caFile) {
+  public static SSLContext createSslContext(Path caFile) {
     try {
       return ((JdkSslContext)
               SslContextBuilder.forClient()

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Starts and signals the JVMs of local nodes. */
-final class NodeProcesses {
+public final class NodeProcesses {
   private static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(60);
   private static final int LOG_TAIL_LINE_COUNT = 12;
 
@@ -98,7 +98,7 @@ final class NodeProcesses {
   }
 
   /** Runs a short program to completion. */
-  static void runProgram(List<String> command) {
+  public static void runProgram(List<String> command) {
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
