@@ -42,6 +42,7 @@ public record QueryConfig(
             description =
                 "DNS names accepted in the HTTP Host header without the `security` section, besides `localhost` and `node.advertised-host`.")
         List<String> allowedHosts) {
+  private static final int CORES_PER_THREAD = 8;
   private static final long MIN_BUFFERED_BYTES = 1 << 20;
 
   public QueryConfig {
@@ -69,5 +70,11 @@ public record QueryConfig(
     }
     corsOrigins = List.copyOf(corsOrigins);
     allowedHosts = List.copyOf(allowedHosts);
+  }
+
+  int getEffectiveThreadCount() {
+    return threadCount > 0
+        ? threadCount
+        : Math.max(1, Runtime.getRuntime().availableProcessors() / CORES_PER_THREAD);
   }
 }

@@ -15,6 +15,9 @@ public final class KeyGroups {
   /** The number of key groups of every job. */
   public static final int COUNT = 16_384;
 
+  /** The size limit of a key in a query, in UTF-8 bytes. No stored key is longer. */
+  public static final int MAX_KEY_BYTES = 65_535;
+
   private static final int POLYNOMIAL = 0x1021;
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;

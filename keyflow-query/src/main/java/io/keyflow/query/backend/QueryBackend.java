@@ -32,7 +32,7 @@ public interface QueryBackend {
    */
   boolean isReady();
 
-  /** Returns the job's view names, the default view first. Called once. */
+  /** Returns the job's view names, the default view first. Never changes. */
   List<String> getViewNames();
 
   /** Creates the reader of one event loop, on that thread. The default never has a value. */

@@ -29,7 +29,6 @@ public record ApiRequest(
 
   /** Returns a 307 response that repeats this request on the node at {@code httpAddress}. */
   public ApiResponse redirectTo(Endpoint httpAddress) {
-    return ApiResponse.ofError(307, "Repeat the request at " + httpAddress)
-        .withHeader("Location", scheme + "://" + httpAddress + target);
+    return ApiResponse.ofRedirect(scheme, httpAddress, target);
   }
 }

@@ -2,6 +2,7 @@ package io.keyflow.query.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keyflow.routing.Endpoint;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -33,6 +34,11 @@ public final class ApiResponse {
     JsonStringEncoder.getInstance().quoteAsString(message, json);
     ApiResponse response = ofJson(status, json.append("\"}").toString().getBytes(UTF_8));
     return status == 503 ? response.withHeader("Retry-After", "1") : response;
+  }
+
+  static ApiResponse ofRedirect(String scheme, Endpoint httpAddress, String target) {
+    return ofError(307, "Repeat the request at " + httpAddress + ", or use curl -L.")
+        .withHeader("Location", scheme + "://" + httpAddress + target);
   }
 
   /** Returns a copy in which the header {@code name} has {@code value}. */

@@ -1,0 +1,174 @@
+package io.keyflow.query;
+
+import io.keyflow.protocol.config.NodeConfig;
+import io.keyflow.protocol.security.NodeSecurity;
+import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.execution.LocationService;
+import io.keyflow.query.execution.QueryMetrics;
+import io.keyflow.query.http.AccessPolicy;
+import io.keyflow.query.http.HttpConnection;
+import io.keyflow.query.http.HttpRoute;
+import io.keyflow.query.http.HttpRouter;
+import io.keyflow.query.http.StandardRoutes;
+import io.keyflow.query.resp.RespService;
+import io.keyflow.routing.Endpoint;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A node's RESP and HTTP listeners. They have their own threads, so query load cannot delay a lease
+ * renewal. Thread-safe.
+ */
+public final class QueryServer implements AutoCloseable {
+  /**
+   * Input read from a connection per loop iteration: a long pipeline yields after about 100 keys.
+   */
+  private static final int READ_SIZE_BYTES = 4 * 1024;
+
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
+
+  private final EventLoopGroup eventLoops;
+  private final ExecutorService handlerExecutor =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-handler", true));
+  private final FastThreadLocal<EventLoopServices> services =
+      new FastThreadLocal<>() {
+        @Override
+        protected void onRemoval(EventLoopServices terminated) {
+          terminated.close();
+        }
+      };
+
+  private QueryServer(QueryConfig config) {
+    eventLoops =
+        new MultiThreadIoEventLoopGroup(
+            config.getEffectiveThreadCount(),
+            new DefaultThreadFactory("query", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /**
+   * Listens on the node's RESP and HTTP ports.
+   *
+   * @param registry receives the server's meters; a Prometheus registry is served at /metrics
+   * @param routes the node's own routes, in addition to {@link StandardRoutes}
+   * @throws IOException if a port cannot be bound
+   */
+  public static QueryServer start(
+      QueryConfig config,
+      NodeConfig node,
+      NodeSecurity security,
+      MeterRegistry registry,
+      QueryBackend backend,
+      List<HttpRoute> routes)
+      throws IOException {
+    var metrics = new QueryMetrics(registry);
+    var locations =
+        new LocationService(backend, node.getAdvertisedAddress().getRespEndpoint(), metrics);
+    List<HttpRoute> allRoutes =
+        new ArrayList<>(StandardRoutes.createRoutes(locations, backend::isReady, registry));
+    allRoutes.addAll(routes);
+    List<String> allowedHosts = new ArrayList<>(config.allowedHosts());
+    allowedHosts.add(node.advertisedHost());
+    var policy =
+        new AccessPolicy(
+            security.isEnabled(), security::authenticate, config.corsOrigins(), allowedHosts);
+
+    var server = new QueryServer(config);
+    try {
+      var router = new HttpRouter(allRoutes, policy, server.handlerExecutor);
+      server.createServices(
+          new EventLoopServices.Shared(config, security, backend, locations, router, metrics));
+      server.startListeners(
+          node, new ConnectionAcceptor(config.maxConnections(), security, registry));
+      return server;
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
+  }
+
+  /** Tells waiting clients that the backend's table or readiness has changed. Does not block. */
+  public void notifyStatusChanged() {
+    try {
+      eventLoops.forEach(
+          eventLoop -> eventLoop.execute(() -> services.get().publishStatusChange()));
+    } catch (RejectedExecutionException _) {
+      // The server is closed, so no client is waiting.
+    }
+  }
+
+  /** Closes all connections and readers. No query runs after this method returns. */
+  @Override
+  public void close() {
+    eventLoops
+        .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .awaitUninterruptibly();
+    handlerExecutor.shutdownNow();
+  }
+
+  private void createServices(EventLoopServices.Shared shared) {
+    for (EventExecutor eventLoop : eventLoops) {
+      eventLoop
+          .submit(() -> services.set(new EventLoopServices(shared, eventLoop)))
+          .syncUninterruptibly();
+    }
+  }
+
+  private void startListeners(NodeConfig node, ConnectionAcceptor acceptor) throws IOException {
+    bindListener(
+        "RESP",
+        node.getListenAddress().getRespEndpoint(),
+        acceptor.createInitializer(
+            channel -> services.get().addRespConnection(channel), RespService::formatRefusal));
+    bindListener(
+        "HTTP",
+        node.getListenAddress().getHttpEndpoint(),
+        acceptor.createInitializer(
+            channel -> services.get().addHttpConnection(channel), HttpConnection::formatRefusal));
+  }
+
+  private void bindListener(String protocolName, Endpoint address, ChannelHandler initializer)
+      throws IOException {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoops)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new FixedRecvByteBufAllocator(READ_SIZE_BYTES).maxMessagesPerRead(1))
+            .childHandler(initializer)
+            .bind(address.host(), address.port())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new IOException(
+          "Cannot listen for %s on %s: %s. Free the port, or change node.port or node.listen-host."
+              .formatted(protocolName, address, binding.cause().getMessage()),
+          binding.cause());
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.keyflow.query.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds and authorizes a request's route, and runs its handler off the event loop. Immutable. */
+public final class HttpRouter {
+  private static final Logger logger = LoggerFactory.getLogger(HttpRouter.class);
+  private static final Set<String> CREDENTIAL_HEADERS =
+      Set.of("authorization", "proxy-authorization", "cookie");
+
+  private final List<HttpRoute> routes;
+  private final AccessPolicy policy;
+  private final Executor handlerExecutor;
+
+  public HttpRouter(List<HttpRoute> routes, AccessPolicy policy, Executor handlerExecutor) {
+    this.routes = List.copyOf(routes);
+    this.policy = policy;
+    this.handlerExecutor = handlerExecutor;
+  }
+
+  AccessPolicy getPolicy() {
+    return policy;
+  }
+
+  /** Returns a future that never fails. Does not retain {@code request}. */
+  CompletableFuture<ApiResponse> routeRequest(
+      FullHttpRequest request, QueryStringDecoder target, boolean corsEnabled) {
+    String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
+    String[] segments = target.rawPath().split("/", -1);
+    Set<String> allowedMethods = new TreeSet<>();
+    for (HttpRoute route : routes) {
+      Map<String, String> pathParameters = matchPath(route.pathTemplate(), segments);
+      if (pathParameters == null) {
+        continue;
+      }
+      if (route.method().equals(method)) {
+        ApiResponse refusal =
+            policy.checkRequest(request.headers(), route.permission(), corsEnabled);
+        return refusal != null
+            ? completedFuture(refusal)
+            : completedFuture(copyRequest(request, target, pathParameters))
+                .thenComposeAsync(route.handler()::handle, handlerExecutor)
+                .exceptionally(HttpRouter::describeFailure);
+      }
+      allowedMethods.add(route.method());
+    }
+    String allowed = String.join(", ", allowedMethods);
+    return completedFuture(
+        allowedMethods.isEmpty()
+            ? ApiResponse.ofError(
+                404,
+                "This node has no such path. See /openapi.json; only coordinators serve the admin API.")
+            : ApiResponse.ofError(405, "This path accepts only " + allowed + ".")
+                .withHeader("Allow", allowed));
+  }
+
+  /** Returns status 400 for an {@link IllegalArgumentException}, and otherwise 500. */
+  static ApiResponse describeFailure(Throwable failure) {
+    Throwable cause =
+        failure instanceof CompletionException
+            ? Objects.requireNonNullElse(failure.getCause(), failure)
+            : failure;
+    String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
+    if (cause instanceof IllegalArgumentException) {
+      return ApiResponse.ofError(400, message);
+    }
+    logger.warn("An HTTP handler failed", cause);
+    return ApiResponse.ofError(500, message);
+  }
+
+  private static @Nullable Map<String, String> matchPath(String pathTemplate, String[] segments) {
+    String[] patterns = pathTemplate.split("/", -1);
+    if (patterns.length != segments.length) {
+      return null;
+    }
+    Map<String, String> parameters = new HashMap<>();
+    for (int index = 0; index < patterns.length; index++) {
+      String pattern = patterns[index];
+      if (pattern.startsWith("{")) {
+        parameters.put(
+            pattern.substring(1, pattern.length() - 1),
+            new QueryStringDecoder(segments[index]).path());
+      } else if (!pattern.equals(segments[index])) {
+        return null;
+      }
+    }
+    return Map.copyOf(parameters);
+  }
+
+  private ApiRequest copyRequest(
+      FullHttpRequest request, QueryStringDecoder target, Map<String, String> pathParameters) {
+    Map<String, String> queryParameters = new HashMap<>();
+    target.parameters().forEach((name, values) -> queryParameters.put(name, values.getFirst()));
+    Map<String, String> headers = new HashMap<>();
+    request
+        .headers()
+        .forEach(
+            header -> headers.put(header.getKey().toLowerCase(Locale.ROOT), header.getValue()));
+    headers.keySet().removeAll(CREDENTIAL_HEADERS);
+    return new ApiRequest(
+        policy.getScheme(),
+        request.uri(),
+        pathParameters,
+        Map.copyOf(queryParameters),
+        Map.copyOf(headers),
+        request.content().toString(UTF_8));
+  }
+}

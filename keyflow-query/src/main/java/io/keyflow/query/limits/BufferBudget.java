@@ -1,0 +1,115 @@
+package io.keyflow.query.limits;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Bounds the unread replies and incomplete requests of one event loop's connections, by closing
+ * those that hold the most.
+ *
+ * <p>Thread ownership: confined to the event loop.
+ */
+public final class BufferBudget {
+  private final long maxBytes;
+  private final Runnable evictionListener;
+  private final Set<Account> accounts = new HashSet<>();
+
+  /** An upper bound: a connection's share is updated when it reads or flushes, not as it drains. */
+  private long totalBytes;
+
+  public BufferBudget(long maxBytes, Runnable evictionListener) {
+    this.maxBytes = maxBytes;
+    this.evictionListener = evictionListener;
+  }
+
+  /** Accounts for {@code channel} until it closes. */
+  public void addConnection(Channel channel) {
+    var account = new Account(channel);
+    accounts.add(account);
+    channel.config().setMessageSizeEstimator(() -> BufferBudget::estimateSize);
+    channel.pipeline().addFirst(account);
+  }
+
+  /** Counts a queued buffer by its capacity, because a short reply retains all of it. */
+  private static int estimateSize(Object message) {
+    return message instanceof ByteBuf buffer ? buffer.capacity() : 0;
+  }
+
+  private void closeLargestConnections() {
+    List<Account> candidates = new ArrayList<>(accounts);
+    candidates.forEach(Account::updateBufferedBytes);
+    candidates.sort(Comparator.comparingLong(account -> account.bufferedBytes));
+    // Freeing a quarter of the budget keeps this scan rare.
+    while (totalBytes > maxBytes - maxBytes / 4 && !candidates.isEmpty()) {
+      Account largest = candidates.removeLast();
+      largest.release();
+      var _ = largest.channel.pipeline().firstContext().close();
+      evictionListener.run();
+    }
+  }
+
+  private final class Account extends ChannelDuplexHandler {
+    private final Channel channel;
+    private long bytesReadSinceReply;
+    private long bufferedBytes;
+    private boolean released;
+
+    Account(Channel channel) {
+      this.channel = channel;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      bytesReadSinceReply += ((ByteBuf) message).readableBytes();
+      context.fireChannelRead(message);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      context.fireChannelReadComplete();
+      updateBufferedBytes();
+      if (totalBytes > maxBytes) {
+        closeLargestConnections();
+      }
+    }
+
+    @Override
+    public void flush(ChannelHandlerContext context) {
+      bytesReadSinceReply = 0;
+      context.flush();
+      updateBufferedBytes();
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+      release();
+    }
+
+    void release() {
+      released = true;
+      accounts.remove(this);
+      updateBufferedBytes();
+    }
+
+    void updateBufferedBytes() {
+      long currentBytes =
+          released || !channel.isActive() ? 0 : bytesReadSinceReply + getUnsentBytes();
+      totalBytes += currentBytes - bufferedBytes;
+      bufferedBytes = currentBytes;
+    }
+
+    private long getUnsentBytes() {
+      return channel.isWritable()
+          ? Math.max(
+              0, channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable())
+          : channel.config().getWriteBufferLowWaterMark() + channel.bytesBeforeWritable();
+    }
+  }
+}

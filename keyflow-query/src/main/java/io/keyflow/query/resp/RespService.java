@@ -1,0 +1,126 @@
+package io.keyflow.query.resp;
+
+import io.keyflow.protocol.security.Permission;
+import io.keyflow.query.execution.LocationService;
+import io.keyflow.query.execution.QueryExecutor;
+import io.netty.channel.Channel;
+import java.time.Duration;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/**
+ * Dispatches the RESP commands of one event loop's connections.
+ *
+ * <p>Thread ownership: confined to that event loop.
+ */
+public final class RespService {
+  private static final int MAX_ECHOED_NAME_CHARS = 64;
+
+  private final ReadCommands readCommands;
+  private final ClusterCommands clusterCommands;
+  private final StatusWatchers watchers;
+  private final Function<String, Permission> authenticator;
+
+  public RespService(
+      QueryExecutor executor,
+      LocationService locations,
+      Function<String, Permission> authenticator,
+      ScheduledExecutorService eventLoop) {
+    this.readCommands = new ReadCommands(executor, locations);
+    this.clusterCommands = new ClusterCommands(locations);
+    this.watchers = new StatusWatchers(locations, eventLoop);
+    this.authenticator = authenticator;
+  }
+
+  /** Returns the reply for a connection that is refused because of {@code reason}. */
+  public static String formatRefusal(String reason) {
+    return "-TRYAGAIN " + reason + "\r\n";
+  }
+
+  /** Serves RESP on {@code channel}, and closes it unless it authenticates within the timeout. */
+  public void addConnection(Channel channel, Duration authenticationTimeout) {
+    var writer = new RespWriter(channel.alloc());
+    var session = new Session(authenticator, writer);
+    var connection =
+        new RespConnection(
+            channel,
+            writer,
+            (source, request) -> dispatchRequest(source, session, request, writer));
+    channel.pipeline().addLast(connection);
+    var _ = channel.closeFuture().addListener(_ -> watchers.removeWatcher(connection));
+    if (!session.isAuthenticated()) {
+      var timer =
+          channel
+              .eventLoop()
+              .schedule(
+                  () -> {
+                    if (!session.isAuthenticated()) {
+                      var _ = channel.close();
+                    }
+                  },
+                  authenticationTimeout.toNanos(),
+                  TimeUnit.NANOSECONDS);
+      var _ = channel.closeFuture().addListener(_ -> timer.cancel(false));
+    }
+  }
+
+  /** Notifies watching clients if the node's status has changed. */
+  public void publishStatusChange() {
+    watchers.publishChange();
+  }
+
+  private void dispatchRequest(
+      RespConnection connection, Session session, RespRequest request, RespWriter writer) {
+    Command command = Command.find(request);
+    if (command == null) {
+      rejectUnknownCommand(connection, request.getText(0), writer);
+    } else if (!command.acceptsArgumentCount(request.getArgumentCount())) {
+      writer.writeError(
+          "ERR", "wrong number of arguments for '" + command.getWireName() + "' command");
+    } else if (!session.isAuthenticated() && command.requiresAuthentication()) {
+      session.writeAuthenticationRequired();
+    } else {
+      switch (command) {
+        case GET, HGET -> readCommands.executeGet(request, writer);
+        case KF_GET -> readCommands.executeKeyflowGet(request, writer);
+        case KF_WATCH -> executeWatch(connection, writer);
+        case KF_LOCATIONS -> clusterCommands.executeLocations(writer);
+        case CLUSTER -> clusterCommands.executeCluster(request, writer);
+        case PING, ECHO -> session.executePing(request);
+        case HELLO -> session.executeHello(request);
+        case AUTH -> session.executeAuth(request);
+        case CLIENT -> session.executeClient(request);
+        case INFO -> session.executeInfo();
+        case COMMAND -> session.executeCommand(request);
+        case SELECT -> session.executeSelect(request);
+        case READONLY, READWRITE -> writer.writeSimpleString("OK");
+        case QUIT -> {
+          writer.writeSimpleString("OK");
+          connection.closeAfterReplies();
+        }
+      }
+    }
+  }
+
+  private void executeWatch(RespConnection connection, RespWriter writer) {
+    if (writer.isResp3()) {
+      writer.writeSimpleString(watchers.addWatcher(connection).toString());
+    } else {
+      writer.writeError("ERR", "KF.WATCH sends a push message, which requires HELLO 3");
+    }
+  }
+
+  private static void rejectUnknownCommand(
+      RespConnection connection, String name, RespWriter writer) {
+    if (name.equalsIgnoreCase("POST") || name.equalsIgnoreCase("Host:")) {
+      writer.writeError("ERR", "This is the RESP port. HTTP is served on the next port.");
+      connection.closeAfterReplies();
+    } else {
+      writer.writeError(
+          "ERR",
+          "unknown command '%s'. Keyflow is read-only: use GET key or HGET key view."
+              .formatted(name.substring(0, Math.min(name.length(), MAX_ECHOED_NAME_CHARS))));
+    }
+  }
+}

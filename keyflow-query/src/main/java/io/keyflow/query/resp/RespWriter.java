@@ -1,0 +1,140 @@
+package io.keyflow.query.resp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.query.execution.AsciiNumbers;
+import io.keyflow.query.execution.Envelope;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes replies in RESP2 or RESP3. Holds a buffer only between a write and {@link #takeBuffer}.
+ */
+final class RespWriter {
+  static final short CRLF = ('\r' << 8) | '\n';
+  private static final int INITIAL_BUFFER_BYTES = 8 * 1024;
+  private static final int MAX_LINE_CHARS = 1024;
+
+  private final ByteBufAllocator allocator;
+  private final byte[] header = new byte[AsciiNumbers.MAX_LENGTH + 3];
+  private @Nullable ByteBuf buffer;
+  private boolean resp3;
+
+  RespWriter(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  /** Returns the bytes that {@code content} writes, for {@link #writeEncoded}. */
+  static byte[] encode(boolean resp3, Consumer<RespWriter> content) {
+    var writer = new RespWriter(ByteBufAllocator.DEFAULT);
+    writer.setResp3(resp3);
+    try {
+      content.accept(writer);
+      return ByteBufUtil.getBytes(writer.getBuffer());
+    } finally {
+      writer.takeBuffer().release();
+    }
+  }
+
+  boolean isResp3() {
+    return resp3;
+  }
+
+  void setResp3(boolean resp3) {
+    this.resp3 = resp3;
+  }
+
+  int getBufferedBytes() {
+    return buffer == null ? 0 : buffer.readableBytes();
+  }
+
+  /** Transfers the encoded replies to the caller. */
+  ByteBuf takeBuffer() {
+    ByteBuf replies = getBuffer();
+    buffer = null;
+    return replies;
+  }
+
+  void writeEncoded(byte[] reply) {
+    getBuffer().writeBytes(reply);
+  }
+
+  void writeError(String code, String message) {
+    writeLine('-', String.join(" ", code, message));
+  }
+
+  RespWriter writeSimpleString(String text) {
+    return writeLine('+', text);
+  }
+
+  RespWriter writeInteger(long value) {
+    return writeHeader(':', value);
+  }
+
+  RespWriter writeBulkString(String text) {
+    return writeBulkBytes(text.getBytes(UTF_8));
+  }
+
+  RespWriter writeBulkBytes(byte[] bytes) {
+    writeHeader('$', bytes.length).getBuffer().writeBytes(bytes).writeShort(CRLF);
+    return this;
+  }
+
+  void writeArgument(RespRequest request, int argumentIndex) {
+    int length = request.getLength(argumentIndex);
+    writeHeader('$', length)
+        .getBuffer()
+        .writeBytes(request.getBuffer(), request.getOffset(argumentIndex), length)
+        .writeShort(CRLF);
+  }
+
+  void writeEnvelope(Envelope envelope) {
+    ByteBuf output = writeHeader('$', envelope.getLength()).getBuffer();
+    envelope.writeTo(output);
+    output.writeShort(CRLF);
+  }
+
+  RespWriter startArray(int elementCount) {
+    return writeHeader('*', elementCount);
+  }
+
+  /** Starts a map, which RESP2 represents as an array of alternating keys and values. */
+  RespWriter startMap(int entryCount) {
+    return resp3 ? writeHeader('%', entryCount) : startArray(2 * entryCount);
+  }
+
+  RespWriter startPush(int elementCount) {
+    return writeHeader('>', elementCount);
+  }
+
+  /** Writes one line. Control characters are replaced, so that no text can forge a reply. */
+  private RespWriter writeLine(char type, String text) {
+    byte[] bytes = text.substring(0, Math.min(text.length(), MAX_LINE_CHARS)).getBytes(UTF_8);
+    for (int index = 0; index < bytes.length; index++) {
+      if (bytes[index] >= 0 && bytes[index] < ' ') {
+        bytes[index] = ' ';
+      }
+    }
+    getBuffer().writeByte(type).writeBytes(bytes).writeShort(CRLF);
+    return this;
+  }
+
+  private RespWriter writeHeader(char type, long value) {
+    header[0] = (byte) type;
+    int length = AsciiNumbers.putDecimal(header, 1, value);
+    header[length++] = '\r';
+    header[length++] = '\n';
+    getBuffer().writeBytes(header, 0, length);
+    return this;
+  }
+
+  private ByteBuf getBuffer() {
+    if (buffer == null) {
+      buffer = allocator.ioBuffer(INITIAL_BUFFER_BYTES);
+    }
+    return buffer;
+  }
+}
