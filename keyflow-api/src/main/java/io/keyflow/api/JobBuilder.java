@@ -11,7 +11,10 @@ import io.keyflow.api.state.StateDescriptor;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -28,16 +31,34 @@ public final class JobBuilder {
   private final List<Stage<?>> stages = new ArrayList<>();
   private final List<SinkNode> sinks = new ArrayList<>();
 
-  private JobBuilder() {}
+  private final Map<String, String> parameters;
+  private final Set<String> requestedParameters = new TreeSet<>();
+
+  private JobBuilder(Map<String, String> parameters) {
+    this.parameters = parameters;
+  }
+
+  /** Returns the graph of {@code job} with its default parameters. */
+  public static JobGraph buildGraph(Job job) {
+    return buildGraph(job, Map.of());
+  }
 
   /**
    * Returns the validated graph of {@code job}.
    *
-   * @throws IllegalArgumentException if the definition is invalid
+   * @throws IllegalArgumentException if the definition is invalid, or the job does not request one
+   *     of the {@code parameters}
    */
-  public static JobGraph buildGraph(Job job) {
-    var builder = new JobBuilder();
+  public static JobGraph buildGraph(Job job, Map<String, String> parameters) {
+    var builder = new JobBuilder(parameters);
     job.define(builder);
+    for (String name : parameters.keySet()) {
+      if (!builder.requestedParameters.contains(name)) {
+        throw new IllegalArgumentException(
+            "Job parameter '%s' is unknown. The job's parameters are %s."
+                .formatted(name, builder.requestedParameters));
+      }
+    }
     var graph =
         new JobGraph(
             builder.sources.stream().<SourceNode<?>>map(SourceStream::buildNode).toList(),
@@ -45,6 +66,26 @@ public final class JobBuilder {
             builder.sinks);
     validateGraph(graph);
     return graph;
+  }
+
+  /** Returns the configuration value {@code job.parameters.NAME}, or {@code defaultValue}. */
+  public String getParameter(String name, String defaultValue) {
+    return getParameter(name, defaultValue, text -> text);
+  }
+
+  /**
+   * Returns the parsed configuration value {@code job.parameters.NAME}, or {@code defaultValue}.
+   */
+  public <T> T getParameter(String name, T defaultValue, Function<String, T> parser) {
+    requestedParameters.add(name);
+    String text = parameters.get(name);
+    try {
+      return text == null ? defaultValue : parser.apply(text);
+    } catch (RuntimeException e) {
+      throw new IllegalArgumentException(
+          "Job parameter '%s' has the invalid value '%s': %s".formatted(name, text, e.getMessage()),
+          e);
+    }
   }
 
   /** Reads JSON records. Unless configured otherwise, {@code name} is the Kafka topic. */

@@ -11,60 +11,65 @@ import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import java.time.Duration;
 import java.util.List;
+import java.util.TreeMap;
 
 /**
  * Writes an alert to the topic {@code parcel-alerts} for each scan that no other scan of its parcel
- * follows within six hours.
+ * follows within {@code job.parameters.hours} (default 6) of event time.
  */
 public final class OverdueParcelAlertJob implements Job {
   /** One output record. */
   public record Alert(String parcelId, long lastScanTime) {}
 
-  private static final long MAX_GAP_MILLIS = Duration.ofHours(6).toMillis();
-
-  /** The event times whose timers have not fired. */
-  private static final MapStateDescriptor<Long, Boolean> PENDING_TIMES =
-      new MapStateDescriptor<>("pending-times", Codecs.LONG, Codecs.BOOLEAN);
+  /** The deadline of each scan time whose timer has not fired. */
+  private static final MapStateDescriptor<Long, Long> DEADLINES =
+      new MapStateDescriptor<>("deadlines", Codecs.LONG, Codecs.LONG);
 
   @Override
   public void define(JobBuilder job) {
+    Duration maxGap = Duration.ofHours(job.getParameter("hours", 6, Integer::parseUnsignedInt));
     job.readJson("scans", Scan.class)
         .withEventTime(EventTime.of(Scan::eventTime, Duration.ofMinutes(5)))
         .keyBy(Scan.class, Scan::parcelId)
-        .process("gaps", new GapDetector())
-        .withState(PENDING_TIMES)
-        .withView("pending", Codecs.listOf(Codecs.LONG), OverdueParcelAlertJob::listPendingTimes)
+        .process("gaps", new GapDetector(maxGap.toMillis()))
+        .withState(DEADLINES)
+        .withView("deadlines", Codecs.listOf(Codecs.LONG), OverdueParcelAlertJob::listDeadlines)
         .writeJson("parcel-alerts", Alert.class, Alert::parcelId);
   }
 
-  private static List<Long> listPendingTimes(StateReader parcel) {
-    return parcel.get(PENDING_TIMES).toMap().keySet().stream().sorted().toList();
+  private static List<Long> listDeadlines(StateReader parcel) {
+    return parcel.get(DEADLINES).toMap().values().stream().sorted().toList();
   }
 
   /**
    * Decides when a timer fires, not when a scan arrives, so that alerts do not depend on arrival
    * order.
    */
-  private static final class GapDetector implements KeyedFunction<Scan, Alert> {
+  private record GapDetector(long maxGapMillis) implements KeyedFunction<Scan, Alert> {
     @Override
     public void processEvent(Scan scan, KeyedContext<Alert> parcel) {
-      long deadline = scan.eventTime() + MAX_GAP_MILLIS;
+      long deadline = scan.eventTime() + maxGapMillis;
       if (deadline <= parcel.getWatermark() || deadline < scan.eventTime()) {
         parcel.rejectEvent(
             "The alert deadline of event_time " + scan.eventTime() + " has passed or overflows");
         return;
       }
-      parcel.get(PENDING_TIMES).put(scan.eventTime(), true);
+      parcel.get(DEADLINES).put(scan.eventTime(), deadline);
       parcel.registerTimer(TimeDomain.EVENT_TIME, deadline);
     }
 
     @Override
-    public void onTimer(TimeDomain domain, long deadline, KeyedContext<Alert> parcel) {
-      long scanTime = deadline - MAX_GAP_MILLIS;
-      parcel.get(PENDING_TIMES).remove(scanTime);
-      if (listPendingTimes(parcel).stream().noneMatch(time -> time <= deadline)) {
-        parcel.emit(new Alert(parcel.getKey(), scanTime));
-      }
+    public void onTimer(TimeDomain domain, long timestamp, KeyedContext<Alert> parcel) {
+      var deadlines = new TreeMap<>(parcel.get(DEADLINES).toMap());
+      deadlines.forEach(
+          (scanTime, deadline) -> {
+            if (deadline == timestamp) {
+              parcel.get(DEADLINES).remove(scanTime);
+              if (deadlines.subMap(scanTime, false, deadline, true).isEmpty()) {
+                parcel.emit(new Alert(parcel.getKey(), scanTime));
+              }
+            }
+          });
     }
   }
 }

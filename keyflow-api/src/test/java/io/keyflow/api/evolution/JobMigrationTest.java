@@ -1,0 +1,186 @@
+package io.keyflow.api.evolution;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.CodecFixtures;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonName;
+import io.keyflow.api.codec.JsonNumber;
+import io.keyflow.api.codec.Omittable;
+import io.keyflow.api.state.ListStateDescriptor;
+import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.StateDescriptor;
+import io.keyflow.api.state.ValueStateDescriptor;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class JobMigrationTest {
+  enum OldStatus {
+    ARRIVED,
+    DELIVERED
+  }
+
+  enum NewStatus {
+    DELIVERED,
+    LOST,
+    ARRIVED
+  }
+
+  record OldStop(String facility, double removedWeight, OldStatus status) {}
+
+  record NewStop(NewStatus status, Optional<String> addedDock, @JsonName("facility") String site) {}
+
+  record OldParcel(
+      int count,
+      List<OldStop> removedStops,
+      Map<String, List<OldStop>> routes,
+      JsonNumber lat,
+      @Nullable String note) {}
+
+  record Defaults(
+      boolean flag, long total, double ratio, String text, JsonNumber number, List<String> tags) {}
+
+  record NewParcel(
+      Omittable<String> note,
+      @Nullable JsonNumber lat,
+      Defaults added,
+      Map<String, List<NewStop>> routes,
+      long count) {}
+
+  record Counter(long count) {}
+
+  record NarrowedCounter(int count) {}
+
+  record RenamedCounter(long total) {}
+
+  record OptionalCounter(@Nullable Long count) {}
+
+  record CounterWithStatus(long count, NewStatus status) {}
+
+  @Test
+  void convertsAddedRemovedReorderedAndWidenedFields() {
+    var stops =
+        List.of(
+            new OldStop("YYC", 1.5, OldStatus.ARRIVED),
+            new OldStop("YVR", 2.5, OldStatus.DELIVERED));
+    var stored =
+        new OldParcel(-7, stops, Map.of("west", stops), JsonNumber.parse("1e2"), "fragile");
+    StageMigration migration =
+        planMigration(
+            List.of(declareValue("s", OldParcel.class)),
+            List.of(declareValue("s", NewParcel.class)));
+    var output = new ByteWriter(0);
+
+    migration
+        .states()
+        .getFirst()
+        .valueConverter()
+        .convert(new ByteReader(CodecFixtures.encode(Codecs.of(OldParcel.class), stored)), output);
+
+    var expectedStops =
+        List.of(
+            new NewStop(NewStatus.ARRIVED, Optional.empty(), "YYC"),
+            new NewStop(NewStatus.DELIVERED, Optional.empty(), "YVR"));
+    var expectedDefaults = new Defaults(false, 0, 0, "", JsonNumber.parse("0"), List.of());
+    assertThat(migration.isIdentity()).isFalse();
+    assertThat(CodecFixtures.decode(Codecs.of(NewParcel.class), output.toByteArray()))
+        .isEqualTo(
+            new NewParcel(
+                Omittable.of("fragile"),
+                stored.lat(),
+                expectedDefaults,
+                Map.of("west", expectedStops),
+                -7));
+  }
+
+  @Test
+  void matchesStatesByName() {
+    StateDescriptor first = declareValue("first", Counter.class);
+    StateDescriptor second = new MapStateDescriptor<>("second", Codecs.LONG, Codecs.STRING);
+
+    assertThat(planMigration(List.of(first, second), List.of(first, second)).isIdentity()).isTrue();
+    assertThat(
+            planMigration(
+                    List.of(first, second),
+                    List.of(second, declareValue("added", Long.class), first))
+                .states())
+        .extracting(StageMigration.StateMigration::currentStateIndex)
+        .containsExactly(2, 0);
+  }
+
+  @Test
+  void rejectsTypeChangesThatLoseData() {
+    assertTypeRejected(Counter.class, NarrowedCounter.class, "stage/s.count: type long became int");
+    assertTypeRejected(OptionalCounter.class, Counter.class, "type optional<long> became long");
+    assertTypeRejected(Counter.class, RenamedCounter.class, "@JsonName(\"count\")");
+    assertTypeRejected(Counter.class, CounterWithStatus.class, "Make it @Nullable");
+    assertTypeRejected(NewStatus.class, OldStatus.class, "enum constant LOST was removed");
+  }
+
+  @Test
+  void rejectsStructureChangesThatLoseData() {
+    StateDescriptor list = new ListStateDescriptor<>("s", Codecs.LONG, 32);
+
+    assertStateRejected(list, declareValue("other", Long.class), "this state would be lost");
+    assertStateRejected(list, declareValue("s", Long.class), "LIST state became VALUE state");
+    assertStateRejected(list, new ListStateDescriptor<>("s", Codecs.LONG, 31), "at least 32");
+    assertStateRejected(
+        new MapStateDescriptor<>("s", Codecs.LONG, Codecs.LONG),
+        new MapStateDescriptor<>("s", Codecs.STRING, Codecs.LONG),
+        "map key type");
+    assertThatThrownBy(
+            () -> JobMigration.plan(createSchema(List.of(list)), new JobSchema(List.of())))
+        .hasMessageContaining("the stored stages are [stage]");
+  }
+
+  @Test
+  void keepsStoredBinaryFormats() {
+    byte[] schema = createSchema(List.of(declareValue("s", Counter.class))).toBytes();
+    byte[] value =
+        CodecFixtures.encode(
+            Codecs.of(Defaults.class),
+            new Defaults(true, -300, 1.0, "é", JsonNumber.parse("0.1"), List.of("a")));
+
+    assertThat(new String(schema, UTF_8))
+        .isEqualTo("\1\1\12stage\1\2s\12VALUE\0\14RECORD\1\12count\1\10LONG\0\0\0");
+    assertThat(HexFormat.of().formatHex(value)).isEqualTo("01d704000000000000f03f04c3a942010261");
+  }
+
+  private static void assertTypeRejected(
+      Class<?> storedType, Class<?> currentType, String expectedMessage) {
+    assertStateRejected(
+        declareValue("s", storedType), declareValue("s", currentType), expectedMessage);
+  }
+
+  private static void assertStateRejected(
+      StateDescriptor stored, StateDescriptor current, String expectedMessage) {
+    assertThatThrownBy(() -> planMigration(List.of(stored), List.of(current)))
+        .isInstanceOf(IncompatibleSchemaException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  private static StateDescriptor declareValue(String name, Class<?> type) {
+    return new ValueStateDescriptor<>(name, Codecs.of(type));
+  }
+
+  private static StageMigration planMigration(
+      List<StateDescriptor> stored, List<StateDescriptor> current) {
+    return JobMigration.plan(
+            JobSchema.fromBytes(createSchema(stored).toBytes()), createSchema(current))
+        .stages()
+        .getFirst();
+  }
+
+  private static JobSchema createSchema(List<StateDescriptor> states) {
+    return new JobSchema(
+        List.of(new StageSchema("stage", states.stream().map(StateSchema::of).toList())));
+  }
+}
