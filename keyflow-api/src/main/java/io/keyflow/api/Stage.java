@@ -66,9 +66,9 @@ public final class Stage<O> extends EventStream<O> {
   }
 
   /**
-   * Removes all state and timers of a key once {@code timeToLive} has passed since its last write.
-   * Time is that of the source records, so neither a replay nor an event's own timestamp expires a
-   * key early.
+   * Removes all state of a key, but not its timers, once {@code timeToLive} has passed since its
+   * last write. Time is that of the source records, so neither a replay nor an event's own
+   * timestamp expires a key early.
    */
   public Stage<O> withTimeToLive(Duration timeToLive) {
     if (timeToLive.toMillis() < 1) {

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputs one or two inputs; several edges may lead to each
  * @param states the declared states; a state's index in this list identifies it in stored data
- * @param timeToLive a key's state and timers expire this long, in source time, after its last
- *     write; null for never
+ * @param timeToLive a key's state expires this long, in source time, after its last write; null for
+ *     never
  */
 public record StageNode<O>(
     String name,

@@ -38,7 +38,9 @@ public record LoadedJob(JobGraph graph, String fingerprint) {
               .asSubclass(Job.class)
               .getConstructor()
               .newInstance();
-      return new LoadedJob(JobBuilder.buildGraph(job), HexFormat.of().formatHex(digest.digest()));
+      return new LoadedJob(
+          JobBuilder.buildGraph(job, config.parameters()),
+          HexFormat.of().formatHex(digest.digest()));
     } catch (IOException e) {
       throw new ConfigException("Cannot read job.jar %s: %s".formatted(jar, e), e);
     } catch (ReflectiveOperationException
