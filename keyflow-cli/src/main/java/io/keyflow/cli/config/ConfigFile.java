@@ -12,6 +12,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLParser;
 
 /**
  * Converts between a YAML file and dotted keys. Scalars keep their text, so {@code 007} stays 007.
@@ -62,6 +63,11 @@ public final class ConfigFile {
     while (parser.nextToken() == JsonToken.PROPERTY_NAME) {
       String key = prefix + parser.currentName();
       JsonToken token = parser.nextToken();
+      if (((YAMLParser) parser).isCurrentAlias()) {
+        throw new ConfigException(
+            "The value of '%s' is a YAML alias, which is not supported. Repeat the value."
+                .formatted(key));
+      }
       if (token == JsonToken.START_OBJECT) {
         readMapping(parser, key + ".", settings);
       } else if (token != JsonToken.VALUE_NULL
@@ -76,7 +82,7 @@ public final class ConfigFile {
   private static String readList(JsonParser parser, String key) {
     var elements = new StringJoiner(",");
     while (parser.nextToken() != JsonToken.END_ARRAY) {
-      if (!parser.currentToken().isScalarValue()) {
+      if (!parser.currentToken().isScalarValue() || ((YAMLParser) parser).isCurrentAlias()) {
         throw new ConfigException("The elements of '%s' must be plain values".formatted(key));
       }
       elements.add(parser.getString());

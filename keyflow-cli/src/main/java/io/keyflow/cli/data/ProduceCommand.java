@@ -6,13 +6,14 @@ import io.keyflow.cli.admin.AdminClient;
 import io.keyflow.cli.admin.ClusterOptions;
 import io.keyflow.cli.config.EnvironmentOverrides;
 import io.keyflow.cli.local.ClusterFile;
-import io.keyflow.cli.node.JobInput;
+import io.keyflow.cli.node.JobDescription;
 import io.keyflow.protocol.config.Settings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,15 +38,15 @@ public final class ProduceCommand implements Runnable {
 
   @Override
   public void run() {
-    JobInput jobInput = fetchJobInput();
-    String targetTopic = topic.orElse(jobInput.topic());
+    JobDescription job = fetchJobDescription();
+    String targetTopic = topic.orElse(job.topic());
     if (targetTopic.isEmpty()) {
       throw new CommandException("The job has no Kafka source. Give --topic.");
     }
     var kafkaProperties =
         new HashMap<>(
             Settings.selectSection(EnvironmentOverrides.extractSettings(System.getenv()), "kafka"));
-    kafkaProperties.putIfAbsent("bootstrap.servers", jobInput.kafkaBootstrap());
+    kafkaProperties.putIfAbsent("bootstrap.servers", job.kafkaBootstrap());
     try (InputStream input = file.equals("-") ? System.in : Files.newInputStream(Path.of(file))) {
       System.out.printf(
           "Produced %d records to topic %s.%n",
@@ -55,13 +56,13 @@ public final class ProduceCommand implements Runnable {
     }
   }
 
-  private JobInput fetchJobInput() {
+  private JobDescription fetchJobDescription() {
     if (clusterOptions.getDirectory().isPresent()) {
       ClusterFile cluster = ClusterFile.readFrom(clusterOptions.getDirectory().get());
-      return new JobInput(cluster.kafkaBootstrap(), cluster.topic());
+      return new JobDescription(cluster.kafkaBootstrap(), cluster.topic(), List.of());
     }
     try (var client = new AdminClient(clusterOptions.resolveAccess())) {
-      return Json.MAPPER.treeToValue(client.getJson(JobInput.PATH), JobInput.class);
+      return Json.MAPPER.treeToValue(client.getJson(JobDescription.PATH), JobDescription.class);
     }
   }
 }

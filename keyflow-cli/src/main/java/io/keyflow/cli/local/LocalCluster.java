@@ -1,6 +1,5 @@
 package io.keyflow.cli.local;
 
-
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.PrivateFiles;
 import io.keyflow.cli.admin.AdminClient;
@@ -48,12 +47,12 @@ public final class LocalCluster implements AutoCloseable {
   public static LocalCluster start(LocalClusterOptions options) {
     ClusterFile layout = ClusterLayout.planCluster(options);
     KeyflowConfig config = KeyflowConfig.load(layout.settings(), Map.of());
-    List<String> topics =
-        ConnectorBindings.resolve(config, LoadedJob.load(config.job()).graph()).listKafkaTopics();
+    ConnectorBindings bindings =
+        ConnectorBindings.resolve(config, LoadedJob.load(config.job()).graph());
     var cluster =
         new LocalCluster(
             options.directory(),
-            layout.withJob(topics.isEmpty() ? "" : topics.getFirst(), layout.settings()),
+            layout.withJob(bindings.getInputTopic(), layout.settings()),
             options.customizer());
     List<LocalNode> stoppedNodes =
         layout.nodes().stream().filter(node -> node.findProcess().isEmpty()).toList();
@@ -73,7 +72,10 @@ public final class LocalCluster implements AutoCloseable {
           .forEach(cluster::launchNode);
       cluster
           .getNodes(NodeRole.KAFKA)
-          .forEach(broker -> LocalKafka.createTopics(broker, topics, options.partitionCount()));
+          .forEach(
+              broker ->
+                  LocalKafka.createTopics(
+                      broker, bindings.listKafkaTopics(), options.partitionCount()));
       stoppedNodes.stream()
           .filter(node -> node.role() == NodeRole.COORDINATOR)
           .forEach(cluster::launchNode);

@@ -34,10 +34,18 @@ public record ConnectorBindings(Map<String, String> sourceUris, Map<String, Stri
 
   /** Returns the Kafka topics of the sources, then those of the sinks. */
   public List<String> listKafkaTopics() {
-    return Stream.concat(sourceUris.values().stream(), sinkUris.values().stream())
-        .filter(uri -> uri.startsWith(KAFKA_PREFIX))
-        .map(uri -> uri.substring(KAFKA_PREFIX.length()))
+    return selectTopics(Stream.concat(sourceUris.values().stream(), sinkUris.values().stream()))
         .toList();
+  }
+
+  /** Returns the topic of the first Kafka source, or empty text if there is none. */
+  public String getInputTopic() {
+    return selectTopics(sourceUris.values().stream()).findFirst().orElse("");
+  }
+
+  private static Stream<String> selectTopics(Stream<String> uris) {
+    return uris.filter(uri -> uri.startsWith(KAFKA_PREFIX))
+        .map(uri -> uri.substring(KAFKA_PREFIX.length()));
   }
 
   private static Map<String, String> resolveUris(

@@ -1,0 +1,45 @@
+package io.keyflow.coordinator.dashboard;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.protocol.security.Permission;
+import io.keyflow.query.http.ApiResponse;
+import io.keyflow.query.http.HttpRoute;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Serves the dashboard's files. They hold no data, so they need no token. */
+public final class Dashboard {
+  /** Connections may go to any host because a key lookup reads from the owning worker. */
+  private static final String CONTENT_SECURITY_POLICY =
+      "default-src 'self'; img-src data:; connect-src *; frame-ancestors 'none'";
+
+  private Dashboard() {}
+
+  public static List<HttpRoute> createRoutes() {
+    var routes = new ArrayList<HttpRoute>();
+    routes.add(createFileRoute("/", "index.html", "text/html"));
+    routes.add(createFileRoute("/dashboard/style.css", "style.css", "text/css"));
+    for (String script :
+        List.of("main.js", "api.js", "chart.js", "format.js", "lookup.js", "panels.js")) {
+      routes.add(createFileRoute("/dashboard/" + script, script, "text/javascript"));
+    }
+    return routes;
+  }
+
+  private static HttpRoute createFileRoute(String path, String resourceName, String mediaType) {
+    try (InputStream resource =
+        requireNonNull(Dashboard.class.getResourceAsStream(resourceName), resourceName)) {
+      ApiResponse response =
+          ApiResponse.of(200, mediaType + "; charset=utf-8", resource.readAllBytes())
+              .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+      return HttpRoute.get(path, Permission.NONE, _ -> CompletableFuture.completedFuture(response));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
