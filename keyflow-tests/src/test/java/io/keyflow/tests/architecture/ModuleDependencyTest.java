@@ -1,0 +1,81 @@
+package io.keyflow.tests.architecture;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.ObjectInputStream;
+import java.util.Arrays;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModuleDependencyTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.keyflow");
+
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      api,         ''
+      routing,     ''
+      client,      routing
+      protocol,    routing
+      state,       api
+      operators,   api state
+      testkit,     api state operators routing
+      checkpoint,  api routing protocol
+      query,       routing protocol
+      coordinator, api routing protocol checkpoint query
+      worker,      api routing protocol checkpoint query state operators
+      connectors,  api
+      examples,    api
+      """)
+  void moduleUsesOnlyItsDeclaredDependencies(String module, String dependencies) {
+    String[] allowedPackages =
+        Arrays.stream((module + " " + dependencies).strip().split(" ", -1))
+            .map(name -> "io.keyflow." + name + "..")
+            .toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAPackage(allowedPackages[0])
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("io.keyflow..").and(resideOutsideOfPackages(allowedPackages)))
+        .check(CLASSES);
+  }
+
+  @Test
+  void protocolLogicReceivesTimeThreadsAndRandomnessFromTheEnvironment() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.keyflow.coordinator..", "io.keyflow.worker..")
+        .and()
+        .resideOutsideOfPackage("io.keyflow.coordinator.raft..")
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .dependOnClassesThat()
+        .belongToAnyOf(Executors.class, ThreadLocalRandom.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void nothingUsesJavaDeserialization() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(ObjectInputStream.class)
+        .check(CLASSES);
+  }
+}
