@@ -15,5 +15,10 @@
       <groupId>io.keyflow</groupId>
       <artifactId>keyflow-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-testkit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,223 @@
+package io.keyflow.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.Job;
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.evolution.IncompatibleSchemaException;
+import io.keyflow.api.evolution.JobMigration;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.KeyedEdge;
+import io.keyflow.api.graph.SinkNode;
+import io.keyflow.api.graph.SourceNode;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.time.EventTime;
+import io.keyflow.operators.RecordMetadata;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a job on the calling thread, without a cluster or connectors. Each method returns after all
+ * of its effects on every stage. Each source has one split, which is never idle.
+ *
+ * <p>Thread ownership: confined to one thread. It holds off-heap memory until it is closed.
+ */
+public final class JobHarness implements AutoCloseable {
+  /**
+   * The initial clock value. It is later than any realistic event time, so events advance
+   * watermarks.
+   */
+  public static final Instant START_TIME = Instant.parse("2100-01-01T00:00:00Z");
+
+  private final JobGraph graph;
+  private final RecordRouter router;
+  private final List<StageRunner<?>> stages = new ArrayList<>();
+  private final Map<String, Long> sourceWatermarks = new HashMap<>();
+  private long timeMillis = START_TIME.toEpochMilli();
+  private long nextOffset;
+  private boolean restoresAfterEachRecord;
+
+  public JobHarness(Job job) {
+    this(job, Map.of());
+  }
+
+  public JobHarness(Job job, Map<String, String> parameters) {
+    graph = JobBuilder.buildGraph(job, parameters);
+    router = new RecordRouter(graph);
+    for (StageNode<?> stage : graph.stages()) {
+      stages.add(new StageRunner<>(stage, stages.size(), router));
+    }
+    for (SourceNode<?> source : graph.sources()) {
+      if (source.eventTime() != null) {
+        sourceWatermarks.put(source.name(), Long.MIN_VALUE);
+      }
+    }
+  }
+
+  /** Makes the harness take and restore a checkpoint after each record. Results must not change. */
+  public JobHarness withRestoreAfterEachRecord() {
+    restoresAfterEachRecord = true;
+    return this;
+  }
+
+  /** Sends one UTF-8 record, such as a JSON object, to a source. */
+  public void sendRecord(String sourceName, String record) {
+    sendRecord(sourceName, record.getBytes(UTF_8));
+  }
+
+  /** Sends one record to a source. An exception from the job's code propagates. */
+  public void sendRecord(String sourceName, byte[] record) {
+    List<String> sourceNames = graph.sources().stream().map(SourceNode::name).toList();
+    decodeAndRoute(graph.sources().get(requireName("source", sourceName, sourceNames)), record);
+    runStages();
+    if (restoresAfterEachRecord) {
+      restoreCheckpoint(takeCheckpoint());
+    }
+  }
+
+  /** Raises the watermark of every source that has event time to {@code watermarkMillis}. */
+  public void advanceWatermark(long watermarkMillis) {
+    sourceWatermarks.replaceAll((_, watermark) -> Math.max(watermark, watermarkMillis));
+    runStages();
+  }
+
+  /** Advances processing time, and the source time on which TTL runs. */
+  public void advanceTime(Duration duration) {
+    if (duration.isNegative()) {
+      throw new IllegalArgumentException("duration is " + duration + ", expected at least zero");
+    }
+    timeMillis += duration.toMillis();
+    runStages();
+  }
+
+  /** Returns the {@code value} that a query would receive, or empty if the key is absent. */
+  public Optional<String> queryJson(String viewName, String key) {
+    for (StageRunner<?> stage : stages) {
+      int viewIndex = stage.findViewIndex(viewName);
+      if (viewIndex >= 0) {
+        return stage.readView(viewIndex, key);
+      }
+    }
+    throw createUnknownNameError("view", viewName, graph.getViewNames());
+  }
+
+  /** Returns all records written to a sink so far, in order. */
+  public List<OutputRecord> getOutput(String sinkName) {
+    var _ = requireName("sink", sinkName, graph.sinks().stream().map(SinkNode::name).toList());
+    return router.getOutputRecords().stream()
+        .filter(record -> record.sinkName().equals(sinkName))
+        .toList();
+  }
+
+  public List<RejectedRecord> getRejectedRecords() {
+    return List.copyOf(router.getRejectedRecords());
+  }
+
+  public HarnessCheckpoint takeCheckpoint() {
+    return new HarnessCheckpoint(
+        JobSchema.of(graph),
+        stages.stream().map(StageRunner::takeSnapshot).toList(),
+        sourceWatermarks,
+        router);
+  }
+
+  /**
+   * Returns state, timers, watermarks and output to {@code checkpoint}, which may come from a
+   * harness of an earlier version of the job. The clock does not change.
+   *
+   * @throws IncompatibleSchemaException if the state cannot be converted; nothing has changed then
+   */
+  public void restoreCheckpoint(HarnessCheckpoint checkpoint) {
+    var _ = JobMigration.plan(checkpoint.schema, JobSchema.of(graph));
+    for (int index = 0; index < stages.size(); index++) {
+      stages
+          .get(index)
+          .restoreSnapshot(
+              checkpoint.schema.stages().get(index), checkpoint.stageBlocks.get(index));
+    }
+    sourceWatermarks.replaceAll(
+        (name, _) -> checkpoint.sourceWatermarks.getOrDefault(name, Long.MIN_VALUE));
+    router.restoreCheckpoint(checkpoint);
+    runStages();
+  }
+
+  @Override
+  public void close() {
+    stages.forEach(StageRunner::close);
+  }
+
+  private <T> void decodeAndRoute(SourceNode<T> source, byte[] record) {
+    T event;
+    try {
+      event = source.format().createDecoder().decode(record, 0, record.length);
+    } catch (DecodeException e) {
+      router
+          .getRejectedRecords()
+          .add(new RejectedRecord(new String(record, UTF_8), String.valueOf(e.getMessage())));
+      return;
+    }
+    long timestamp = timeMillis;
+    EventTime<T> eventTime = source.eventTime();
+    if (eventTime != null) {
+      timestamp = eventTime.timestampExtractor().applyAsLong(event);
+      long watermark = requireNonNull(sourceWatermarks.get(source.name()));
+      sourceWatermarks.put(
+          source.name(), eventTime.advanceWatermark(watermark, timestamp, timeMillis));
+    }
+    var metadata = new RecordMetadata();
+    metadata.set(timestamp, timeMillis, 0, nextOffset++);
+    router.routeEvent(event, source.outputs(), metadata);
+  }
+
+  /**
+   * Runs the stages in topological order, each with the minimum watermark of its upstream sources.
+   */
+  private void runStages() {
+    Map<Integer, Long> stageWatermarks = new HashMap<>();
+    for (SourceNode<?> source : graph.sources()) {
+      propagateWatermark(sourceWatermarks.get(source.name()), source.outputs(), stageWatermarks);
+    }
+    for (int index = 0; index < stages.size(); index++) {
+      stages
+          .get(index)
+          .runUntilIdle(stageWatermarks.getOrDefault(index, Long.MIN_VALUE), timeMillis);
+      propagateWatermark(
+          stageWatermarks.get(index), graph.stages().get(index).outputs(), stageWatermarks);
+    }
+  }
+
+  private static void propagateWatermark(
+      @Nullable Long watermark,
+      List<? extends Edge<?, ?>> edges,
+      Map<Integer, Long> stageWatermarks) {
+    for (Edge<?, ?> edge : edges) {
+      if (watermark != null && edge instanceof KeyedEdge<?, ?> keyedEdge) {
+        stageWatermarks.merge(keyedEdge.stageIndex(), watermark, Math::min);
+      }
+    }
+  }
+
+  /** Returns the index of {@code name} in {@code knownNames}. */
+  private static int requireName(String category, String name, List<String> knownNames) {
+    if (!knownNames.contains(name)) {
+      throw createUnknownNameError(category, name, knownNames);
+    }
+    return knownNames.indexOf(name);
+  }
+
+  private static IllegalArgumentException createUnknownNameError(
+      String category, String name, List<String> knownNames) {
+    return new IllegalArgumentException(
+        "The job has no %s named '%s', expected one of %s".formatted(category, name, knownNames));
+  }
+}

@@ -1,0 +1,90 @@
+package io.keyflow.testkit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.View;
+import io.keyflow.operators.KeyedOperator;
+import io.keyflow.operators.KeyedOperatorFactory;
+import io.keyflow.operators.ViewReader;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.SnapshotMode;
+import io.keyflow.state.StateSnapshot;
+import java.util.Optional;
+
+/** Drives one stage's operator synchronously. */
+final class StageRunner<O> implements AutoCloseable {
+  private final StageNode<O> stage;
+  private final ByteWriter inputBatch;
+  private final KeyedOperatorFactory<O> factory;
+  private final KeyedOperator operator;
+  private final ViewReader viewReader;
+  private long checkpointId;
+
+  StageRunner(StageNode<O> stage, int stageIndex, RecordRouter router) {
+    this.stage = stage;
+    this.inputBatch = router.getInputBatch(stageIndex);
+    this.factory = new KeyedOperatorFactory<>(stage, 0);
+    this.operator = factory.createOperator(router.createOutput(stage));
+    this.viewReader = operator.createViewReader();
+    operator.rollBack(checkpointId);
+    operator.adoptKeyGroup(factory.createDetachedKeyGroup(RecordRouter.KEY_GROUP));
+  }
+
+  /**
+   * Processes the pending input, then advances the watermark, fires due timers and expires keys.
+   */
+  void runUntilIdle(long watermark, long timeMillis) {
+    operator.advanceProcessingTime(timeMillis);
+    operator.advanceSourceTime(timeMillis);
+    byte[] batch = inputBatch.toByteArray();
+    inputBatch.reset();
+    operator.processBatch(batch, 0, batch.length);
+    operator.advanceWatermark(watermark);
+    boolean hasWork = true;
+    while (hasWork) {
+      hasWork = !operator.fireTimers() || operator.runMaintenance();
+    }
+  }
+
+  /** Returns the index of a view in this stage, or -1. */
+  int findViewIndex(String viewName) {
+    return stage.views().stream().map(View::name).toList().indexOf(viewName);
+  }
+
+  Optional<String> readView(int viewIndex, String key) {
+    byte[] keyBytes = key.getBytes(UTF_8);
+    return switch (viewReader.readView(
+        viewIndex, RecordRouter.KEY_GROUP, keyBytes, 0, keyBytes.length)) {
+      case FOUND ->
+          Optional.of(new String(viewReader.getJsonArray(), 0, viewReader.getJsonLength(), UTF_8));
+      case ABSENT -> Optional.empty();
+      case NOT_OWNED, BUSY -> throw new IllegalStateException("The harness is closed");
+    };
+  }
+
+  byte[] takeSnapshot() {
+    try (StateSnapshot snapshot =
+        operator.snapshot(checkpointId + 1, checkpointId, SnapshotMode.FULL)) {
+      operator.commit(++checkpointId);
+      return snapshot.getBlocks().getFirst().toByteArray();
+    }
+  }
+
+  void restoreSnapshot(StageSchema storedSchema, byte[] block) {
+    try (DetachedKeyGroup keyGroup =
+        factory.planRestore(storedSchema).apply(RecordRouter.KEY_GROUP)) {
+      keyGroup.applyBlock(checkpointId, block, 0, block.length);
+      operator.rollBack(checkpointId);
+      operator.dropKeyGroup(RecordRouter.KEY_GROUP);
+      operator.adoptKeyGroup(keyGroup);
+    }
+  }
+
+  @Override
+  public void close() {
+    operator.close();
+  }
+}
