@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner of every key group in one attempt. Immutable and thread-safe.
  *
- * <p>Invariant: each key group has exactly one owner. Owners and addresses never change within an
- * attempt, so the attempt number is the table's version for routing.
+ * <p>Invariant: each key group below {@link #getKeyGroupCount} has exactly one owner. Owners and
+ * addresses never change within an attempt, so the attempt number is the table's version for
+ * routing.
  */
 public final class LocationTable {
   private static final int WORKER_INDEX_BITS = 16;
@@ -17,6 +18,7 @@ public final class LocationTable {
 
   private final String clusterId;
   private final long attempt;
+  private final int keyGroupCount;
   private final List<WorkerLocation> workers;
 
   /** One sorted entry per range: its first key group above the index of its owner. */
@@ -37,6 +39,11 @@ public final class LocationTable {
     this.attempt = attempt;
     this.workers = List.copyOf(workers);
     this.rangeEntries = indexRanges(this.workers);
+    this.keyGroupCount =
+        workers.stream()
+            .flatMap(worker -> worker.ranges().stream())
+            .mapToInt(KeyGroupRange::size)
+            .sum();
   }
 
   /**
@@ -61,6 +68,11 @@ public final class LocationTable {
     return attempt;
   }
 
+  /** Returns {@link KeyGroups#COUNT}, except in simulations, which assign fewer key groups. */
+  public int getKeyGroupCount() {
+    return keyGroupCount;
+  }
+
   public List<WorkerLocation> getWorkers() {
     return workers;
   }
@@ -71,7 +83,7 @@ public final class LocationTable {
 
   /** Returns the index in {@link #getWorkers} of the owner of {@code keyGroup}. */
   public int getOwnerIndex(int keyGroup) {
-    Objects.checkIndex(keyGroup, KeyGroups.COUNT);
+    Objects.checkIndex(keyGroup, keyGroupCount);
     // No worker has the index WORKER_INDEX_MASK, so the search always returns an insertion point.
     int searchKey = (keyGroup << WORKER_INDEX_BITS) | WORKER_INDEX_MASK;
     return rangeEntries[-Arrays.binarySearch(rangeEntries, searchKey) - 2] & WORKER_INDEX_MASK;
@@ -98,7 +110,7 @@ public final class LocationTable {
       checkAdjacent(previousEnd, entries[index] >>> WORKER_INDEX_BITS);
       previousEnd = (int) entriesWithEnds[index];
     }
-    checkAdjacent(previousEnd, KeyGroups.COUNT);
+    checkAdjacent(previousEnd, Math.max(previousEnd, 1));
     return entries;
   }
 

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
@@ -41,6 +42,10 @@ public final class StandardRoutes {
             LOCATIONS_PATH,
             Permission.READ,
             request -> completedFuture(getLocations(request, locations, encoding))),
+        HttpRoute.get(
+            LOCATIONS_PATH + "/{key}",
+            Permission.READ,
+            request -> completedFuture(getOwner(request.getPathParameter("key"), locations))),
         HttpRoute.get("/metrics", Permission.READ, _ -> completedFuture(getMetrics(registry))),
         HttpRoute.get("/healthz", Permission.NONE, _ -> completedFuture(OK)),
         HttpRoute.get("/readyz", Permission.NONE, _ -> completedFuture(getReadiness(readiness))),
@@ -85,28 +90,58 @@ public final class StandardRoutes {
         : response;
   }
 
+  private static ApiResponse getOwner(String key, LocationService locations) {
+    LocationTable table = locations.lookUpTable();
+    if (table == null) {
+      return ApiResponse.ofError(503, LocationService.ISOLATED_MESSAGE);
+    }
+    int keyGroup = KeyGroups.getKeyGroup(key);
+    WorkerLocation owner = table.getOwner(keyGroup);
+    return ApiResponse.ofJson(
+        200,
+        encodeObject(
+            json -> {
+              json.writeNumberProperty("key_group", keyGroup);
+              json.writeStringProperty("worker", owner.name());
+              writeAddresses(json, owner);
+            }));
+  }
+
   private static ApiResponse encodeLocations(LocationTable table) {
+    byte[] body =
+        encodeObject(
+            json -> {
+              json.writeStringProperty("cluster_id", table.getClusterId());
+              json.writeNumberProperty("attempt", table.getAttempt());
+              json.writeNumberProperty("key_group_count", table.getKeyGroupCount());
+              json.writeArrayPropertyStart("workers");
+              table.getWorkers().forEach(worker -> writeWorker(json, worker));
+              json.writeEndArray();
+            });
+    return ApiResponse.ofJson(200, body)
+        .withHeader(ETAG, "\"" + UUID.nameUUIDFromBytes(body) + "\"");
+  }
+
+  private static byte[] encodeObject(Consumer<JsonGenerator> properties) {
     var output = new ByteArrayOutputStream();
     try (JsonGenerator json =
         new JsonFactory().createGenerator(ObjectWriteContext.empty(), output)) {
       json.writeStartObject();
-      json.writeStringProperty("cluster_id", table.getClusterId());
-      json.writeNumberProperty("attempt", table.getAttempt());
-      json.writeNumberProperty("key_group_count", KeyGroups.COUNT);
-      json.writeArrayPropertyStart("workers");
-      table.getWorkers().forEach(worker -> writeWorker(json, worker));
-      json.writeEndArray().writeEndObject();
+      properties.accept(json);
+      json.writeEndObject();
     }
-    byte[] body = output.toByteArray();
-    return ApiResponse.ofJson(200, body)
-        .withHeader(ETAG, "\"" + UUID.nameUUIDFromBytes(body) + "\"");
+    return output.toByteArray();
+  }
+
+  private static void writeAddresses(JsonGenerator json, WorkerLocation worker) {
+    json.writeStringProperty("resp_address", worker.respAddress().toString());
+    json.writeStringProperty("http_address", worker.httpAddress().toString());
   }
 
   private static void writeWorker(JsonGenerator json, WorkerLocation worker) {
     json.writeStartObject();
     json.writeStringProperty("name", worker.name());
-    json.writeStringProperty("resp_address", worker.respAddress().toString());
-    json.writeStringProperty("http_address", worker.httpAddress().toString());
+    writeAddresses(json, worker);
     json.writeBooleanProperty("registered", worker.registered());
     json.writeArrayPropertyStart("key_groups");
     for (KeyGroupRange range : worker.ranges()) {

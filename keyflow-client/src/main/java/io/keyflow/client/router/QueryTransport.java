@@ -1,0 +1,49 @@
+package io.keyflow.client.router;
+
+import io.keyflow.routing.Endpoint;
+import io.keyflow.routing.LocationTable;
+import io.keyflow.routing.NodeStatus;
+
+/**
+ * The router's requests to nodes. Listeners run on the router's thread, never inside the call that
+ * registered them. A listener may never be called: the router has its own timeouts.
+ */
+public interface QueryTransport {
+  /** Sends {@code KF.GET}. The view name and the key are UTF-8. */
+  void readKey(Endpoint node, String clusterId, byte[] viewName, byte[] key, ReadListener listener);
+
+  /** Sends {@code KF.WATCH}. Cancelling suppresses only {@link StatusListener#onStatusChanged}. */
+  Cancellable watchStatus(Endpoint node, StatusListener listener);
+
+  /** Sends {@code KF.LOCATIONS}. */
+  void fetchTable(Endpoint node, TableListener listener);
+
+  /** Receives the failure of a request. */
+  interface FailureListener {
+    /**
+     * Ends the request.
+     *
+     * @param retryable false if repeating cannot help, as with a wrong token or an unknown view
+     */
+    void onFailure(String cause, boolean retryable);
+  }
+
+  /** Receives one reply to {@link #readKey}. */
+  interface ReadListener extends FailureListener {
+    void onAnswer(Envelope envelope);
+
+    void onRefusal(NodeStatus status);
+  }
+
+  /** Receives a node's current status, then at most one change. */
+  interface StatusListener extends FailureListener {
+    void onStatus(NodeStatus status);
+
+    void onStatusChanged(NodeStatus status);
+  }
+
+  /** Receives one reply to {@link #fetchTable}. */
+  interface TableListener extends FailureListener {
+    void onTable(LocationTable table);
+  }
+}

@@ -1,0 +1,220 @@
+package io.keyflow.client.router;
+
+import io.keyflow.client.router.PendingQuery.KeyRead;
+import io.keyflow.routing.Endpoint;
+import io.keyflow.routing.LocationTable;
+import io.keyflow.routing.NodeStatus;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client's unanswered reads for one worker.
+ *
+ * <p>A refusal or a connection failure suspends the queue. It then sends no reads, and holds one
+ * status watch until the worker reports that it is ready in the attempt of the client's table. A
+ * recovery therefore adds a few messages per worker, however many reads wait.
+ */
+final class WorkerQueue {
+  /** Bounds how long a large batch delays other reads on a shared connection. */
+  private static final int MAX_IN_FLIGHT_COUNT = 1_024;
+
+  private static final long MAX_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final Endpoint address;
+  private final QueryRouter router;
+  private final RouterEnvironment environment;
+  private final Backoff backoff;
+  private final Queue<KeyRead> waiting = new ArrayDeque<>(1);
+  private final Set<Request> inFlight = new LinkedHashSet<>(2);
+
+  /** Not null while the queue is suspended. */
+  private @Nullable ReadinessWatch watch;
+
+  private boolean progressedSinceCheck = true;
+  private String delayCause = "has not replied";
+
+  WorkerQueue(Endpoint address, QueryRouter router, RouterEnvironment environment) {
+    this.address = address;
+    this.router = router;
+    this.environment = environment;
+    this.backoff = new Backoff(MAX_BACKOFF_NANOS, environment.random());
+  }
+
+  void addRead(KeyRead read) {
+    progressedSinceCheck |= isEmpty();
+    waiting.add(read);
+    sendWaitingReads();
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty() && inFlight.isEmpty();
+  }
+
+  /** Returns whether reads have waited without any answer since the previous call. */
+  boolean checkStalled() {
+    boolean stalled = !progressedSinceCheck && !isEmpty();
+    progressedSinceCheck = false;
+    return stalled;
+  }
+
+  String describeDelay() {
+    return "worker " + address + " " + delayCause;
+  }
+
+  /** Removes and returns the matching reads. Replies to those in flight are ignored. */
+  List<KeyRead> removeReads(Predicate<KeyRead> condition) {
+    List<KeyRead> removed = new ArrayList<>();
+    inFlight.removeIf(request -> condition.test(request.read) && removed.add(request.read));
+    waiting.removeIf(read -> condition.test(read) && removed.add(read));
+    return removed;
+  }
+
+  /** Checks a suspended worker again at once, because its status may match the new table. */
+  void onTableChanged() {
+    if (watch != null) {
+      backoff.reset();
+      startWatch();
+    }
+  }
+
+  void cancelWatch() {
+    if (watch != null) {
+      watch.pendingStep.cancel();
+      watch = null;
+    }
+  }
+
+  private void sendWaitingReads() {
+    while (watch == null && inFlight.size() < MAX_IN_FLIGHT_COUNT && !waiting.isEmpty()) {
+      KeyRead read = waiting.remove();
+      if (!read.isAbandoned()) {
+        var request = new Request(read);
+        inFlight.add(request);
+        environment
+            .transport()
+            .readKey(
+                address,
+                router.getTable().getClusterId(),
+                read.getQuery().getViewName(),
+                read.getKey(),
+                request);
+      }
+    }
+  }
+
+  private void suspendWith(KeyRead read, String cause) {
+    waiting.add(read);
+    delayCause = cause;
+    if (watch == null) {
+      startWatch();
+    }
+  }
+
+  private void startWatch() {
+    cancelWatch();
+    var newWatch = new ReadinessWatch();
+    newWatch.pendingStep =
+        environment.timers().schedule(backoff.takeDelayNanos(), newWatch::subscribe);
+    watch = newWatch;
+  }
+
+  private static String describeStatus(NodeStatus status) {
+    return "reported the status " + status;
+  }
+
+  private final class Request implements QueryTransport.ReadListener {
+    private final KeyRead read;
+
+    Request(KeyRead read) {
+      this.read = read;
+    }
+
+    @Override
+    public void onAnswer(Envelope envelope) {
+      if (!inFlight.remove(this)) {
+        return;
+      }
+      if (envelope.getAttempt() < router.getHighestAttempt()) {
+        suspendWith(read, "answered from the superseded attempt " + envelope.getAttempt());
+        return;
+      }
+      progressedSinceCheck = true;
+      backoff.reset();
+      sendWaitingReads();
+      router.onAnswer(address, read, envelope);
+    }
+
+    @Override
+    public void onRefusal(NodeStatus status) {
+      if (inFlight.remove(this)) {
+        suspendWith(read, describeStatus(status));
+      }
+      router.onWorkerStatus(address, status);
+    }
+
+    @Override
+    public void onFailure(String cause, boolean retryable) {
+      if (!inFlight.remove(this)) {
+        return;
+      }
+      if (retryable) {
+        suspendWith(read, "is unavailable: " + cause);
+        router.onWorkerUnreachable(address);
+      } else {
+        router.rejectQuery(read.getQuery(), cause);
+        sendWaitingReads();
+      }
+    }
+  }
+
+  private final class ReadinessWatch implements QueryTransport.StatusListener {
+    /** The backoff timer, then the subscription. */
+    private Cancellable pendingStep = Cancellable.NONE;
+
+    void subscribe() {
+      pendingStep = environment.transport().watchStatus(address, this);
+    }
+
+    @Override
+    public void onStatus(NodeStatus status) {
+      if (!isActive()) {
+        return;
+      }
+      LocationTable table = router.getTable();
+      delayCause = describeStatus(status);
+      if (status.equals(
+          new NodeStatus(NodeStatus.State.READY, table.getAttempt(), table.getClusterId()))) {
+        cancelWatch();
+        sendWaitingReads();
+      }
+      router.onWorkerStatus(address, status);
+    }
+
+    @Override
+    public void onStatusChanged(NodeStatus status) {
+      onStatus(status);
+      if (isActive()) {
+        subscribe();
+      }
+    }
+
+    @Override
+    public void onFailure(String cause, boolean retryable) {
+      if (isActive()) {
+        delayCause = "is unavailable: " + cause;
+        startWatch();
+      }
+    }
+
+    private boolean isActive() {
+      return equals(watch);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.keyflow.client.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.routing.Endpoint;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens sockets with a pool's TLS settings and token. It uses NIO, so that applications need no
+ * native library or JVM option. Thread-safe.
+ */
+public final class Connector {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+  /** Name resolution blocks, so it must not run on an event loop. Idle threads terminate. */
+  private static final Executor RESOLVER =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("keyflow-resolver", true));
+
+  private final @Nullable SslContext tls;
+  private final byte[][] helloCommand;
+
+  public Connector(@Nullable SslContext tls, @Nullable String token) {
+    this.tls = tls;
+    this.helloCommand =
+        (token == null
+                ? Stream.of("HELLO", "3")
+                : Stream.of("HELLO", "3", "AUTH", "default", token))
+            .map(argument -> argument.getBytes(UTF_8))
+            .toArray(byte[][]::new);
+  }
+
+  /** Creates daemon event loops of the type that this class's sockets require. */
+  public static EventLoopGroup createEventLoops(int threadCount) {
+    return new MultiThreadIoEventLoopGroup(
+        threadCount, new DefaultThreadFactory("keyflow-client", true), NioIoHandler.newFactory());
+  }
+
+  byte[][] getHelloCommand() {
+    return helloCommand;
+  }
+
+  /** Resolves {@code node}. The address is unresolved if the host is unknown. */
+  static CompletableFuture<InetSocketAddress> resolveAddress(Endpoint node) {
+    boolean literal =
+        NetUtil.isValidIpV4Address(node.host()) || NetUtil.isValidIpV6Address(node.host());
+    return CompletableFuture.supplyAsync(
+        () -> new InetSocketAddress(node.host(), node.port()), literal ? Runnable::run : RESOLVER);
+  }
+
+  /** Connects a channel that passes each {@link Reply} to {@code handler}. */
+  ChannelFuture connect(EventLoop eventLoop, InetSocketAddress address, ChannelHandler handler) {
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .option(ChannelOption.SO_KEEPALIVE, true)
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel channel) {
+                if (tls != null) {
+                  channel
+                      .pipeline()
+                      .addLast(
+                          tls.newHandler(
+                              channel.alloc(), address.getHostString(), address.getPort()));
+                }
+                channel.pipeline().addLast(new ReplyDecoder(), handler);
+              }
+            })
+        .connect(address);
+  }
+}

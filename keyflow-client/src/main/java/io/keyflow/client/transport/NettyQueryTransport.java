@@ -1,0 +1,98 @@
+package io.keyflow.client.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.client.router.Cancellable;
+import io.keyflow.client.router.Envelope;
+import io.keyflow.client.router.QueryTransport;
+import io.keyflow.client.router.Timers;
+import io.keyflow.routing.Endpoint;
+import io.keyflow.routing.LocationTable;
+import io.keyflow.routing.NodeStatus;
+import io.netty.channel.EventLoop;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One event loop's connections, at most one per node, opened on first use and shared by all routers
+ * on that loop.
+ *
+ * <p>Thread ownership: confined to the event loop.
+ */
+public final class NettyQueryTransport implements QueryTransport, Timers {
+  private static final byte[] GET = "KF.GET".getBytes(UTF_8);
+  private static final byte[] LOCATIONS = "KF.LOCATIONS".getBytes(UTF_8);
+
+  private final EventLoop eventLoop;
+  private final Connector connector;
+  private final Map<Endpoint, NodeConnection> connections = new HashMap<>();
+
+  /** Routers that fetch the same table share one decoded copy. */
+  private @Nullable LocationTable lastTable;
+
+  private byte[] lastEncodedTable = {};
+
+  public NettyQueryTransport(EventLoop eventLoop, Connector connector) {
+    this.eventLoop = eventLoop;
+    this.connector = connector;
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    Future<?> timer = eventLoop.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
+    return () -> timer.cancel(false);
+  }
+
+  @Override
+  public void readKey(
+      Endpoint node, String clusterId, byte[] viewName, byte[] key, ReadListener listener) {
+    var handler = new ReplyHandler(reply -> deliverReadReply(reply, listener), listener);
+    getConnection(node).sendCommand(handler, GET, key, viewName, clusterId.getBytes(UTF_8));
+  }
+
+  @Override
+  public Cancellable watchStatus(Endpoint node, StatusListener listener) {
+    return getConnection(node).getSubscriptions().addListener(listener);
+  }
+
+  @Override
+  public void fetchTable(Endpoint node, TableListener listener) {
+    var handler =
+        new ReplyHandler(reply -> listener.onTable(decodeTable(reply.getPayload())), listener);
+    getConnection(node).sendCommand(handler, LOCATIONS);
+  }
+
+  private static void deliverReadReply(Reply reply, ReadListener listener) {
+    if (reply.getType() == Reply.BULK_STRING) {
+      listener.onAnswer(Envelope.parse(reply.getPayload()));
+    } else {
+      listener.onRefusal(NodeStatus.parse(reply.getText()));
+    }
+  }
+
+  private LocationTable decodeTable(byte[] encoded) {
+    if (lastTable == null || !Arrays.equals(encoded, lastEncodedTable)) {
+      lastTable = LocationTable.decode(encoded);
+      lastEncodedTable = encoded;
+    }
+    return lastTable;
+  }
+
+  private NodeConnection getConnection(Endpoint node) {
+    NodeConnection connection = connections.get(node);
+    if (connection == null) {
+      connection = new NodeConnection(eventLoop, () -> connections.remove(node));
+      connections.put(node, connection);
+      connection.open(node, connector);
+    }
+    return connection;
+  }
+}

@@ -1,0 +1,181 @@
+package io.keyflow.client.transport;
+
+import io.keyflow.routing.Endpoint;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.NotSslRecordException;
+import java.net.InetSocketAddress;
+import java.security.cert.CertificateException;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One pipelined connection. Commands of the same event loop iteration share a write. Any failure is
+ * final and fails every pending command.
+ *
+ * <p>Thread ownership: confined to its event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Write and close failures reach this handler.
+final class NodeConnection extends ChannelInboundHandlerAdapter {
+  /**
+   * A connection with pending commands is closed after one to two of these intervals without a
+   * reply. This only frees resources; the router leaves a lost worker much sooner.
+   */
+  private static final long SILENCE_CHECK_INTERVAL_SECONDS = 10;
+
+  private final EventLoop eventLoop;
+  private final Runnable closeListener;
+  private final Queue<ReplyHandler> pendingHandlers = new ArrayDeque<>();
+  private final StatusSubscriptions subscriptions = new StatusSubscriptions(this);
+  private @Nullable Channel channel;
+  private @Nullable ByteBuf unsentCommands;
+  private long replyCount;
+  private boolean silenceCheckScheduled;
+  private boolean closed;
+
+  NodeConnection(EventLoop eventLoop, Runnable closeListener) {
+    this.eventLoop = eventLoop;
+    this.closeListener = closeListener;
+  }
+
+  /** Starts connecting. Commands may be sent at once. */
+  void open(Endpoint node, Connector connector) {
+    sendCommand(new ReplyHandler(reply -> {}, this::close), connector.getHelloCommand());
+    Connector.resolveAddress(node)
+        .thenAcceptAsync(address -> connect(address, connector), eventLoop);
+  }
+
+  StatusSubscriptions getSubscriptions() {
+    return subscriptions;
+  }
+
+  void sendCommand(ReplyHandler handler, byte[]... arguments) {
+    if (unsentCommands == null) {
+      unsentCommands = ByteBufAllocator.DEFAULT.ioBuffer();
+      eventLoop.execute(this::flushCommands);
+    }
+    CommandEncoder.writeCommand(unsentCommands, arguments);
+    pendingHandlers.add(handler);
+    scheduleSilenceCheck();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    flushCommands();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object message) {
+    if (closed) {
+      return;
+    }
+    var reply = (Reply) message;
+    replyCount++;
+    if (reply.getType() == Reply.PUSH) {
+      subscriptions.onPush(reply);
+    } else if (reply.getType() == Reply.ERROR) {
+      pendingHandlers
+          .remove()
+          .failureListener()
+          .onFailure(reply.getText(), reply.isRetryableError());
+    } else {
+      // If the payload is malformed, the handler stays pending and fails with the connection.
+      pendingHandlers.element().replyListener().accept(reply);
+      pendingHandlers.poll();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    close(
+        replyCount > 0
+            ? "the connection was closed"
+            : "the connection was closed before the first reply; check whether the cluster requires TLS",
+        true);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof CertificateException) {
+        close("the node's certificate is not trusted: " + cause.getMessage(), false);
+      } else if (cause instanceof NotSslRecordException) {
+        close("the client uses TLS, but the node does not", false);
+      }
+    }
+    closeAfterException(failure);
+  }
+
+  private void connect(InetSocketAddress address, Connector connector) {
+    if (address.isUnresolved()) {
+      close("the host name cannot be resolved", true);
+    } else if (!closed) {
+      ChannelFuture connecting = connector.connect(eventLoop, address, this);
+      channel = connecting.channel();
+      connecting.addListener(
+          result -> {
+            if (!result.isSuccess()) {
+              // Netty reports a failure to create the socket on another thread.
+              eventLoop.execute(() -> closeAfterException(result.cause()));
+            }
+          });
+    }
+  }
+
+  private void flushCommands() {
+    ByteBuf commands = unsentCommands;
+    if (commands != null && channel != null && channel.isActive()) {
+      unsentCommands = null;
+      channel.writeAndFlush(commands, channel.voidPromise());
+    }
+  }
+
+  private void scheduleSilenceCheck() {
+    if (silenceCheckScheduled || pendingHandlers.isEmpty()) {
+      return;
+    }
+    silenceCheckScheduled = true;
+    long previousReplyCount = replyCount;
+    eventLoop.schedule(
+        () -> {
+          silenceCheckScheduled = false;
+          if (replyCount == previousReplyCount) {
+            close("no reply for " + SILENCE_CHECK_INTERVAL_SECONDS + " s", true);
+          }
+          scheduleSilenceCheck();
+        },
+        SILENCE_CHECK_INTERVAL_SECONDS,
+        TimeUnit.SECONDS);
+  }
+
+  private void closeAfterException(Throwable failure) {
+    close(Objects.requireNonNullElse(failure.getMessage(), failure.toString()), true);
+  }
+
+  private void close(String cause, boolean retryable) {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    closeListener.run();
+    if (unsentCommands != null) {
+      unsentCommands.release();
+      unsentCommands = null;
+    }
+    if (channel != null && channel.isRegistered()) {
+      channel.close();
+    }
+    while (!pendingHandlers.isEmpty()) {
+      pendingHandlers.remove().failureListener().onFailure(cause, retryable);
+    }
+    subscriptions.onFailure(cause, retryable);
+  }
+}
