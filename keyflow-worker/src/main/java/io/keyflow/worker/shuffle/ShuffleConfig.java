@@ -4,29 +4,37 @@ import static io.keyflow.protocol.config.ConfigException.checkSetting;
 
 import io.keyflow.protocol.config.ByteSize;
 import io.keyflow.protocol.config.Setting;
+import java.time.Duration;
 
 /** The {@code shuffle} section. */
 public record ShuffleConfig(
     @Setting(
             defaultValue = "auto",
             description =
-                "`mesh` connects every pair of workers. `two-hop` routes over a grid, with about 2√N connections per worker. `auto` chooses by worker count. Must be equal on all workers.")
+                "`mesh` connects every pair of workers. `two-hop` routes over a grid, with about 2√N connections per worker. `auto` uses the mesh up to 24 workers. Must be equal on all workers.")
         ExchangeKind exchange,
     @Setting(
-            defaultValue = "1000",
+            defaultValue = "500",
             description =
                 "Messages per second that a worker spends on partly filled batches. A higher budget lowers latency and costs CPU.")
         int messageBudget,
     @Setting(
-            defaultValue = "16MiB",
+            defaultValue = "4MiB",
             description =
-                "Limit of the records that a worker has received and not yet processed or forwarded, per keyed stage and hop. Its send queues have the same limit.")
+                "Limit of the records queued at each step of a keyed stage's shuffle in one worker. The mesh has three steps and the two-hop exchange four.")
         ByteSize bufferSize,
+    @Setting(
+            defaultValue = "250ms",
+            description =
+                "Each step also queues no more than it can pass on in this time, so that barriers reach a slow worker quickly.")
+        Duration bufferTime,
     @Setting(
             defaultValue = "64MiB",
             description =
-                "Limit of the sink records and rejected records that a worker holds between two barriers. At half of it the worker requests an early checkpoint.")
+                "Sources pause while a worker holds this many bytes of sink records and rejected records that no completed checkpoint contains. At half of it the worker requests an early checkpoint.")
         ByteSize outputBufferSize) {
+  private static final int MAX_AUTO_MESH_WORKER_COUNT = 24;
+  private static final int MIN_WINDOW_BYTES = 256;
 
   /** The topology over which workers exchange records. */
   public enum ExchangeKind {
@@ -42,10 +50,25 @@ public record ShuffleConfig(
         "shuffle.buffer-size",
         bufferSize,
         "1KiB to 1GiB");
+    checkSetting(bufferTime.isPositive(), "shuffle.buffer-time", bufferTime, "a positive duration");
     checkSetting(
         outputBufferSize.bytes() >= 1024,
         "shuffle.output-buffer-size",
         outputBufferSize,
         "at least 1KiB");
+  }
+
+  /** Returns the credit window of each input of a receiver that consumes {@code bytesPerNano}. */
+  public int computeWindowBytes(double bytesPerNano, int inputCount) {
+    double totalBytes = Math.min(bytesPerNano * bufferTime.toNanos(), (double) bufferSize.bytes());
+    return Math.max(MIN_WINDOW_BYTES, (int) totalBytes / inputCount);
+  }
+
+  boolean usesTwoHops(int workerCount) {
+    return switch (exchange) {
+      case AUTO -> workerCount > MAX_AUTO_MESH_WORKER_COUNT;
+      case MESH -> false;
+      case TWO_HOP -> true;
+    };
   }
 }

@@ -1,0 +1,131 @@
+package io.keyflow.worker.dataflow;
+
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.worker.shuffle.AttemptChannels;
+import io.keyflow.worker.shuffle.AttemptChannels.StageEndpoints;
+import io.keyflow.worker.shuffle.ChannelReader;
+import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.task.KeyedTask;
+import io.keyflow.worker.task.KeyedTaskPlan;
+import io.keyflow.worker.task.MailboxTask;
+import io.keyflow.worker.task.SourceTask;
+import io.keyflow.worker.task.TaskAttempt;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Connects a worker's tasks to the channels of a new attempt, and gives each its part of the plan.
+ */
+final class AttemptLauncher {
+  private final Tasks tasks;
+  private final DataflowPlan plan;
+  private final TaskAttempt attempt;
+  private final Map<MailboxTask, Map<Integer, ChannelWriter>> outputsByTask = new HashMap<>();
+
+  AttemptLauncher(Tasks tasks, DataflowPlan plan, TaskAttempt attempt) {
+    this.tasks = tasks;
+    this.plan = plan;
+    this.attempt = attempt;
+  }
+
+  void launchTasks(AttemptChannels channels, BitSet ownedKeyGroups) {
+    List<List<ChannelReader>> inputsByStage = new ArrayList<>();
+    for (int stageIndex = 0; stageIndex < tasks.stages().size(); stageIndex++) {
+      inputsByStage.add(connectStage(channels, stageIndex));
+    }
+    tasks.sources().forEach(this::launchSource);
+    for (int stageIndex = 0; stageIndex < tasks.stages().size(); stageIndex++) {
+      launchStage(tasks.stages().get(stageIndex), inputsByStage.get(stageIndex), ownedKeyGroups);
+    }
+  }
+
+  private List<ChannelReader> connectStage(AttemptChannels channels, int stageIndex) {
+    List<MailboxTask> producers = new ArrayList<>();
+    tasks.listSourceTasks().stream()
+        .filter(
+            task -> Tasks.findTargetStages(task.getDefinition().node().outputs()).get(stageIndex))
+        .forEach(producers::add);
+    tasks.listKeyedTasks().stream()
+        .filter(
+            task -> Tasks.findTargetStages(task.getDefinition().stage().outputs()).get(stageIndex))
+        .forEach(producers::add);
+    List<KeyedTask<?>> consumers = tasks.stages().get(stageIndex);
+    StageEndpoints endpoints =
+        channels.addStage(
+            listWakeUps(producers), listWakeUps(consumers), () -> sumCapacity(consumers));
+    for (int index = 0; index < producers.size(); index++) {
+      getOutputs(producers.get(index)).put(stageIndex, endpoints.writers().get(index));
+    }
+    return endpoints.readers();
+  }
+
+  private void launchSource(List<SourceTask<?>> sourceTasks) {
+    String sourceName = sourceTasks.getFirst().getDefinition().node().name();
+    List<SplitPosition> splits =
+        plan.input().getSplitsList().stream()
+            .filter(split -> split.getId().getSource().equals(sourceName))
+            .toList();
+    for (int taskIndex = 0; taskIndex < sourceTasks.size(); taskIndex++) {
+      List<SplitPosition> taskSplits = new ArrayList<>();
+      for (int index = taskIndex; index < splits.size(); index += sourceTasks.size()) {
+        taskSplits.add(splits.get(index));
+      }
+      SourceTask<?> task = sourceTasks.get(taskIndex);
+      task.startAttempt(attempt, taskSplits, getOutputs(task));
+    }
+  }
+
+  private void launchStage(
+      List<KeyedTask<?>> stageTasks, List<ChannelReader> inputs, BitSet ownedKeyGroups) {
+    StageWatermark clocks = findClocks(stageTasks.getFirst().getDefinition().stage().name());
+    List<BitSet> keyGroupsByTask = stageTasks.stream().map(_ -> new BitSet()).toList();
+    ownedKeyGroups.stream()
+        .forEach(keyGroup -> keyGroupsByTask.get(keyGroup % stageTasks.size()).set(keyGroup));
+    for (int taskIndex = 0; taskIndex < stageTasks.size(); taskIndex++) {
+      KeyedTask<?> task = stageTasks.get(taskIndex);
+      task.startAttempt(
+          new KeyedTaskPlan(
+              attempt,
+              plan.restoreCheckpointId(),
+              plan.inMemoryRollback(),
+              keyGroupsByTask.get(taskIndex),
+              clocks,
+              inputs.get(taskIndex),
+              getOutputs(task)));
+    }
+  }
+
+  private StageWatermark findClocks(String stageName) {
+    for (StageWatermark clocks : plan.input().getWatermarksList()) {
+      if (clocks.getStage().equals(stageName)) {
+        return clocks;
+      }
+    }
+    return StageWatermark.newBuilder()
+        .setStage(stageName)
+        .setEventTimeMillis(Long.MIN_VALUE)
+        .setSourceTimeMillis(Long.MIN_VALUE)
+        .build();
+  }
+
+  private Map<Integer, ChannelWriter> getOutputs(MailboxTask task) {
+    return outputsByTask.computeIfAbsent(task, _ -> new TreeMap<>());
+  }
+
+  private static List<Runnable> listWakeUps(List<? extends MailboxTask> tasks) {
+    return tasks.stream().<Runnable>map(task -> task::wakeUp).toList();
+  }
+
+  private static double sumCapacity(List<KeyedTask<?>> stageTasks) {
+    double bytesPerNano = 0;
+    for (KeyedTask<?> task : stageTasks) {
+      bytesPerNano += task.getStatistics().getBytesPerNano();
+    }
+    return bytesPerNano;
+  }
+}

@@ -1,0 +1,114 @@
+package io.keyflow.worker.dataflow;
+
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.worker.task.TaskListener;
+import io.keyflow.worker.task.TaskSnapshot;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+
+/**
+ * Counts the reports of a worker's tasks in one attempt, and tells the listener when all tasks have
+ * reached a phase.
+ *
+ * <p>Thread ownership: the control thread, to which the {@link TaskListener} methods hand over.
+ */
+final class AttemptTracker implements TaskListener {
+  private final long attempt;
+  private final Executor controlExecutor;
+  private final DataflowListener listener;
+  private final SnapshotCollector snapshots;
+  private final List<BitSet> missingKeyGroups;
+  private final Phase rollback;
+  private final Phase restore;
+  private final Phase seek;
+  private final Phase catchUp;
+  private boolean isAbandoned;
+  private boolean hasFailed;
+
+  AttemptTracker(
+      long attempt,
+      Tasks tasks,
+      SnapshotCollector snapshots,
+      Executor controlExecutor,
+      DataflowListener listener) {
+    this.attempt = attempt;
+    this.controlExecutor = controlExecutor;
+    this.listener = listener;
+    this.snapshots = snapshots;
+    int keyedTaskCount = tasks.listKeyedTasks().size();
+    int sourceTaskCount = tasks.listSourceTasks().size();
+    missingKeyGroups = Stream.generate(BitSet::new).limit(tasks.stages().size()).toList();
+    rollback = new Phase(keyedTaskCount, () -> listener.onRolledBack(attempt, missingKeyGroups));
+    restore = new Phase(keyedTaskCount, () -> listener.onRestored(attempt));
+    seek = new Phase(sourceTaskCount, () -> listener.onSourcesPositioned(attempt));
+    catchUp = new Phase(keyedTaskCount + sourceTaskCount, () -> listener.onCaughtUp(attempt));
+  }
+
+  /** Frees the pending snapshots and ignores all further reports. */
+  void abandonAttempt() {
+    isAbandoned = true;
+    snapshots.abortCheckpointsUpTo(Long.MAX_VALUE);
+  }
+
+  @Override
+  public void onRolledBack(int stageIndex, BitSet keyGroups) {
+    controlExecutor.execute(
+        () -> {
+          missingKeyGroups.get(stageIndex).or(keyGroups);
+          rollback.countTask();
+        });
+  }
+
+  @Override
+  public void onRestored() {
+    controlExecutor.execute(restore::countTask);
+  }
+
+  @Override
+  public void onPositioned() {
+    controlExecutor.execute(seek::countTask);
+  }
+
+  @Override
+  public void onCaughtUp() {
+    controlExecutor.execute(catchUp::countTask);
+  }
+
+  @Override
+  public void onSnapshot(TaskSnapshot snapshot) {
+    controlExecutor.execute(() -> snapshots.addSnapshot(snapshot).ifPresent(listener::onSnapshot));
+  }
+
+  @Override
+  public void onFailure(AttemptFailure failure) {
+    controlExecutor.execute(
+        () -> {
+          if (!isAbandoned && !hasFailed) {
+            hasFailed = true;
+            listener.onFailure(attempt, failure);
+          }
+        });
+  }
+
+  /** A phase that ends when each of its tasks has reported once. */
+  private final class Phase {
+    private final Runnable completionHandler;
+    private int remainingTaskCount;
+
+    Phase(int taskCount, Runnable completionHandler) {
+      this.completionHandler = completionHandler;
+      this.remainingTaskCount = taskCount;
+      if (taskCount == 0) {
+        controlExecutor.execute(this::countTask);
+      }
+    }
+
+    void countTask() {
+      if (--remainingTaskCount <= 0 && !isAbandoned) {
+        completionHandler.run();
+      }
+    }
+  }
+}

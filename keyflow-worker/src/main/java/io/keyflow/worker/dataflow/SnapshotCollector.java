@@ -1,0 +1,128 @@
+package io.keyflow.worker.dataflow;
+
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.state.StateSnapshot;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.task.OutputBlock;
+import io.keyflow.worker.task.OutputQuota;
+import io.keyflow.worker.task.TaskSnapshot;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Combines the snapshots of a worker's tasks in one attempt.
+ *
+ * <p>Invariant: output is kept until a checkpoint that contains it has completed, so the output of
+ * an aborted checkpoint is part of the next one.
+ *
+ * <p>Thread ownership: the control thread.
+ */
+final class SnapshotCollector {
+  private final long attempt;
+  private final int taskCount;
+  private final OutputQuota outputQuota;
+  private final Clock clock;
+  private final NavigableMap<Long, List<OutputBlock>> outputsByCheckpoint = new TreeMap<>();
+  private final List<TaskSnapshot> pendingSnapshots = new ArrayList<>();
+  private long pendingCheckpointId = -1;
+  private long pendingSinceNanos;
+  private long lastAbortedCheckpointId = -1;
+
+  SnapshotCollector(long attempt, int taskCount, OutputQuota outputQuota, Clock clock) {
+    this.attempt = attempt;
+    this.taskCount = taskCount;
+    this.outputQuota = outputQuota;
+    this.clock = clock;
+  }
+
+  /** Notes that a checkpoint exists, which ends all lower ones. */
+  void beginCheckpoint(long checkpointId) {
+    if (checkpointId > pendingCheckpointId) {
+      abortCheckpointsUpTo(checkpointId - 1);
+      pendingCheckpointId = checkpointId;
+      pendingSinceNanos = clock.getElapsedNanos();
+    }
+  }
+
+  /** Returns the worker's snapshot if this was the last task's. */
+  Optional<WorkerSnapshot> addSnapshot(TaskSnapshot snapshot) {
+    long checkpointId = snapshot.barrier().checkpointId();
+    if (!snapshot.outputs().isEmpty()) {
+      outputsByCheckpoint
+          .computeIfAbsent(checkpointId, _ -> new ArrayList<>())
+          .addAll(snapshot.outputs());
+    }
+    beginCheckpoint(checkpointId);
+    if (checkpointId <= lastAbortedCheckpointId) {
+      closeState(snapshot);
+      return Optional.empty();
+    }
+    pendingSnapshots.add(snapshot);
+    return pendingSnapshots.size() < taskCount
+        ? Optional.empty()
+        : Optional.of(combineSnapshots(snapshot.barrier()));
+  }
+
+  void abortCheckpointsUpTo(long checkpointId) {
+    lastAbortedCheckpointId = Math.max(lastAbortedCheckpointId, checkpointId);
+    if (pendingCheckpointId <= checkpointId) {
+      pendingSnapshots.forEach(SnapshotCollector::closeState);
+      pendingSnapshots.clear();
+    }
+  }
+
+  /** Frees the output that a completed checkpoint contains. */
+  void releaseOutput(long completedCheckpointId) {
+    Map<Long, List<OutputBlock>> saved = outputsByCheckpoint.headMap(completedCheckpointId, true);
+    saved.values().forEach(blocks -> blocks.forEach(outputQuota::releaseBlock));
+    saved.clear();
+  }
+
+  private WorkerSnapshot combineSnapshots(Barrier barrier) {
+    releaseOutput(barrier.baseCheckpointId());
+    InputPosition.Builder input = InputPosition.newBuilder();
+    Map<Integer, List<StateSnapshot>> statesByStage = new TreeMap<>();
+    Map<Integer, StageWatermark> clocksByStage = new TreeMap<>();
+    long snapshotNanos = 0;
+    for (TaskSnapshot snapshot : pendingSnapshots) {
+      switch (snapshot) {
+        case TaskSnapshot.OfSource source -> input.addAllSplits(source.splits());
+        case TaskSnapshot.OfStage stage -> {
+          statesByStage
+              .computeIfAbsent(stage.stageIndex(), _ -> new ArrayList<>())
+              .add(stage.state());
+          clocksByStage.merge(
+              stage.stageIndex(), stage.clocks(), SnapshotCollector::selectLaterClocks);
+          snapshotNanos = Math.max(snapshotNanos, stage.durationNanos());
+        }
+      }
+    }
+    pendingSnapshots.clear();
+    return new WorkerSnapshot(
+        attempt,
+        barrier.checkpointId(),
+        barrier.baseCheckpointId(),
+        List.copyOf(statesByStage.values()),
+        input.addAllWatermarks(clocksByStage.values()).build(),
+        outputsByCheckpoint.values().stream().flatMap(List::stream).toList(),
+        clock.getElapsedNanos() - pendingSinceNanos,
+        snapshotNanos);
+  }
+
+  /** Source time arrives with the barrier, so only event time can differ between tasks. */
+  private static StageWatermark selectLaterClocks(StageWatermark first, StageWatermark second) {
+    return first.getEventTimeMillis() >= second.getEventTimeMillis() ? first : second;
+  }
+
+  private static void closeState(TaskSnapshot snapshot) {
+    if (snapshot instanceof TaskSnapshot.OfStage stage) {
+      stage.state().close();
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.keyflow.worker.dataflow;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.keyflow.protocol.control.WorkerStatistics;
+import io.keyflow.worker.task.KeyedTask;
+import io.keyflow.worker.task.KeyedTaskStatistics;
+import io.keyflow.worker.task.SourceStatus;
+import io.keyflow.worker.task.SourceTask;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * Sums the statistics of a worker's tasks, from which the leader detects stragglers and hot keys.
+ *
+ * <p>Thread ownership: the control thread.
+ */
+final class StatisticsSampler {
+  private final List<SourceTask<?>> sourceTasks;
+  private final List<KeyedTask<?>> keyedTasks;
+  private final HotKeyEstimator hotKeys;
+
+  StatisticsSampler(Tasks tasks) {
+    sourceTasks = tasks.listSourceTasks();
+    keyedTasks = tasks.listKeyedTasks();
+    hotKeys = new HotKeyEstimator(keyedTasks);
+  }
+
+  /** Returns the tasks' statistics. State sizes date from the previous call. */
+  WorkerStatistics.Builder sampleTasks(long nowNanos) {
+    keyedTasks.forEach(KeyedTask::refreshStatistics);
+    long stallNanos =
+        Stream.concat(sourceTasks.stream(), keyedTasks.stream())
+            .mapToLong(task -> task.getStallNanos(nowNanos))
+            .max()
+            .orElse(0);
+    return WorkerStatistics.newBuilder()
+        .setSampleTimeNanos(nowNanos)
+        .setSourceRecordCount(sumOverSources(SourceStatus::getRecordCount))
+        .setSourceLagRecords(sumOverSources(SourceStatus::getLagRecords))
+        .setProcessedRecordCount(sumOverStages(KeyedTaskStatistics::getRecordCount))
+        .setProcessingNanos(sumOverStages(KeyedTaskStatistics::getProcessingNanos))
+        .setStateBytes(sumOverStages(task -> task.getStateStatistics().stateBytes()))
+        .setKeyCount(sumOverStages(task -> task.getStateStatistics().keyCount()))
+        .setTaskStallMillis(NANOSECONDS.toMillis(stallNanos))
+        .addAllHotKeys(hotKeys.estimateHotKeys());
+  }
+
+  private long sumOverSources(ToLongFunction<SourceStatus> statistic) {
+    return sourceTasks.stream().map(SourceTask::getStatus).mapToLong(statistic).sum();
+  }
+
+  private long sumOverStages(ToLongFunction<KeyedTaskStatistics> statistic) {
+    return keyedTasks.stream().map(KeyedTask::getStatistics).mapToLong(statistic).sum();
+  }
+}

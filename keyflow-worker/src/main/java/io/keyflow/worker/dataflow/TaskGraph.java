@@ -1,0 +1,246 @@
+package io.keyflow.worker.dataflow;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.operators.ViewReader;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.control.WorkerStatistics;
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.shuffle.AttemptChannels;
+import io.keyflow.worker.shuffle.Exchange;
+import io.keyflow.worker.task.KeyedTask;
+import io.keyflow.worker.task.OutputQuota;
+import io.keyflow.worker.task.SourceTask;
+import io.keyflow.worker.task.SplitCatalog;
+import io.keyflow.worker.task.TaskAttempt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a job graph on one worker. Threads, connections, readers and state are created once; an
+ * attempt replaces only the channels between them.
+ *
+ * <p>Thread ownership: see {@link Dataflow}.
+ */
+public final class TaskGraph implements Dataflow {
+  private record Attempt(
+      long number,
+      AttemptTracker tracker,
+      SnapshotCollector snapshots,
+      OutputQuota outputQuota,
+      AttemptChannels channels) {}
+
+  private final DataflowSettings settings;
+  private final Clock clock;
+  private final Executor controlExecutor;
+  private final DataflowListener listener;
+  private final Exchange exchange;
+  private final Tasks tasks;
+  private final StatisticsSampler statistics;
+  private @Nullable Attempt current;
+  private long triggeredCheckpointId = -1;
+  private long completedCheckpointId = -1;
+
+  /** Starts the tasks and listens for other workers. {@code sources} are keyed by logical name. */
+  public TaskGraph(
+      NodeEnvironment environment,
+      DataflowSettings settings,
+      JobGraph graph,
+      Map<String, Source> sources,
+      Executor controlExecutor,
+      DataflowListener listener) {
+    this.settings = settings;
+    this.clock = environment.getClock();
+    this.controlExecutor = controlExecutor;
+    this.listener = listener;
+    exchange =
+        new Exchange(
+            environment, settings.shuffle(), settings.incarnation(), settings.shufflePort());
+    tasks = Tasks.startTasks(environment, settings, graph, sources);
+    statistics = new StatisticsSampler(tasks);
+  }
+
+  @Override
+  public void startAttempt(DataflowPlan plan) {
+    abandonAttempt();
+    completedCheckpointId = plan.restoreCheckpointId();
+    for (int index = 0; index < plan.assignment().getWorkersCount(); index++) {
+      if (plan.assignment().getWorkers(index).getWorker().getIncarnation()
+          == settings.incarnation()) {
+        current = launchAttempt(plan, index);
+        return;
+      }
+    }
+    exchange.skipAttempt(plan.attempt());
+    tasks.listSourceTasks().forEach(SourceTask::stopAttempt);
+    tasks.listKeyedTasks().forEach(KeyedTask::stopAttempt);
+  }
+
+  @Override
+  public void adoptKeyGroups(long attempt, int stageIndex, List<DetachedKeyGroup> keyGroups) {
+    if (current == null || current.number() != attempt) {
+      keyGroups.forEach(DetachedKeyGroup::close);
+      return;
+    }
+    keyGroups.stream()
+        .collect(groupingBy(keyGroup -> keyGroup.getKeyGroup() % settings.keyedTaskCount()))
+        .forEach(
+            (taskIndex, taskKeyGroups) ->
+                tasks.stages().get(stageIndex).get(taskIndex).adoptKeyGroups(taskKeyGroups));
+  }
+
+  @Override
+  public void triggerCheckpoint(long attempt, long checkpointId, long baseCheckpointId) {
+    if (current == null || current.number() != attempt || checkpointId <= triggeredCheckpointId) {
+      return;
+    }
+    triggeredCheckpointId = checkpointId;
+    current.snapshots().beginCheckpoint(checkpointId);
+    // The new barrier could be queued behind an input that an abandoned alignment still blocks.
+    exchange.abortCheckpointsUpTo(checkpointId - 1);
+    completeCheckpoint(baseCheckpointId);
+    tasks.listSourceTasks().forEach(task -> task.triggerCheckpoint(checkpointId, baseCheckpointId));
+  }
+
+  @Override
+  public void abortCheckpoint(long attempt, long checkpointId) {
+    if (current != null && current.number() == attempt) {
+      current.snapshots().abortCheckpointsUpTo(checkpointId);
+      exchange.abortCheckpointsUpTo(checkpointId);
+    }
+  }
+
+  @Override
+  public void completeCheckpoint(long checkpointId) {
+    if (current != null && checkpointId > completedCheckpointId) {
+      completedCheckpointId = checkpointId;
+      current.snapshots().releaseOutput(checkpointId);
+      tasks.listKeyedTasks().forEach(task -> task.completeCheckpoint(checkpointId));
+    }
+  }
+
+  @Override
+  public int getKeyedTaskCount() {
+    return settings.keyedTaskCount();
+  }
+
+  @Override
+  public int getSourceTaskCount() {
+    return settings.sourceTaskCount();
+  }
+
+  @Override
+  public ViewReader createViewReader(int stageIndex, int taskIndex) {
+    return tasks.stages().get(stageIndex).get(taskIndex).createViewReader();
+  }
+
+  @Override
+  public DetachedKeyGroup createDetachedKeyGroup(int stageIndex, int keyGroup) {
+    return tasks
+        .stages()
+        .get(stageIndex)
+        .getFirst()
+        .getDefinition()
+        .operators()
+        .createDetachedKeyGroup(keyGroup);
+  }
+
+  public IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema) {
+    return tasks
+        .stages()
+        .get(stageIndex)
+        .getFirst()
+        .getDefinition()
+        .operators()
+        .planRestore(storedSchema);
+  }
+
+  @Override
+  public long getLagMillis() {
+    long nowNanos = clock.getElapsedNanos();
+    return tasks.listSourceTasks().stream()
+        .mapToLong(task -> task.getStatus().getLagMillis(nowNanos))
+        .max()
+        .orElse(0);
+  }
+
+  @Override
+  public List<WaitCondition> getWaitConditions() {
+    List<WaitCondition> conditions = new ArrayList<>();
+    tasks
+        .listSourceTasks()
+        .forEach(task -> task.getStatus().getWaitCondition().ifPresent(conditions::add));
+    if (current != null && current.outputQuota().isExhausted()) {
+      conditions.add(
+          WaitCondition.newBuilder()
+              .setKind(WaitCondition.Kind.KIND_OUTPUT_BUFFER_FULL)
+              .setMessage(
+                  "Buffered output has reached shuffle.output-buffer-size (%s). Input resumes when a checkpoint completes."
+                      .formatted(settings.shuffle().outputBufferSize()))
+              .build());
+    }
+    return conditions;
+  }
+
+  @Override
+  public boolean isCheckpointRequested() {
+    return current != null && current.outputQuota().isHalfUsed();
+  }
+
+  @Override
+  public WorkerStatistics sampleStatistics() {
+    return statistics
+        .sampleTasks(clock.getElapsedNanos())
+        .setBufferedBytes(
+            current == null
+                ? 0
+                : current.channels().sumQueuedBytes() + current.outputQuota().getUsedBytes())
+        .setUncommittedRejectedRecordCount(
+            current == null ? 0 : current.outputQuota().getRejectedRecordCount())
+        .addAllUnreachableIncarnations(exchange.getUnreachableIncarnations())
+        .build();
+  }
+
+  @Override
+  public void close() {
+    abandonAttempt();
+    exchange.skipAttempt(Long.MAX_VALUE);
+    tasks.listSourceTasks().forEach(SourceTask::stopThread);
+    tasks.listKeyedTasks().forEach(KeyedTask::stopThread);
+  }
+
+  private Attempt launchAttempt(DataflowPlan plan, int workerIndex) {
+    var outputQuota = new OutputQuota(settings.shuffle().outputBufferSize().bytes());
+    int taskCount = tasks.listSourceTasks().size() + tasks.listKeyedTasks().size();
+    var snapshots = new SnapshotCollector(plan.attempt(), taskCount, outputQuota, clock);
+    var tracker = new AttemptTracker(plan.attempt(), tasks, snapshots, controlExecutor, listener);
+    AttemptChannels channels =
+        exchange.createChannels(
+            new AttemptChannels.Membership(
+                plan.attempt(), plan.assignment(), workerIndex, tracker::onFailure));
+    new AttemptLauncher(
+            tasks, plan, new TaskAttempt(new SplitCatalog(plan.assignment()), outputQuota, tracker))
+        .launchTasks(
+            channels,
+            KeyGroupSets.decode(plan.assignment().getWorkers(workerIndex).getKeyGroups()));
+    exchange.startAttempt(channels);
+    return new Attempt(plan.attempt(), tracker, snapshots, outputQuota, channels);
+  }
+
+  private void abandonAttempt() {
+    if (current != null) {
+      current.tracker().abandonAttempt();
+      current = null;
+    }
+  }
+}

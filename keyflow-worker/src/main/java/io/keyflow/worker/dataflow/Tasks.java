@@ -1,0 +1,112 @@
+package io.keyflow.worker.dataflow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.KeyedEdge;
+import io.keyflow.api.graph.SourceNode;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.operators.KeyedOperatorFactory;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.worker.task.KeyedTask;
+import io.keyflow.worker.task.MailboxTask;
+import io.keyflow.worker.task.SourceTask;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** The tasks of one worker, by source index and by stage index. */
+record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages) {
+
+  /** Creates the tasks and starts their threads. */
+  static Tasks startTasks(
+      NodeEnvironment environment,
+      DataflowSettings settings,
+      JobGraph graph,
+      Map<String, Source> connectors) {
+    var tasks = new Tasks(new ArrayList<>(), new ArrayList<>());
+    var stagesWithEventTime = new BitSet();
+    for (SourceNode<?> node : graph.sources()) {
+      Source connector =
+          requireNonNull(connectors.get(node.name()), "no connector for source " + node.name());
+      var definition =
+          new SourceTask.Definition<>(node, connector, settings.source(), environment.getClock());
+      tasks.sources.add(
+          startThreads(
+              environment,
+              "source-" + node.name(),
+              settings.sourceTaskCount(),
+              () -> new SourceTask<>(definition)));
+      if (node.eventTime() != null) {
+        stagesWithEventTime.or(findTargetStages(node.outputs()));
+      }
+    }
+    for (int stageIndex = 0; stageIndex < graph.stages().size(); stageIndex++) {
+      StageNode<?> stage = graph.stages().get(stageIndex);
+      var definition =
+          defineStage(
+              environment, settings, stage, stageIndex, stagesWithEventTime.get(stageIndex));
+      tasks.stages.add(
+          startThreads(
+              environment,
+              "stage-" + stage.name(),
+              settings.keyedTaskCount(),
+              () -> new KeyedTask<>(definition)));
+      if (definition.hasEventTime()) {
+        stagesWithEventTime.or(findTargetStages(stage.outputs()));
+      }
+    }
+    return tasks;
+  }
+
+  /** Returns the indexes of the stages to which {@code edges} lead. */
+  static BitSet findTargetStages(List<? extends Edge<?, ?>> edges) {
+    var stageIndexes = new BitSet();
+    for (Edge<?, ?> edge : edges) {
+      if (edge instanceof KeyedEdge<?, ?> keyed) {
+        stageIndexes.set(keyed.stageIndex());
+      }
+    }
+    return stageIndexes;
+  }
+
+  List<SourceTask<?>> listSourceTasks() {
+    return sources.stream().flatMap(List::stream).toList();
+  }
+
+  List<KeyedTask<?>> listKeyedTasks() {
+    return stages.stream().flatMap(List::stream).toList();
+  }
+
+  private static <O> KeyedTask.Definition<O> defineStage(
+      NodeEnvironment environment,
+      DataflowSettings settings,
+      StageNode<O> stage,
+      int stageIndex,
+      boolean hasEventTime) {
+    return new KeyedTask.Definition<>(
+        stage,
+        stageIndex,
+        hasEventTime,
+        new KeyedOperatorFactory<>(stage, environment.getRandom().nextLong()),
+        settings.keyedTaskCount(),
+        settings.snapshotMode(),
+        settings.shuffle(),
+        environment.getClock());
+  }
+
+  private static <T extends MailboxTask> List<T> startThreads(
+      NodeEnvironment environment, String name, int taskCount, Supplier<T> factory) {
+    List<T> tasks = new ArrayList<>();
+    for (int taskIndex = 0; taskIndex < taskCount; taskIndex++) {
+      T task = factory.get();
+      task.startThread(environment, name + "-" + taskIndex);
+      tasks.add(task);
+    }
+    return tasks;
+  }
+}

@@ -1,0 +1,165 @@
+package io.keyflow.worker.shuffle;
+
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.DoubleSupplier;
+
+/**
+ * The channels, routers and links of one worker in one attempt. A new attempt gets new ones, so no
+ * queued record, credit or alignment can cross into it (B1).
+ *
+ * <p>Thread ownership: the control thread until {@link Exchange#startAttempt}, then the exchange
+ * thread.
+ */
+public final class AttemptChannels {
+  /**
+   * One worker's part in an attempt.
+   *
+   * @param workerIndex the index of this worker in {@code assignment}
+   * @param failureHandler called on the exchange thread
+   */
+  public record Membership(
+      long attempt,
+      Assignment assignment,
+      int workerIndex,
+      Consumer<AttemptFailure> failureHandler) {}
+
+  /** The ends of one stage's shuffle, in the order of the tasks passed to {@link #addStage}. */
+  public record StageEndpoints(List<ChannelWriter> writers, List<ChannelReader> readers) {}
+
+  /** The exchange visits routers in hop order and links last, so it needs no wake-up for those. */
+  private static final Runnable NO_WAKE_UP = AttemptChannels::skipWakeUp;
+
+  private final Membership membership;
+  private final ShuffleConfig config;
+  private final BatchPool pool;
+  private final Runnable wakeUpExchange;
+  private final Topology topology;
+  private final List<short[]> hopTables = new ArrayList<>();
+  private final short[] taskTable;
+  private final List<Router> routers = new ArrayList<>();
+  private final Map<Long, PeerLink> linksByIncarnation = new LinkedHashMap<>();
+  private final List<Channel> channels = new ArrayList<>();
+  private int nextChannelId;
+
+  AttemptChannels(
+      Membership membership, ShuffleConfig config, BatchPool pool, Runnable wakeUpExchange) {
+    this.membership = membership;
+    this.config = config;
+    this.pool = pool;
+    this.wakeUpExchange = wakeUpExchange;
+    int self = membership.workerIndex();
+    var routes = new Routes(membership.assignment(), config);
+    topology = routes.getTopology();
+    for (int hop = 0; hop < topology.getHopCount(); hop++) {
+      hopTables.add(routes.createHopTable(hop, self));
+    }
+    taskTable =
+        routes.createTaskTable(
+            self, membership.assignment().getWorkers(self).getWorker().getKeyedTaskCount());
+  }
+
+  /**
+   * Builds the shuffle into the next keyed stage. All workers add the stages in the same order.
+   *
+   * @param producers the wake-up of each local task that writes to the stage
+   * @param consumers the wake-up of each local task of the stage
+   * @param taskBytesPerNano the combined capacity of the consumers
+   */
+  public StageEndpoints addStage(
+      List<Runnable> producers, List<Runnable> consumers, DoubleSupplier taskBytesPerNano) {
+    var endpoints = new StageEndpoints(new ArrayList<>(), new ArrayList<>());
+    List<ChannelReader> inputs = new ArrayList<>();
+    for (Runnable wakeUpProducer : producers) {
+      var channel = createChannel(wakeUpExchange, wakeUpProducer);
+      endpoints.writers().add(new ChannelWriter(channel, pool));
+      inputs.add(new ChannelReader(channel, pool));
+    }
+    for (int hop = 0; hop < topology.getHopCount(); hop++) {
+      inputs = addHop(hop, inputs, new CreditWindow(config, taskBytesPerNano));
+    }
+    List<ChannelWriter> outputs = new ArrayList<>();
+    for (Runnable wakeUpConsumer : consumers) {
+      var channel = createChannel(wakeUpConsumer, wakeUpExchange);
+      outputs.add(new ChannelWriter(channel, pool));
+      endpoints.readers().add(new ChannelReader(channel, pool));
+    }
+    routers.add(
+        new Router(
+            inputs, outputs, outputs, taskTable, new CreditWindow(config, taskBytesPerNano)));
+    return endpoints;
+  }
+
+  /** Returns the size of the queued batches and markers. The control thread may call it. */
+  public long sumQueuedBytes() {
+    return channels.stream().mapToLong(Channel::getQueuedBytes).sum();
+  }
+
+  long getAttempt() {
+    return membership.attempt();
+  }
+
+  List<Router> getRouters() {
+    return routers;
+  }
+
+  Map<Long, PeerLink> getLinksByIncarnation() {
+    return linksByIncarnation;
+  }
+
+  /** Adds the router that sends {@code inputs} over a hop, and returns the receiving ends. */
+  private List<ChannelReader> addHop(int hop, List<ChannelReader> inputs, CreditWindow window) {
+    int self = membership.workerIndex();
+    int channelId = nextChannelId++;
+    var localChannel = createChannel(NO_WAKE_UP, wakeUpExchange);
+    var localOutput = new ChannelWriter(localChannel, pool);
+    List<ChannelWriter> outputs = new ArrayList<>();
+    for (int receiver : topology.listReceivers(hop, self)) {
+      outputs.add(receiver == self ? localOutput : addOutbound(receiver, channelId));
+    }
+    routers.add(new Router(inputs, outputs, List.of(localOutput), hopTables.get(hop), window));
+    List<ChannelReader> readers = new ArrayList<>();
+    for (int sender : topology.listSenders(hop, self)) {
+      readers.add(
+          sender == self ? new ChannelReader(localChannel, pool) : addInbound(sender, channelId));
+    }
+    return readers;
+  }
+
+  private ChannelWriter addOutbound(int receiver, int channelId) {
+    var channel = createChannel(NO_WAKE_UP, NO_WAKE_UP);
+    var writer = new ChannelWriter(channel, pool);
+    getLink(receiver).addOutbound(channelId, channel, writer);
+    return writer;
+  }
+
+  private ChannelReader addInbound(int sender, int channelId) {
+    var channel = createChannel(NO_WAKE_UP, NO_WAKE_UP);
+    var reader = new ChannelReader(channel, pool);
+    getLink(sender).addInbound(new InboundChannel(channelId, channel, reader));
+    return reader;
+  }
+
+  private Channel createChannel(Runnable wakeUpReader, Runnable wakeUpWriter) {
+    var channel = new Channel(wakeUpReader, wakeUpWriter);
+    channels.add(channel);
+    return channel;
+  }
+
+  private static void skipWakeUp() {}
+
+  private PeerLink getLink(int workerIndex) {
+    WorkerDescriptor peer = membership.assignment().getWorkers(workerIndex).getWorker();
+    return linksByIncarnation.computeIfAbsent(
+        peer.getIncarnation(),
+        _ ->
+            new PeerLink(
+                membership.attempt(), topology.getHopCount(), peer, membership.failureHandler()));
+  }
+}

@@ -1,0 +1,55 @@
+package io.keyflow.worker.shuffle;
+
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aligns the barriers of several inputs, for one checkpoint at a time (B2).
+ *
+ * <p>Invariants: an input is blocked from its barrier until the alignment completes or is aborted;
+ * the IDs of the returned barriers strictly increase.
+ *
+ * <p>Thread ownership: the exchange thread.
+ */
+final class BarrierAligner {
+  private final int inputCount;
+  private final BitSet blockedInputs = new BitSet();
+  private @Nullable Barrier pendingBarrier;
+  private long lastEndedCheckpointId = -1;
+
+  BarrierAligner(int inputCount) {
+    this.inputCount = inputCount;
+  }
+
+  boolean isBlocked(int inputIndex) {
+    return blockedInputs.get(inputIndex);
+  }
+
+  /** Returns the barrier to forward if this one completes the alignment, and otherwise null. */
+  @Nullable Barrier addBarrier(int inputIndex, Barrier barrier) {
+    if (barrier.checkpointId() <= lastEndedCheckpointId) {
+      return null;
+    }
+    endAlignmentsUpTo(barrier.checkpointId() - 1);
+    Barrier merged =
+        pendingBarrier == null
+            ? barrier
+            : barrier.withSourceTime(barrier.sourceTime().mergeWith(pendingBarrier.sourceTime()));
+    pendingBarrier = merged;
+    blockedInputs.set(inputIndex);
+    if (blockedInputs.cardinality() < inputCount) {
+      return null;
+    }
+    endAlignmentsUpTo(barrier.checkpointId());
+    return merged;
+  }
+
+  /** Resumes the inputs that these checkpoints block, and ignores their barriers from now on. */
+  void endAlignmentsUpTo(long checkpointId) {
+    lastEndedCheckpointId = Math.max(lastEndedCheckpointId, checkpointId);
+    if (pendingBarrier != null && pendingBarrier.checkpointId() <= checkpointId) {
+      pendingBarrier = null;
+      blockedInputs.clear();
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.keyflow.worker.shuffle;
+
+import io.keyflow.api.codec.ByteWriter;
+
+/**
+ * The sending end of a channel. It collects records into batches and never blocks: the caller
+ * checks {@link #hasCredit} before each unit of work, so a queue exceeds its credit by one unit at
+ * most (B3).
+ *
+ * <p>Thread ownership: the writer's thread.
+ */
+public final class ChannelWriter {
+  private static final int INITIAL_BUFFER_BYTES = 128;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 4 * BatchPool.FULL_BATCH_BYTES;
+
+  private final Channel channel;
+  private final BatchPool pool;
+  private ByteWriter buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+  private long flushedBytes;
+  private Progress progress = Progress.INITIAL;
+  private boolean isProgressPending;
+
+  ChannelWriter(Channel channel, BatchPool pool) {
+    this.channel = channel;
+    this.pool = pool;
+  }
+
+  /** Returns whether more records may be written. If not, new credit wakes up the writer. */
+  public boolean hasCredit() {
+    return channel.hasCreditAfter(flushedBytes + buffer.getPosition());
+  }
+
+  /** Returns the open batch, to which the caller appends whole records. Valid until a flush. */
+  public ByteWriter getBuffer() {
+    return buffer;
+  }
+
+  /** Sends the open batch if it is full. */
+  public void flushIfFull() {
+    if (buffer.getPosition() >= BatchPool.FULL_BATCH_BYTES) {
+      flush();
+    }
+  }
+
+  /** Sends the open batch, and the latest progress if there is credit for it. */
+  public void flush() {
+    if (hasPendingElements()) {
+      sendPendingElements();
+    }
+  }
+
+  /** Sends a barrier after everything written so far. It needs no credit. */
+  public void writeBarrier(Barrier barrier) {
+    sendPendingElements();
+    sendElement(barrier);
+  }
+
+  /** Sends the catch-up marker at once, and a watermark with the next flush. */
+  public void writeProgress(Progress newProgress) {
+    boolean isCatchUpMarker = newProgress.isCaughtUp() != progress.isCaughtUp();
+    isProgressPending |= !newProgress.equals(progress);
+    progress = newProgress;
+    if (isCatchUpMarker) {
+      sendPendingElements();
+    }
+  }
+
+  /** Returns whether {@link #flush} would send anything. */
+  boolean hasPendingElements() {
+    return buffer.getPosition() > 0 || (isProgressPending && hasCredit());
+  }
+
+  private void sendPendingElements() {
+    int sizeBytes = buffer.getPosition();
+    if (sizeBytes > 0) {
+      RecordBatch batch = pool.allocateBatch(sizeBytes);
+      System.arraycopy(buffer.getArray(), 0, batch.getArray(), 0, sizeBytes);
+      if (buffer.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
+        buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+      }
+      buffer.reset();
+      sendElement(batch);
+    }
+    if (isProgressPending) {
+      isProgressPending = false;
+      sendElement(progress);
+    }
+  }
+
+  private void sendElement(StreamElement element) {
+    flushedBytes += element.getSizeBytes();
+    channel.addElement(element);
+  }
+}

@@ -1,0 +1,166 @@
+package io.keyflow.worker.shuffle;
+
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.worker.shuffle.ShuffleMessage.Credit;
+import io.keyflow.worker.shuffle.ShuffleMessage.Delivery;
+import io.keyflow.worker.shuffle.ShuffleMessage.Transfer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries all channels of one attempt between this worker and one peer, in both directions. Every
+ * message takes along the open batches and the credit of all those channels.
+ *
+ * <p>Invariant (B1): a link uses one connection only. The peer therefore receives a prefix of each
+ * channel, and the loss of that connection fails the attempt.
+ *
+ * <p>Thread ownership: the exchange thread.
+ */
+final class PeerLink {
+  /** A message ends at this size, so that the receiver can start on it early. */
+  private static final int FULL_MESSAGE_BYTES = 256 << 10;
+
+  private record Outbound(int channelId, Channel channel, ChannelWriter writer) {}
+
+  private final long attempt;
+  private final int hopCount;
+  private final WorkerDescriptor peer;
+  private final Consumer<AttemptFailure> failureHandler;
+  private final List<Outbound> outbounds = new ArrayList<>();
+  private final List<InboundChannel> inbounds = new ArrayList<>();
+  private @Nullable PeerConnection connection;
+  private boolean hasFailed;
+
+  PeerLink(
+      long attempt, int hopCount, WorkerDescriptor peer, Consumer<AttemptFailure> failureHandler) {
+    this.attempt = attempt;
+    this.hopCount = hopCount;
+    this.peer = peer;
+    this.failureHandler = failureHandler;
+  }
+
+  WorkerDescriptor getPeer() {
+    return peer;
+  }
+
+  void addOutbound(int channelId, Channel channel, ChannelWriter writer) {
+    outbounds.add(new Outbound(channelId, channel, writer));
+  }
+
+  void addInbound(InboundChannel inbound) {
+    inbounds.add(inbound);
+  }
+
+  boolean needsConnection() {
+    return connection == null && !hasFailed;
+  }
+
+  /** Starts to use an established connection, unless this link has already had one. */
+  void bindConnection(PeerConnection established) {
+    if (needsConnection()) {
+      connection = established;
+      established.takeDeferredTransfers(attempt).forEach(this::receiveTransfer);
+    }
+  }
+
+  /** Fails the attempt if this link has a connection. */
+  void failLink(String cause) {
+    if (connection == null) {
+      return;
+    }
+    connection = null;
+    hasFailed = true;
+    failureHandler.accept(
+        AttemptFailure.newBuilder()
+            .setKind(AttemptFailure.Kind.KIND_CHANNEL)
+            .setPeerIncarnation(peer.getIncarnation())
+            .setMessage(
+                "The shuffle connection to worker '%s' failed: %s".formatted(peer.getName(), cause))
+            .build());
+  }
+
+  void receiveTransfer(Transfer transfer) {
+    if (transfer.hopCount() != hopCount) {
+      failLink(
+          "its exchange has %d hops, expected %d. Set shuffle.exchange to the same value on all workers."
+              .formatted(transfer.hopCount(), hopCount));
+    }
+    for (Credit credit : transfer.credits()) {
+      for (Outbound outbound : outbounds) {
+        if (outbound.channelId() == credit.channelId()) {
+          outbound.channel().setCreditLimit(credit.limit());
+        }
+      }
+    }
+    for (Delivery delivery : transfer.deliveries()) {
+      if (!hasFailed) {
+        deliverElement(delivery);
+      }
+    }
+  }
+
+  /** Returns whether a full batch, a marker or credit that the peer needs is waiting. */
+  boolean hasUrgentContent() {
+    for (Outbound outbound : outbounds) {
+      if (outbound.channel().hasElements()) {
+        return connection != null;
+      }
+    }
+    for (InboundChannel inbound : inbounds) {
+      if (inbound.isCreditUrgent()) {
+        return connection != null;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether a partly filled batch or a watermark is waiting. */
+  boolean hasDeferrableContent() {
+    for (Outbound outbound : outbounds) {
+      if (outbound.writer().hasPendingElements()) {
+        return connection != null;
+      }
+    }
+    return false;
+  }
+
+  /** Sends everything that is waiting. Credit was checked when it was written. */
+  void sendContent() {
+    if (connection == null) {
+      return;
+    }
+    List<Credit> credits = new ArrayList<>();
+    for (InboundChannel inbound : inbounds) {
+      credits.add(inbound.announceCredit());
+    }
+    List<Delivery> deliveries = new ArrayList<>();
+    int messageBytes = 0;
+    for (Outbound outbound : outbounds) {
+      outbound.writer().flush();
+      StreamElement element;
+      while ((element = outbound.channel().pollElement()) != null) {
+        if (messageBytes >= FULL_MESSAGE_BYTES) {
+          connection.sendMessage(new Transfer(attempt, hopCount, credits, deliveries));
+          deliveries.clear();
+          messageBytes = 0;
+        }
+        deliveries.add(new Delivery(outbound.channelId(), element));
+        messageBytes += element.getSizeBytes();
+      }
+    }
+    connection.sendMessage(new Transfer(attempt, hopCount, credits, deliveries));
+  }
+
+  private void deliverElement(Delivery delivery) {
+    for (InboundChannel inbound : inbounds) {
+      if (inbound.getChannelId() == delivery.channelId()) {
+        inbound.receiveElement(delivery.element());
+        return;
+      }
+    }
+    failLink("it sent data on unknown channel " + delivery.channelId());
+  }
+}

@@ -1,0 +1,175 @@
+package io.keyflow.worker.shuffle;
+
+import io.keyflow.operators.RecordLayout;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.worker.shuffle.ShuffleMessage.Credit;
+import io.keyflow.worker.shuffle.ShuffleMessage.Delivery;
+import io.keyflow.worker.shuffle.ShuffleMessage.Hello;
+import io.keyflow.worker.shuffle.ShuffleMessage.Ping;
+import io.keyflow.worker.shuffle.ShuffleMessage.Pong;
+import io.keyflow.worker.shuffle.ShuffleMessage.Transfer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import java.util.ArrayList;
+
+/**
+ * Encodes shuffle messages. Integers are big-endian.
+ *
+ * <pre>
+ * frame     = 1 sender:i64 receiver:i64 | 2 (ping) | 3 (pong)
+ *           | 4 attempt:i64 hopCount:u8 creditCount:u16 (channel:u16 limit:i64)* (channel:u16 element)*
+ * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 watermark | 3 watermark caughtUp:u8
+ * watermark = millis:i64 idle:u8
+ * </pre>
+ */
+final class ShuffleCodec {
+  private static final byte HELLO = 1;
+  private static final byte PING = 2;
+  private static final byte PONG = 3;
+  private static final byte TRANSFER = 4;
+
+  private static final byte BATCH = 1;
+  private static final byte BARRIER = 2;
+  private static final byte PROGRESS = 3;
+
+  /** No header, credit or element has more bytes than this apart from its records. */
+  private static final int MAX_FIELD_BYTES = 32;
+
+  private final ByteBufAllocator allocator;
+  private final BatchPool pool;
+
+  ShuffleCodec(ByteBufAllocator allocator, BatchPool pool) {
+    this.allocator = allocator;
+    this.pool = pool;
+  }
+
+  /** Encodes a message and releases its batches. */
+  ByteBuf encodeMessage(ShuffleMessage message) {
+    return switch (message) {
+      case Transfer transfer -> encodeTransfer(transfer);
+      case Hello hello ->
+          allocator
+              .ioBuffer(MAX_FIELD_BYTES)
+              .writeByte(HELLO)
+              .writeLong(hello.senderIncarnation())
+              .writeLong(hello.receiverIncarnation());
+      case Ping _ -> allocator.ioBuffer(1).writeByte(PING);
+      case Pong _ -> allocator.ioBuffer(1).writeByte(PONG);
+    };
+  }
+
+  /** Decodes a frame. The result does not refer to it. */
+  ShuffleMessage decodeMessage(ByteBuf frame) throws IOException {
+    try {
+      byte type = frame.readByte();
+      return switch (type) {
+        case HELLO -> new Hello(frame.readLong(), frame.readLong());
+        case PING -> new Ping();
+        case PONG -> new Pong();
+        case TRANSFER -> decodeTransfer(frame);
+        default -> throw new IOException("Unknown shuffle message type " + type);
+      };
+    } catch (IndexOutOfBoundsException e) {
+      throw new IOException("Truncated shuffle message", e);
+    }
+  }
+
+  private ByteBuf encodeTransfer(Transfer transfer) {
+    int capacity = MAX_FIELD_BYTES * (1 + transfer.credits().size());
+    for (Delivery delivery : transfer.deliveries()) {
+      capacity += MAX_FIELD_BYTES + delivery.element().getSizeBytes();
+    }
+    ByteBuf frame = allocator.ioBuffer(capacity);
+    frame.writeByte(TRANSFER).writeLong(transfer.attempt()).writeByte(transfer.hopCount());
+    frame.writeShort(transfer.credits().size());
+    for (Credit credit : transfer.credits()) {
+      frame.writeShort(credit.channelId()).writeLong(credit.limit());
+    }
+    for (Delivery delivery : transfer.deliveries()) {
+      encodeElement(delivery.element(), frame.writeShort(delivery.channelId()));
+    }
+    return frame;
+  }
+
+  private Transfer decodeTransfer(ByteBuf frame) throws IOException {
+    long attempt = frame.readLong();
+    int hopCount = frame.readUnsignedByte();
+    var credits = new ArrayList<Credit>();
+    for (int remaining = frame.readUnsignedShort(); remaining > 0; remaining--) {
+      credits.add(new Credit(frame.readUnsignedShort(), frame.readLong()));
+    }
+    var deliveries = new ArrayList<Delivery>();
+    while (frame.isReadable()) {
+      deliveries.add(new Delivery(frame.readUnsignedShort(), decodeElement(frame)));
+    }
+    return new Transfer(attempt, hopCount, credits, deliveries);
+  }
+
+  private void encodeElement(StreamElement element, ByteBuf frame) {
+    switch (element) {
+      case RecordBatch batch -> {
+        frame.writeByte(BATCH).writeInt(batch.getSizeBytes());
+        frame.writeBytes(batch.getArray(), 0, batch.getSizeBytes());
+        pool.releaseBatch(batch);
+      }
+      case Barrier barrier -> {
+        frame
+            .writeByte(BARRIER)
+            .writeLong(barrier.checkpointId())
+            .writeLong(barrier.baseCheckpointId());
+        encodeWatermark(barrier.sourceTime(), frame);
+      }
+      case Progress progress -> {
+        encodeWatermark(progress.eventTime(), frame.writeByte(PROGRESS));
+        frame.writeBoolean(progress.isCaughtUp());
+      }
+    }
+  }
+
+  private StreamElement decodeElement(ByteBuf frame) throws IOException {
+    byte type = frame.readByte();
+    return switch (type) {
+      case BATCH -> decodeBatch(frame);
+      case BARRIER -> new Barrier(frame.readLong(), frame.readLong(), decodeWatermark(frame));
+      case PROGRESS -> new Progress(decodeWatermark(frame), frame.readBoolean());
+      default -> throw new IOException("Unknown shuffle element type " + type);
+    };
+  }
+
+  private RecordBatch decodeBatch(ByteBuf frame) throws IOException {
+    int sizeBytes = frame.readInt();
+    if (sizeBytes <= 0 || sizeBytes > frame.readableBytes()) {
+      throw new IOException(
+          "Batch size is %d bytes, expected 1..%d".formatted(sizeBytes, frame.readableBytes()));
+    }
+    RecordBatch batch = pool.allocateBatch(sizeBytes);
+    byte[] records = batch.getArray();
+    frame.readBytes(records, 0, sizeBytes);
+    for (int start = 0; start < sizeBytes; start += RecordLayout.getRecordSize(records, start)) {
+      if (!isValidRecord(records, start, sizeBytes - start)) {
+        throw new IOException(
+            "Malformed record at index %d of a batch of %d bytes".formatted(start, sizeBytes));
+      }
+    }
+    return batch;
+  }
+
+  private static boolean isValidRecord(byte[] records, int start, int remainingBytes) {
+    if (remainingBytes < RecordLayout.HEADER_BYTES) {
+      return false;
+    }
+    int recordSize = RecordLayout.getRecordSize(records, start);
+    return recordSize <= remainingBytes
+        && recordSize >= RecordLayout.HEADER_BYTES + RecordLayout.getKeyLength(records, start)
+        && RecordLayout.getKeyGroup(records, start) < KeyGroups.COUNT;
+  }
+
+  private static void encodeWatermark(Watermark watermark, ByteBuf frame) {
+    frame.writeLong(watermark.millis()).writeBoolean(watermark.isIdle());
+  }
+
+  private static Watermark decodeWatermark(ByteBuf frame) {
+    return new Watermark(frame.readLong(), frame.readBoolean());
+  }
+}

@@ -1,0 +1,211 @@
+package io.keyflow.worker.task;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.keyflow.operators.KeyedFunctionException;
+import io.keyflow.operators.KeyedOperator;
+import io.keyflow.operators.OperatorOutput;
+import io.keyflow.operators.RecordLayout;
+import io.keyflow.operators.RecordMetadata;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.protocol.runtime.Tasklet;
+import io.keyflow.state.StateSnapshot;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.shuffle.ChannelReader;
+import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.shuffle.RecordBatch;
+import io.keyflow.worker.shuffle.Watermark;
+
+/**
+ * One attempt of a keyed task that has its key groups: it feeds the aligned input to the operator,
+ * and forwards output, barriers and progress.
+ *
+ * <p>Invariant: a watermark is forwarded only after the output of every timer at or below it.
+ *
+ * <p>Thread ownership: the keyed task's thread.
+ */
+final class KeyedAttempt<O> implements OperatorOutput<O> {
+  /**
+   * The expected duration of the records of one step, so that slow functions do not delay commands.
+   */
+  private static final double STEP_NANOS = 5e6;
+
+  /** The wall clock can jump, so a wait for a processing-time timer is limited. */
+  private static final long MAX_TIMER_WAIT_MILLIS = 1000;
+
+  private final KeyedTask.Definition<O> definition;
+  private final Clock clock;
+  private final KeyedOperator operator;
+  private final KeyedTaskStatistics statistics;
+  private final TaskAttempt attempt;
+  private final ChannelReader input;
+  private final TaskOutput<O> output;
+  private final StageWatermark.Builder clocks;
+  private long forwardedWatermarkMillis = Long.MIN_VALUE;
+  private boolean isInputCaughtUp;
+  private boolean isCaughtUp;
+  private boolean hasFailed;
+
+  KeyedAttempt(
+      KeyedTask.Definition<O> definition,
+      KeyedOperator operator,
+      KeyedTaskStatistics statistics,
+      KeyedTaskPlan plan) {
+    this.definition = definition;
+    this.clock = definition.clock();
+    this.operator = operator;
+    this.statistics = statistics;
+    this.attempt = plan.attempt();
+    this.input = plan.input();
+    this.output =
+        new TaskOutput<>(
+            definition.stage().outputs(), plan.channelsByStage(), attempt.outputQuota());
+    this.clocks = plan.clocks().toBuilder();
+    operator.advanceWatermark(clocks.getEventTimeMillis());
+    operator.advanceSourceTime(clocks.getSourceTimeMillis());
+  }
+
+  /** Fires due timers or handles one element, and returns the result of {@link Tasklet#runStep}. */
+  long processInput() {
+    if (hasFailed) {
+      return Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    try {
+      input.setWindow(
+          definition
+              .shuffle()
+              .computeWindowBytes(
+                  statistics.getBytesPerNano() * definition.taskCount(), definition.taskCount()));
+      long waitNanos = runOperator();
+      output.flush();
+      return waitNanos;
+    } catch (KeyedFunctionException e) {
+      hasFailed = true;
+      TaskFailures.reportFailure(
+          attempt, String.valueOf(e.getMessage()), e.getSplit(), e.getSourceOffset(), e);
+      return Tasklet.WAIT_FOR_WAKE_UP;
+    }
+  }
+
+  @Override
+  public void emit(O value, RecordMetadata metadata) {
+    try {
+      output.emitEvent(value, metadata);
+    } catch (UnroutableEventException e) {
+      output.rejectRecord(
+          createRejection(String.valueOf(e.getMessage()), metadata)
+              .addText("value", String.valueOf(value)));
+    }
+  }
+
+  @Override
+  public void rejectEvent(String key, byte[] eventJson, String cause, RecordMetadata metadata) {
+    output.rejectRecord(createRejection(cause, metadata).addText("key", key).addContent(eventJson));
+  }
+
+  @Override
+  public boolean isFull() {
+    return !output.hasCredit();
+  }
+
+  private long runOperator() {
+    long wallMillis = clock.getWallMillis();
+    operator.advanceProcessingTime(wallMillis);
+    boolean areTimersPaused = attempt.outputQuota().isExhausted();
+    if (!areTimersPaused) {
+      if (!operator.fireTimers()) {
+        return isFull() ? Tasklet.WAIT_FOR_WAKE_UP : Tasklet.RUN_AGAIN;
+      }
+      forwardProgress();
+    }
+    switch (input.peekElement()) {
+      case null -> {
+        return areTimersPaused ? OutputQuota.RETRY_NANOS : computeTimerWaitNanos(wallMillis);
+      }
+      case RecordBatch _ when isFull() -> {
+        return Tasklet.WAIT_FOR_WAKE_UP;
+      }
+      case RecordBatch batch -> processRecords(batch);
+      case Barrier barrier -> takeSnapshot(barrier);
+      case Progress progress -> applyProgress(progress);
+    }
+    return Tasklet.RUN_AGAIN;
+  }
+
+  private long computeTimerWaitNanos(long wallMillis) {
+    long timerMillis = operator.getNextProcessingTimerMillis();
+    return timerMillis == Long.MAX_VALUE
+        ? Tasklet.WAIT_FOR_WAKE_UP
+        : MILLISECONDS.toNanos(Math.clamp(timerMillis - wallMillis, 1, MAX_TIMER_WAIT_MILLIS));
+  }
+
+  private void processRecords(RecordBatch batch) {
+    byte[] records = batch.getArray();
+    int start = input.getPosition();
+    int end = batch.getSizeBytes();
+    double stepBytes = statistics.getBytesPerNano() * STEP_NANOS;
+    if (end - start > stepBytes) {
+      end = start;
+      while (end - start <= stepBytes) {
+        end += RecordLayout.getRecordSize(records, end);
+      }
+    }
+    long startNanos = clock.getElapsedNanos();
+    int processedEnd = operator.processBatch(records, start, end);
+    statistics.addRecords(records, start, processedEnd, clock.getElapsedNanos() - startNanos);
+    input.consumeUpTo(processedEnd);
+  }
+
+  private void takeSnapshot(Barrier barrier) {
+    input.consumeElement();
+    long startNanos = clock.getElapsedNanos();
+    clocks.setSourceTimeMillis(
+        Math.max(clocks.getSourceTimeMillis(), barrier.sourceTime().millis()));
+    var outputs =
+        output.writeBarrier(
+            barrier.withSourceTime(
+                new Watermark(clocks.getSourceTimeMillis(), barrier.sourceTime().isIdle())));
+    StateSnapshot state =
+        operator.snapshot(
+            barrier.checkpointId(), barrier.baseCheckpointId(), definition.snapshotMode());
+    operator.advanceSourceTime(clocks.getSourceTimeMillis());
+    long durationNanos = clock.getElapsedNanos() - startNanos;
+    attempt
+        .listener()
+        .onSnapshot(
+            new TaskSnapshot.OfStage(
+                barrier, outputs, definition.stageIndex(), state, clocks.build(), durationNanos));
+  }
+
+  private void applyProgress(Progress progress) {
+    input.consumeElement();
+    isInputCaughtUp = progress.isCaughtUp();
+    if (progress.eventTime().millis() > clocks.getEventTimeMillis()) {
+      clocks.setEventTimeMillis(progress.eventTime().millis());
+      operator.advanceWatermark(progress.eventTime().millis());
+    }
+  }
+
+  private void forwardProgress() {
+    if (isCaughtUp == isInputCaughtUp && forwardedWatermarkMillis == clocks.getEventTimeMillis()) {
+      return;
+    }
+    forwardedWatermarkMillis = clocks.getEventTimeMillis();
+    // A stage with event time is never idle. Its tasks resume one by one, and the first would
+    // otherwise advance the next stage past the timer output of the others.
+    output.writeProgress(
+        new Progress(
+            new Watermark(forwardedWatermarkMillis, !definition.hasEventTime()), isInputCaughtUp));
+    if (isInputCaughtUp && !isCaughtUp) {
+      isCaughtUp = true;
+      attempt.listener().onCaughtUp();
+    }
+  }
+
+  private RejectedRecord createRejection(String cause, RecordMetadata metadata) {
+    return new RejectedRecord(
+            attempt.splits(), metadata.getSplit(), metadata.getSourceOffset(), cause)
+        .addText("stage", definition.stage().name());
+  }
+}

@@ -1,0 +1,22 @@
+package io.keyflow.worker.task;
+
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.worker.shuffle.ChannelReader;
+import io.keyflow.worker.shuffle.ChannelWriter;
+import java.util.BitSet;
+import java.util.Map;
+
+/**
+ * One keyed task's part in an attempt.
+ *
+ * @param inMemoryRollback false to drop all key groups and wait for restored ones
+ * @param clocks the stage's clocks as of {@code restoreCheckpointId}
+ */
+public record KeyedTaskPlan(
+    TaskAttempt attempt,
+    long restoreCheckpointId,
+    boolean inMemoryRollback,
+    BitSet keyGroups,
+    StageWatermark clocks,
+    ChannelReader input,
+    Map<Integer, ChannelWriter> channelsByStage) {}

@@ -1,0 +1,54 @@
+package io.keyflow.worker.task;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Counts the output of one worker and attempt that no completed checkpoint contains. Thread-safe.
+ *
+ * <p>An exhausted quota pauses sources and timers only. Records in flight are still processed,
+ * because the barrier that will free the quota is behind them.
+ */
+public final class OutputQuota {
+  /** How often a paused task looks at the quota again. */
+  static final long RETRY_NANOS = 20_000_000;
+
+  private final long limitBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong rejectedRecordCount = new AtomicLong();
+
+  public OutputQuota(long limitBytes) {
+    this.limitBytes = limitBytes;
+  }
+
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  public boolean isHalfUsed() {
+    return usedBytes.get() >= limitBytes / 2;
+  }
+
+  public boolean isExhausted() {
+    return usedBytes.get() >= limitBytes;
+  }
+
+  public long getRejectedRecordCount() {
+    return rejectedRecordCount.get();
+  }
+
+  /** Removes a block that a completed checkpoint contains. */
+  public void releaseBlock(OutputBlock block) {
+    usedBytes.addAndGet(-block.records().length);
+    if (block.hasRejectedRecords()) {
+      rejectedRecordCount.addAndGet(-block.recordCount());
+    }
+  }
+
+  void countRejectedRecord() {
+    rejectedRecordCount.incrementAndGet();
+  }
+
+  void acquireBytes(long byteCount) {
+    usedBytes.addAndGet(byteCount);
+  }
+}

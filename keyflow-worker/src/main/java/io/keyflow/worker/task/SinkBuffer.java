@@ -1,0 +1,69 @@
+package io.keyflow.worker.task;
+
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.checkpoint.OutputRecords;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One task's records for one sink since its last barrier.
+ *
+ * <p>Thread ownership: the task's thread.
+ */
+final class SinkBuffer {
+  private static final int FULL_BLOCK_BYTES = 256 << 10;
+
+  private final int sinkIndex;
+  private final OutputQuota quota;
+  private final List<OutputBlock> blocks = new ArrayList<>();
+  private ByteWriter records = new ByteWriter();
+  private int recordCount;
+  private int committedBytes;
+  private int committedRecordCount;
+
+  SinkBuffer(int sinkIndex, OutputQuota quota) {
+    this.sinkIndex = sinkIndex;
+    this.quota = quota;
+  }
+
+  void appendRecord(ByteWriter key, ByteWriter value) {
+    OutputRecords.appendRecord(
+        records, key.getArray(), key.getPosition(), value.getArray(), value.getPosition());
+    recordCount++;
+  }
+
+  /** Keeps the records appended so far. */
+  void commitRecords() {
+    if (recordCount == committedRecordCount) {
+      return;
+    }
+    quota.acquireBytes(records.getPosition() - committedBytes);
+    committedBytes = records.getPosition();
+    committedRecordCount = recordCount;
+    if (committedBytes >= FULL_BLOCK_BYTES) {
+      endBlock();
+    }
+  }
+
+  /** Removes the records appended since {@link #commitRecords}. */
+  void discardRecords() {
+    records.setPosition(committedBytes);
+    recordCount = committedRecordCount;
+  }
+
+  void drainBlocksTo(List<OutputBlock> destination) {
+    if (recordCount > 0) {
+      endBlock();
+    }
+    destination.addAll(blocks);
+    blocks.clear();
+  }
+
+  private void endBlock() {
+    blocks.add(new OutputBlock(sinkIndex, recordCount, records.toByteArray()));
+    records = new ByteWriter();
+    recordCount = 0;
+    committedBytes = 0;
+    committedRecordCount = 0;
+  }
+}

@@ -1,0 +1,195 @@
+package io.keyflow.worker.task;
+
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.time.EventTime;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.protocol.runtime.Tasklet;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.shuffle.Watermark;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt of a source task: it polls while it has credit, and sends barriers, watermarks and
+ * the catch-up marker. Without credit the backlog stays in the source (B3).
+ *
+ * <p>Thread ownership: the source task's thread.
+ */
+final class SourceAttempt<T> {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final long LAG_SAMPLE_INTERVAL_NANOS = 20_000_000;
+
+  /** Keeps a reader that returns early without records from occupying a core. */
+  private static final long MIN_EMPTY_POLL_INTERVAL_NANOS = 10_000_000;
+
+  private final SourceTask.Definition<T> definition;
+  private final Clock clock;
+  private final SourceStatus status;
+  private final TaskAttempt attempt;
+  private final List<SplitState> splits = new ArrayList<>();
+  private final TaskOutput<T> output;
+  private final SourceRecordHandler<T> handler;
+  private final long startNanos;
+  private @Nullable SourceReader positionedReader;
+  private @Nullable CatchUpTracker catchUp;
+  private boolean isCaughtUp;
+  private boolean wasLastPollEmpty;
+  private long nextLagSampleNanos;
+  private long nextWatermarkNanos;
+
+  SourceAttempt(
+      SourceTask<T> task,
+      TaskAttempt attempt,
+      List<SplitPosition> positions,
+      Map<Integer, ChannelWriter> channelsByStage) {
+    this.definition = task.getDefinition();
+    this.clock = definition.clock();
+    this.status = task.getStatus();
+    this.attempt = attempt;
+    startNanos = clock.getElapsedNanos();
+    for (SplitPosition position : positions) {
+      splits.add(
+          new SplitState(position, attempt.splits().getNumber(position.getId()), startNanos));
+    }
+    output = new TaskOutput<>(definition.node().outputs(), channelsByStage, attempt.outputQuota());
+    handler =
+        new SourceRecordHandler<>(
+            definition.node(),
+            definition.config(),
+            attempt,
+            splits,
+            output,
+            () -> {
+              task.markBusy(clock.getElapsedNanos());
+              return clock.getWallMillis();
+            });
+    publishLag(0, startNanos, 0);
+  }
+
+  /** Reads one batch, and returns the result of {@link Tasklet#runStep}. */
+  long readRecords(SourceReader reader) throws IOException {
+    if (handler.hasFailed()) {
+      return Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    if (catchUp == null) {
+      reader.assignSplits(splits.stream().map(SplitState::getStartPosition).toList());
+      positionedReader = reader;
+      status.setReadFailure(null);
+      catchUp = new CatchUpTracker(reader, splits, clock, definition.config().catchUpLag());
+      attempt.listener().onPositioned();
+    }
+    if (!isCaughtUp) {
+      checkCatchUp(catchUp);
+    }
+    output.flush();
+    if (splits.isEmpty() || !output.hasCredit()) {
+      return Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    return attempt.outputQuota().isExhausted() ? OutputQuota.RETRY_NANOS : pollReader(reader);
+  }
+
+  /**
+   * Records the positions and sends the barrier. It needs neither credit nor a reachable source.
+   */
+  void takeSnapshot(long checkpointId, long baseCheckpointId) {
+    if (handler.hasFailed()) {
+      return;
+    }
+    long nowNanos = clock.getElapsedNanos();
+    List<SplitPosition> positions = new ArrayList<>();
+    Watermark sourceTime = Watermark.NONE;
+    for (int index = 0; index < splits.size(); index++) {
+      SplitState split = splits.get(index);
+      long offset =
+          positionedReader == null
+              ? split.getStartPosition().offset()
+              : positionedReader.getPosition(index);
+      positions.add(split.createPosition(offset));
+      sourceTime = sourceTime.mergeWith(split.getSourceTime(nowNanos));
+    }
+    writeProgress(nowNanos);
+    var barrier = new Barrier(checkpointId, baseCheckpointId, sourceTime);
+    attempt
+        .listener()
+        .onSnapshot(new TaskSnapshot.OfSource(barrier, output.writeBarrier(barrier), positions));
+  }
+
+  private long pollReader(SourceReader reader) throws IOException {
+    long pollStartNanos = clock.getElapsedNanos();
+    int recordCount = reader.poll(POLL_TIMEOUT, handler);
+    handler.endBatch();
+    if (handler.hasFailed()) {
+      return Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    status.addRecords(recordCount);
+    status.setReadFailure(null);
+    long nowNanos = clock.getElapsedNanos();
+    if (nowNanos >= nextLagSampleNanos) {
+      sampleLag(reader, nowNanos, recordCount == 0 ? POLL_TIMEOUT.toNanos() : 0);
+    }
+    if (definition.node().eventTime() != null && nowNanos >= nextWatermarkNanos) {
+      writeProgress(nowNanos);
+    }
+    output.flush();
+    boolean isRepeatedlyEmpty = wasLastPollEmpty && recordCount == 0;
+    wasLastPollEmpty = recordCount == 0;
+    return isRepeatedlyEmpty
+        ? Math.max(0, pollStartNanos + MIN_EMPTY_POLL_INTERVAL_NANOS - nowNanos)
+        : Tasklet.RUN_AGAIN;
+  }
+
+  private void checkCatchUp(CatchUpTracker tracker) throws IOException {
+    tracker.checkPositions();
+    status.setBlockingSplit(tracker.getBlockingSplit());
+    if (tracker.isCaughtUp()) {
+      isCaughtUp = true;
+      writeProgress(clock.getElapsedNanos());
+      attempt.listener().onCaughtUp();
+    }
+  }
+
+  private void writeProgress(long nowNanos) {
+    Watermark watermark = Watermark.NONE;
+    EventTime<T> eventTime = definition.node().eventTime();
+    if (eventTime != null) {
+      for (SplitState split : splits) {
+        watermark =
+            watermark.mergeWith(split.getEventTime(eventTime.idleTimeout().toNanos(), nowNanos));
+      }
+    }
+    output.writeProgress(new Progress(watermark, isCaughtUp));
+    nextWatermarkNanos = nowNanos + definition.config().watermarkInterval().toNanos();
+  }
+
+  private void sampleLag(SourceReader reader, long nowNanos, long expectedWaitNanos) {
+    long totalLagRecords = 0;
+    for (int index = 0; index < splits.size(); index++) {
+      long lagRecords = reader.estimateLagRecords(index);
+      splits.get(index).addLagSample(lagRecords, nowNanos);
+      totalLagRecords += Math.max(0, lagRecords);
+    }
+    publishLag(totalLagRecords, nowNanos, expectedWaitNanos);
+    nextLagSampleNanos = nowNanos + LAG_SAMPLE_INTERVAL_NANOS;
+  }
+
+  /** Publishes the lag. {@code expectedWaitNanos}, spent waiting for input, is not lag. */
+  private void publishLag(long lagRecords, long nowNanos, long expectedWaitNanos) {
+    long wallMillis = clock.getWallMillis();
+    long readUpToNanos = Long.MAX_VALUE;
+    for (SplitState split : splits) {
+      long estimate = split.estimateReadUpToNanos(nowNanos, wallMillis);
+      readUpToNanos =
+          Math.min(
+              readUpToNanos,
+              estimate == Long.MIN_VALUE ? startNanos : estimate + expectedWaitNanos);
+    }
+    status.setLag(lagRecords, readUpToNanos);
+  }
+}

@@ -1,0 +1,141 @@
+package io.keyflow.worker.task;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.graph.SourceNode;
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.worker.shuffle.ChannelWriter;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads some splits of one source. Its thread and its reader outlive attempts. It retries an
+ * unavailable source indefinitely and reports the cause meanwhile.
+ */
+public final class SourceTask<T> extends MailboxTask {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceTask.class);
+  private static final long RETRY_DELAY_NANOS = 200_000_000;
+
+  /** What the tasks of one source share. */
+  public record Definition<T>(
+      SourceNode<T> node, Source connector, SourceConfig config, Clock clock) {}
+
+  private final Definition<T> definition;
+  private final SourceStatus status;
+  private volatile @Nullable SourceReader reader;
+  private @Nullable SourceAttempt<T> current;
+  private @Nullable TaskListener listener;
+
+  public SourceTask(Definition<T> definition) {
+    this.definition = definition;
+    this.status = new SourceStatus(definition.node().name());
+  }
+
+  public Definition<T> getDefinition() {
+    return definition;
+  }
+
+  public SourceStatus getStatus() {
+    return status;
+  }
+
+  /** Abandons the current attempt, seeks to {@code splits} and writes to the new channels. */
+  public void startAttempt(
+      TaskAttempt attempt,
+      List<SplitPosition> splits,
+      Map<Integer, ChannelWriter> channelsByStage) {
+    postCommand(
+        () -> {
+          clearAttempt();
+          listener = attempt.listener();
+          current = new SourceAttempt<>(this, attempt, splits, channelsByStage);
+        });
+  }
+
+  /** Abandons the current attempt without starting another. */
+  public void stopAttempt() {
+    postCommand(this::clearAttempt);
+  }
+
+  public void triggerCheckpoint(long checkpointId, long baseCheckpointId) {
+    postCommand(
+        () -> {
+          if (current != null) {
+            current.takeSnapshot(checkpointId, baseCheckpointId);
+          }
+        });
+  }
+
+  @Override
+  long processInput() {
+    String sourceName = definition.node().name();
+    try {
+      // The reader is created before the first attempt, because that can take a second.
+      SourceReader openReader = openReader();
+      return current == null ? WAIT_FOR_WAKE_UP : current.readRecords(openReader);
+    } catch (IOException e) {
+      if (!status.hasReadFailure()) {
+        LOG.warn("Cannot read source '{}'; retrying: {}", sourceName, e.getMessage());
+      }
+      status.setReadFailure(e);
+      return RETRY_DELAY_NANOS;
+    } catch (RuntimeException e) {
+      String message = "The connector of source '%s' failed: %s".formatted(sourceName, e);
+      LOG.error("{}", message, e);
+      if (listener != null) {
+        listener.onFailure(
+            AttemptFailure.newBuilder()
+                .setKind(AttemptFailure.Kind.KIND_SOURCE)
+                .setMessage(message)
+                .build());
+      }
+      clearAttempt();
+      closeReader();
+      return WAIT_FOR_WAKE_UP;
+    }
+  }
+
+  @Override
+  void interruptWait() {
+    SourceReader openReader = reader;
+    if (openReader != null) {
+      openReader.wakeUp();
+    }
+  }
+
+  @Override
+  public void onStop() {
+    closeReader();
+  }
+
+  private void clearAttempt() {
+    current = null;
+    listener = null;
+    status.setLag(0, Long.MAX_VALUE);
+    status.setBlockingSplit(null);
+    status.setReadFailure(null);
+  }
+
+  private SourceReader openReader() throws IOException {
+    SourceReader openReader = reader;
+    if (openReader == null) {
+      openReader = definition.connector().createReader();
+      reader = openReader;
+    }
+    return openReader;
+  }
+
+  private void closeReader() {
+    try (SourceReader _ = reader) {
+      reader = null;
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Cannot close the reader of source '{}'", definition.node().name(), e);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.keyflow.worker.task;
+
+import io.keyflow.operators.RecordLayout;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.manifest.SplitId;
+import java.util.List;
+import java.util.Optional;
+
+/** Numbers the splits of an attempt, so that any worker can name a record's origin. Immutable. */
+public final class SplitCatalog {
+  private final List<SplitId> splits;
+
+  public SplitCatalog(Assignment assignment) {
+    splits =
+        assignment.getWorkersList().stream()
+            .flatMap(worker -> worker.getSplitsList().stream())
+            .toList();
+  }
+
+  int getNumber(SplitId split) {
+    return splits.indexOf(split);
+  }
+
+  /** Returns no split for a record that a timer emitted. */
+  Optional<SplitId> findSplit(int splitNumber) {
+    return splitNumber == RecordLayout.NO_SPLIT
+        ? Optional.empty()
+        : Optional.of(splits.get(splitNumber));
+  }
+
+  String describeOrigin(int splitNumber, long offset) {
+    return findSplit(splitNumber)
+        .map(
+            split ->
+                "source '%s', partition '%s', offset %d"
+                    .formatted(split.getSource(), split.getSplit(), offset))
+        .orElse("a timer");
+  }
+}

@@ -1,0 +1,4 @@
+package io.keyflow.worker.task;
+
+/** What all tasks of one worker share during one attempt. */
+public record TaskAttempt(SplitCatalog splits, OutputQuota outputQuota, TaskListener listener) {}

@@ -1,0 +1,24 @@
+package io.keyflow.worker.task;
+
+import io.keyflow.protocol.control.AttemptFailure;
+import java.util.BitSet;
+
+/** Receives the progress of each task in one attempt, on that task's thread. */
+public interface TaskListener {
+  /** A keyed task has returned to the restore checkpoint, and waits for these key groups. */
+  void onRolledBack(int stageIndex, BitSet missingKeyGroups);
+
+  /** A keyed task has all its key groups. */
+  void onRestored();
+
+  /** A source task has sought its offsets. */
+  void onPositioned();
+
+  /** A task of either kind has passed the catch-up marker (R2). */
+  void onCaughtUp();
+
+  void onSnapshot(TaskSnapshot snapshot);
+
+  /** The task does nothing more in this attempt. */
+  void onFailure(AttemptFailure failure);
+}

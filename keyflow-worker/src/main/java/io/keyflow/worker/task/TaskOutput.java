@@ -1,0 +1,145 @@
+package io.keyflow.worker.task;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.KeyedEdge;
+import io.keyflow.api.graph.SinkEdge;
+import io.keyflow.operators.RecordMetadata;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.shuffle.Progress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * The outgoing edges of one task in one attempt, with their fused functions.
+ *
+ * <p>Thread ownership: the task's thread.
+ */
+final class TaskOutput<T> {
+  private final List<Consumer<T>> edgeWriters = new ArrayList<>();
+  private final ChannelWriter[] channels;
+  private final SinkBuffer[] sinks;
+  private final SinkBuffer rejectedRecords;
+  private final OutputQuota quota;
+  private final int[] batchPositions;
+  private RecordMetadata metadata = new RecordMetadata();
+
+  TaskOutput(
+      List<Edge<T, ?>> edges, Map<Integer, ChannelWriter> channelsByStage, OutputQuota quota) {
+    this.quota = quota;
+    Map<Integer, SinkBuffer> sinksByIndex = new TreeMap<>();
+    for (Edge<T, ?> edge : edges) {
+      edgeWriters.add(
+          switch (edge) {
+            case KeyedEdge<T, ?> keyed ->
+                bindKeyedEdge(keyed, requireNonNull(channelsByStage.get(keyed.stageIndex())));
+            case SinkEdge<T, ?> sink ->
+                bindSinkEdge(
+                    sink,
+                    sinksByIndex.computeIfAbsent(
+                        sink.sinkIndex(), index -> new SinkBuffer(index, quota)));
+          });
+    }
+    channels = channelsByStage.values().toArray(ChannelWriter[]::new);
+    sinks = sinksByIndex.values().toArray(SinkBuffer[]::new);
+    rejectedRecords = new SinkBuffer(OutputBlock.REJECTED_RECORDS, quota);
+    batchPositions = new int[channels.length];
+  }
+
+  /**
+   * Passes an event to every edge.
+   *
+   * @throws UnroutableEventException if any result cannot be sent. None of them is sent then
+   */
+  void emitEvent(T event, RecordMetadata eventMetadata) {
+    metadata = eventMetadata;
+    for (int i = 0; i < channels.length; i++) {
+      channels[i].flushIfFull();
+      batchPositions[i] = channels[i].getBuffer().getPosition();
+    }
+    try {
+      for (int i = 0; i < edgeWriters.size(); i++) {
+        edgeWriters.get(i).accept(event);
+      }
+    } catch (UnroutableEventException e) {
+      discardEvent();
+      throw e;
+    }
+    for (SinkBuffer sink : sinks) {
+      sink.commitRecords();
+    }
+  }
+
+  void rejectRecord(RejectedRecord record) {
+    rejectedRecords.appendRecord(new ByteWriter(0), record.finishJson());
+    rejectedRecords.commitRecords();
+    quota.countRejectedRecord();
+  }
+
+  /** Returns whether every channel has credit. If not, new credit wakes up the task. */
+  boolean hasCredit() {
+    for (ChannelWriter channel : channels) {
+      if (!channel.hasCredit()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  void flush() {
+    for (ChannelWriter channel : channels) {
+      channel.flush();
+    }
+  }
+
+  void writeProgress(Progress progress) {
+    for (ChannelWriter channel : channels) {
+      channel.writeProgress(progress);
+    }
+  }
+
+  /** Sends a barrier on every channel, and returns the sink records since the previous one. */
+  List<OutputBlock> writeBarrier(Barrier barrier) {
+    for (ChannelWriter channel : channels) {
+      channel.writeBarrier(barrier);
+    }
+    List<OutputBlock> blocks = new ArrayList<>();
+    rejectedRecords.drainBlocksTo(blocks);
+    for (SinkBuffer sink : sinks) {
+      sink.drainBlocksTo(blocks);
+    }
+    return blocks;
+  }
+
+  private void discardEvent() {
+    for (int i = 0; i < channels.length; i++) {
+      channels[i].getBuffer().setPosition(batchPositions[i]);
+    }
+    for (SinkBuffer sink : sinks) {
+      sink.discardRecords();
+    }
+  }
+
+  private <R> Consumer<T> bindKeyedEdge(KeyedEdge<T, R> edge, ChannelWriter channel) {
+    return edge.transform().bind(new KeyedEdgeWriter<>(edge, channel, () -> metadata));
+  }
+
+  private <R> Consumer<T> bindSinkEdge(SinkEdge<T, R> edge, SinkBuffer sink) {
+    var key = new ByteWriter();
+    var value = new ByteWriter();
+    return edge.transform()
+        .bind(
+            event -> {
+              key.reset();
+              value.reset();
+              edge.format().encode(event, key, value);
+              sink.appendRecord(key, value);
+            });
+  }
+}

@@ -1,0 +1,29 @@
+package io.keyflow.worker.task;
+
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.state.StateSnapshot;
+import io.keyflow.worker.shuffle.Barrier;
+import java.util.List;
+
+/** What one task captured at a barrier. */
+public sealed interface TaskSnapshot {
+  Barrier barrier();
+
+  /** Returns the task's output since its previous barrier. */
+  List<OutputBlock> outputs();
+
+  /** The positions of a source task's splits. */
+  record OfSource(Barrier barrier, List<OutputBlock> outputs, List<SplitPosition> splits)
+      implements TaskSnapshot {}
+
+  /** The state and the clocks of a keyed task. The receiver must close {@code state}. */
+  record OfStage(
+      Barrier barrier,
+      List<OutputBlock> outputs,
+      int stageIndex,
+      StateSnapshot state,
+      StageWatermark clocks,
+      long durationNanos)
+      implements TaskSnapshot {}
+}

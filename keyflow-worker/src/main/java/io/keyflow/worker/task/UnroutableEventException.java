@@ -1,0 +1,8 @@
+package io.keyflow.worker.task;
+
+/** An event has no valid key or is too large for the shuffle. Its input record is rejected. */
+final class UnroutableEventException extends RuntimeException {
+  UnroutableEventException(String message) {
+    super(message, null, false, false);
+  }
+}
