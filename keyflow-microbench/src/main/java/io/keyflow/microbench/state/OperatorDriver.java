@@ -1,0 +1,131 @@
+package io.keyflow.microbench.state;
+
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.operators.KeyedOperator;
+import io.keyflow.operators.KeyedOperatorFactory;
+import io.keyflow.operators.OperatorOutput;
+import io.keyflow.operators.RecordLayout;
+import io.keyflow.operators.RecordMetadata;
+import io.keyflow.routing.KeyGroups;
+import java.util.SplittableRandom;
+
+/** One operator, as one of four workers would hold it, and a generator of its record batches. */
+final class OperatorDriver implements AutoCloseable {
+  static final int KEY_GROUP_COUNT = KeyGroups.COUNT / 4;
+  static final int RECORDS_PER_BATCH = 500;
+  static final int RECORDS_PER_CHECKPOINT = 1_000_000;
+
+  private static final int MILLIS_PER_BATCH = 5;
+
+  private final Workload workload;
+  private final int itemCount;
+  private final KeyedOperatorFactory<?> factory;
+  private final KeyedOperator operator;
+  private final SplittableRandom random = new SplittableRandom();
+  private final ByteWriter batch = new ByteWriter();
+  private final RecordMetadata metadata = new RecordMetadata();
+  private long nowMillis = 1_799_370_000_000L;
+  private long sequentialCount;
+
+  OperatorDriver(Workload workload, int itemCount) {
+    this.workload = workload;
+    this.itemCount = itemCount;
+    factory = new KeyedOperatorFactory<>(workload.createStage(), random.nextLong());
+    operator = createOperator(factory);
+    operator.rollBack(0);
+    for (int keyGroup = 0; keyGroup < KEY_GROUP_COUNT; keyGroup++) {
+      operator.adoptKeyGroup(factory.createDetachedKeyGroup(keyGroup));
+    }
+  }
+
+  KeyedOperatorFactory<?> getFactory() {
+    return factory;
+  }
+
+  KeyedOperator getOperator() {
+    return operator;
+  }
+
+  /** Returns an item from a skewed distribution: a tenth of the items gets 46% of the events. */
+  int sampleItem() {
+    double uniform = random.nextDouble();
+    return (int) (itemCount * uniform * uniform * uniform);
+  }
+
+  /** Encodes the next batch: skewed at 100,000 records/s, or in item order at five times that. */
+  void generateBatch(boolean isSequential) {
+    nowMillis += isSequential ? 1 : MILLIS_PER_BATCH;
+    metadata.set(nowMillis, nowMillis, 0, 0);
+    batch.reset();
+    for (int index = 0; index < RECORDS_PER_BATCH; index++) {
+      int item = isSequential ? (int) (sequentialCount++ % itemCount) : sampleItem();
+      int start = batch.reserve(RecordLayout.HEADER_BYTES);
+      int keyLength = batch.writeUtf8(workload.getKey(item));
+      int payloadStart = batch.getPosition();
+      workload.encodeEvent(item, nowMillis, random, batch);
+      int keyGroup = getKeyGroup(batch.getArray(), payloadStart - keyLength, keyLength);
+      RecordLayout.writeHeader(
+          batch.getArray(),
+          start,
+          keyGroup,
+          0,
+          keyLength,
+          batch.getPosition() - payloadStart,
+          metadata);
+    }
+  }
+
+  /** Runs one duty cycle of a keyed task on the generated batch. */
+  void applyBatch() {
+    operator.advanceProcessingTime(nowMillis);
+    operator.processBatch(batch.getArray(), 0, batch.getPosition());
+    operator.runMaintenance();
+  }
+
+  /** Generates and applies records, and returns the nanoseconds that applying each one took. */
+  double applyRecords(long recordCount, boolean isSequential) {
+    long elapsedNanos = 0;
+    for (long count = 0; count < recordCount; count += RECORDS_PER_BATCH) {
+      generateBatch(isSequential);
+      long startNanos = System.nanoTime();
+      applyBatch();
+      elapsedNanos += System.nanoTime() - startNanos;
+    }
+    return (double) elapsedNanos / recordCount;
+  }
+
+  /** Grows all items together to their full size, and returns the nanoseconds for each record. */
+  double preloadItems() {
+    return applyRecords((long) itemCount * workload.getEventsPerFullItem(), true);
+  }
+
+  @Override
+  public void close() {
+    operator.close();
+  }
+
+  static int getKeyGroup(byte[] key, int offset, int length) {
+    return KeyGroups.getKeyGroup(key, offset, length) % KEY_GROUP_COUNT;
+  }
+
+  private static <O> KeyedOperator createOperator(KeyedOperatorFactory<O> factory) {
+    return factory.createOperator(
+        new OperatorOutput<O>() {
+          @Override
+          public void emit(O value, RecordMetadata metadata) {
+            throw new IllegalStateException("No workload has output");
+          }
+
+          @Override
+          public void rejectEvent(
+              String key, byte[] eventJson, String cause, RecordMetadata metadata) {
+            throw new IllegalStateException("An event was rejected: " + cause);
+          }
+
+          @Override
+          public boolean isFull() {
+            return false;
+          }
+        });
+  }
+}

@@ -1,0 +1,133 @@
+package io.keyflow.microbench.state;
+
+import io.keyflow.api.Job;
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.Stage;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonNumber;
+import io.keyflow.api.codec.Omittable;
+import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.ValueStateDescriptor;
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.examples.ParcelTrackingJob;
+import io.keyflow.examples.Scan;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+
+/**
+ * A job with one shape of state, and a generator of its events. An item is a key or a map entry.
+ */
+public enum Workload {
+  /** Parcel tracking, with 32 scans of varying length for each key. */
+  PARCELS(32, new ParcelTrackingJob()),
+  /** One small counter for each key. */
+  COUNTERS(1, Shapes::defineCounters),
+  /** A counter for each entry of a map, with up to a million entries in each map. */
+  LARGE_MAPS(1, Shapes::defineLargeMaps),
+  /** One timer for each key, which every event replaces. */
+  TIMERS(1, Shapes::defineTimers);
+
+  private static final int ENTRIES_PER_MAP = 1_000_000;
+  private static final List<String> STATUSES =
+      List.of("PICKED_UP", "ARRIVED", "DEPARTED", "OUT_FOR_DELIVERY");
+  private static final List<String> NOTES =
+      List.of("reweighed", "label damaged", "left at the rear door, signed");
+  private static final List<String> FACILITIES =
+      IntStream.range(0, 500)
+          .mapToObj(index -> (index % 2 == 0 ? "YYC-SORT-" : "YVR-DC-") + index)
+          .toList();
+  private static final List<JsonNumber> COORDINATES =
+      new SplittableRandom(1)
+          .ints(8192, 250_000, 1_250_000)
+          .mapToObj(value -> JsonNumber.parse(Double.toString(value / 1e4)))
+          .toList();
+
+  private final int eventsPerFullItem;
+
+  @SuppressWarnings("ImmutableEnumChecker") // The jobs have no fields.
+  private final Job job;
+
+  Workload(int eventsPerFullItem, Job job) {
+    this.eventsPerFullItem = eventsPerFullItem;
+    this.job = job;
+  }
+
+  int getEventsPerFullItem() {
+    return eventsPerFullItem;
+  }
+
+  StageNode<?> createStage() {
+    return JobBuilder.buildGraph(job).stages().getFirst();
+  }
+
+  String getKey(int item) {
+    return "1Z999AA1" + (1_000_000_000 + (this == LARGE_MAPS ? item / ENTRIES_PER_MAP : item));
+  }
+
+  void encodeEvent(int item, long timestamp, SplittableRandom random, ByteWriter output) {
+    if (this != PARCELS) {
+      Codecs.LONG.encode((long) item, output);
+      return;
+    }
+    Omittable<String> note =
+        random.nextInt(20) == 0 ? Omittable.of(selectElement(NOTES, random)) : Omittable.absent();
+    var scan =
+        new Scan(
+            getKey(item),
+            random.nextLong(1L << 53),
+            timestamp,
+            selectElement(FACILITIES, random),
+            selectElement(STATUSES, random),
+            selectElement(COORDINATES, random),
+            selectElement(COORDINATES, random),
+            note);
+    Codecs.of(Scan.class).encode(scan, output);
+  }
+
+  private static <T> T selectElement(List<T> elements, SplittableRandom random) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private static final class Shapes {
+    private static final ValueStateDescriptor<Long> VALUE =
+        new ValueStateDescriptor<>("value", Codecs.LONG);
+    private static final MapStateDescriptor<Long, Long> COUNTS =
+        new MapStateDescriptor<>("counts", Codecs.LONG, Codecs.LONG);
+
+    static void defineCounters(JobBuilder job) {
+      defineStage(job, (_, key) -> key.get(VALUE).set(key.get(VALUE).getOrDefault(0L) + 1))
+          .withState(VALUE)
+          .withView("count", VALUE);
+    }
+
+    static void defineLargeMaps(JobBuilder job) {
+      defineStage(
+              job,
+              (item, key) -> key.get(COUNTS).put(item, key.get(COUNTS).getOrDefault(item, 0L) + 1))
+          .withState(COUNTS)
+          .withView("first", Codecs.LONG, key -> key.get(COUNTS).get(0L));
+    }
+
+    static void defineTimers(JobBuilder job) {
+      defineStage(
+              job,
+              (_, key) -> {
+                key.deleteTimer(TimeDomain.EVENT_TIME, key.get(VALUE).getOrDefault(0L));
+                key.registerTimer(TimeDomain.EVENT_TIME, key.getTimestamp());
+                key.get(VALUE).set(key.getTimestamp());
+              })
+          .withState(VALUE)
+          .withView("deadline", VALUE);
+    }
+
+    private static Stage<Void> defineStage(JobBuilder job, KeyedFunction<Long, Void> function) {
+      return job.readJson("items", Long.class)
+          .keyBy(Codecs.LONG, Object::toString)
+          .process("stage", function);
+    }
+  }
+}
