@@ -76,7 +76,8 @@ public final class KeyGroups {
     int crc = 0;
     int index = start;
     for (; index <= end - Long.BYTES; index += Long.BYTES) {
-      long word = (long) INT64.get(bytes, index) ^ crc;
+      // The high byte of the CRC combines with the first input byte.
+      long word = (long) INT64.get(bytes, index) ^ Character.reverseBytes((char) crc);
       crc = 0;
       for (int lane = 0; lane < Long.BYTES; lane++) {
         crc ^= CRC_TABLE[(7 - lane) * 256 + ((int) (word >>> (lane * Byte.SIZE)) & 0xFF)];

@@ -162,8 +162,11 @@ final class TableDiscovery {
       }
       fetcher.fetchIfNewer(node, status.clusterId(), status.attempt());
       LocationTable table = fetcher.getTable();
-      if (!seed && table != null && !table.getClusterId().equals(status.clusterId())) {
-        onFailure("the node belongs to cluster " + status.clusterId(), true);
+      if (!seed
+          && table != null
+          && (!table.getClusterId().equals(status.clusterId())
+              || status.attempt() < table.getAttempt())) {
+        onFailure("the node reported the outdated status " + status, true);
       }
     }
 

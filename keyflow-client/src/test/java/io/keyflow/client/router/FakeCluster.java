@@ -1,0 +1,163 @@
+package io.keyflow.client.router;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.client.router.QueryTransport.FailureListener;
+import io.keyflow.client.router.QueryTransport.StatusListener;
+import io.keyflow.routing.Endpoint;
+import io.keyflow.routing.KeyGroupRange;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.routing.LocationTable;
+import io.keyflow.routing.NodeStatus;
+import io.keyflow.routing.WorkerLocation;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Nodes, a network with a latency of 1 ms per request, and a virtual clock. */
+final class FakeCluster implements QueryTransport, Timers {
+  private static final long LATENCY_NANOS = 1_000_000;
+
+  private record Event(long timeNanos, long sequence, Runnable task) {}
+
+  /** A node's state and the requests that it has received. */
+  final class Node {
+    final Endpoint address;
+    final List<StatusListener> watchers = new ArrayList<>();
+    LocationTable table;
+    boolean ready = true;
+    boolean silent;
+    boolean refusingConnections;
+    int readCount;
+    int watchCount;
+    int lookupCount;
+
+    Node(String name) {
+      address = new Endpoint(name, 7_000);
+      nodes.put(address, this);
+    }
+
+    void setStatus(LocationTable newTable, boolean newReady) {
+      table = newTable;
+      ready = newReady;
+      NodeStatus status = getStatus();
+      watchers.forEach(watcher -> schedule(LATENCY_NANOS, () -> watcher.onStatusChanged(status)));
+      watchers.clear();
+    }
+
+    NodeStatus getStatus() {
+      return new NodeStatus(
+          ready ? NodeStatus.State.READY : NodeStatus.State.RECOVERING,
+          table.getAttempt(),
+          table.getClusterId());
+    }
+  }
+
+  private final Map<Endpoint, Node> nodes = new HashMap<>();
+  private final TreeSet<Event> events =
+      new TreeSet<>(Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  final Node coordinator = new Node("coordinator");
+  private long nowNanos;
+  private long eventCount;
+
+  /** Gives equal ranges to {@code owners}, and the new table to them and the coordinator. */
+  void startAttempt(String clusterId, long attempt, boolean ready, Node... owners) {
+    List<WorkerLocation> workers = new ArrayList<>();
+    for (int index = 0; index < owners.length; index++) {
+      var range =
+          new KeyGroupRange(
+              KeyGroups.COUNT * index / owners.length,
+              KeyGroups.COUNT * (index + 1) / owners.length);
+      Endpoint address = owners[index].address;
+      workers.add(new WorkerLocation(address.host(), address, address, List.of(range), ready));
+    }
+    var table = new LocationTable(clusterId, attempt, workers);
+    coordinator.setStatus(table, true);
+    for (Node owner : owners) {
+      owner.setStatus(table, ready);
+    }
+  }
+
+  void advanceMillis(long millis) {
+    long endNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(millis);
+    while (!events.isEmpty() && events.first().timeNanos() <= endNanos) {
+      Event event = events.pollFirst();
+      nowNanos = event.timeNanos();
+      event.task().run();
+    }
+    nowNanos = endNanos;
+  }
+
+  boolean isIdle() {
+    return events.isEmpty() && nodes.values().stream().allMatch(node -> node.watchers.isEmpty());
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    var event = new Event(nowNanos + delayNanos, eventCount++, task);
+    events.add(event);
+    return () -> events.remove(event);
+  }
+
+  @Override
+  public void readKey(
+      Endpoint address, String clusterId, byte[] viewName, byte[] key, ReadListener listener) {
+    Node node = nodes.get(address);
+    node.readCount++;
+    deliverRequest(
+        node,
+        listener,
+        () -> {
+          if (node.ready
+              && node.table.getClusterId().equals(clusterId)
+              && node.table.getOwner(KeyGroups.getKeyGroup(key)).respAddress().equals(address)) {
+            String json =
+                "{\"key\":\"\",\"attempt\":%d,\"version\":0,\"lag_ms\":0,\"value\":1}"
+                    .formatted(node.table.getAttempt());
+            listener.onAnswer(Envelope.parse(json.getBytes(UTF_8)));
+          } else {
+            listener.onRefusal(node.getStatus());
+          }
+        });
+  }
+
+  @Override
+  public Cancellable watchStatus(Endpoint address, StatusListener listener) {
+    Node node = nodes.get(address);
+    node.watchCount++;
+    var cancelled = new AtomicBoolean();
+    deliverRequest(
+        node,
+        listener,
+        () -> {
+          if (!cancelled.get()) {
+            node.watchers.add(listener);
+          }
+          listener.onStatus(node.getStatus());
+        });
+    return () -> {
+      cancelled.set(true);
+      node.watchers.remove(listener);
+    };
+  }
+
+  @Override
+  public void fetchTable(Endpoint address, TableListener listener) {
+    Node node = nodes.get(address);
+    node.lookupCount++;
+    deliverRequest(node, listener, () -> listener.onTable(node.table));
+  }
+
+  private void deliverRequest(Node node, FailureListener listener, Runnable reply) {
+    if (!node.silent) {
+      schedule(
+          LATENCY_NANOS,
+          node.refusingConnections ? () -> listener.onFailure("Connection refused", true) : reply);
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.keyflow.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.protocol.config.NodeConfig;
+import io.keyflow.protocol.config.Settings;
+import io.keyflow.protocol.security.NodeSecurity;
+import io.keyflow.protocol.transport.NodeAddress;
+import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.StateReader;
+import io.keyflow.query.http.HttpRoute;
+import io.keyflow.routing.KeyGroupRange;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.routing.LocationTable;
+import io.keyflow.routing.WorkerLocation;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+
+/**
+ * A real query server over a backend that tests control. In the view {@code length}, the value is
+ * the key's length, and the key {@code absent} has no value.
+ */
+public final class FakeNode implements QueryBackend, AutoCloseable {
+  private static final byte[] ABSENT_KEY = "absent".getBytes(UTF_8);
+  private static final byte[] LARGE_VALUE = ('"' + "x".repeat(100_000) + '"').getBytes(UTF_8);
+  private static final int MAX_BIND_ATTEMPTS = 20;
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final QueryServer server;
+  private volatile NodeAddress address;
+  private volatile LocationTable table;
+  private volatile boolean ready = true;
+  private volatile boolean tableCurrent = true;
+
+  public FakeNode() {
+    this(Map.of(), NodeSecurity.DISABLED);
+  }
+
+  public FakeNode(Map<String, String> settings, NodeSecurity security, HttpRoute... routes) {
+    server = startOnFreePort(Settings.bind(QueryConfig.class, settings), security, List.of(routes));
+    table = createTable("cluster", 1, this);
+  }
+
+  /** Returns a table that gives equal, consecutive ranges to {@code owners}. */
+  public static LocationTable createTable(String clusterId, long attempt, FakeNode... owners) {
+    List<WorkerLocation> workers = new ArrayList<>();
+    for (int index = 0; index < owners.length; index++) {
+      var range =
+          new KeyGroupRange(
+              KeyGroups.COUNT * index / owners.length,
+              KeyGroups.COUNT * (index + 1) / owners.length);
+      NodeAddress owner = owners[index].address;
+      workers.add(
+          new WorkerLocation(
+              "worker-" + index,
+              owner.getRespEndpoint(),
+              owner.getHttpEndpoint(),
+              List.of(range),
+              true));
+    }
+    return new LocationTable(clusterId, attempt, workers);
+  }
+
+  public NodeAddress getAddress() {
+    return address;
+  }
+
+  public void setTable(LocationTable table) {
+    this.table = table;
+    server.notifyStatusChanged();
+  }
+
+  /** Changes readiness without notifying the server, as the expiry of a lease does. */
+  public void setReady(boolean ready) {
+    this.ready = ready;
+  }
+
+  public void isolate() {
+    ready = false;
+    tableCurrent = false;
+  }
+
+  public long getCount(String counterName, String... tags) {
+    return (long) registry.get(counterName).tags(tags).counter().count();
+  }
+
+  @Override
+  public LocationTable getLocationTable() {
+    return table;
+  }
+
+  @Override
+  public boolean isTableCurrent() {
+    return tableCurrent;
+  }
+
+  @Override
+  public boolean isReady() {
+    return ready;
+  }
+
+  @Override
+  public List<String> getViewNames() {
+    return List.of("length", "large", "failing");
+  }
+
+  @Override
+  public StateReader createReader() {
+    return (viewIndex, keyGroup, key, keyLength, result) -> {
+      LocationTable served = table;
+      if (!ready || served.getOwner(keyGroup).respAddress().port() != address.port()) {
+        return false;
+      }
+      byte[] json =
+          switch (viewIndex) {
+            case 0 -> ("{\"key_length\":" + keyLength + "}").getBytes(UTF_8);
+            case 1 -> LARGE_VALUE;
+            default -> throw new IllegalStateException("first line\r\n+second line");
+          };
+      if (Arrays.equals(key, 0, keyLength, ABSENT_KEY, 0, ABSENT_KEY.length)) {
+        result.setAbsent(served.getAttempt(), 42, 5);
+      } else {
+        result.setValue(served.getAttempt(), 42, 5, json, json.length);
+      }
+      return true;
+    };
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+
+  private QueryServer startOnFreePort(
+      QueryConfig config, NodeSecurity security, List<HttpRoute> routes) {
+    for (int attempt = 1; ; attempt++) {
+      var node =
+          Settings.bind(
+              NodeConfig.class,
+              Map.of(
+                  "port", Integer.toString(ThreadLocalRandom.current().nextInt(31_100, 32_700))));
+      address = node.getAdvertisedAddress();
+      try {
+        return QueryServer.start(config, node, security, registry, this, routes);
+      } catch (IOException e) {
+        if (attempt == MAX_BIND_ATTEMPTS) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+  }
+}
