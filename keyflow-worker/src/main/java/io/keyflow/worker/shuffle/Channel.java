@@ -21,6 +21,7 @@ final class Channel {
   private final Runnable wakeUpWriter;
   private volatile long creditLimit;
   private volatile boolean isWriterWaiting;
+  private volatile boolean isSourcePauseRequested;
 
   Channel(Runnable wakeUpReader, Runnable wakeUpWriter) {
     this.wakeUpReader = wakeUpReader;
@@ -58,6 +59,17 @@ final class Channel {
     isWriterWaiting = true;
     // The reader may have raised the limit before it could see the flag.
     return writtenBytes < creditLimit;
+  }
+
+  boolean isSourcePauseRequested() {
+    return isSourcePauseRequested;
+  }
+
+  void setSourcePauseRequested(boolean isRequested) {
+    if (isRequested != isSourcePauseRequested) {
+      isSourcePauseRequested = isRequested;
+      wakeUpWriter.run();
+    }
   }
 
   long getCreditLimit() {

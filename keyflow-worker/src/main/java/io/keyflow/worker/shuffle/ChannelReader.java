@@ -56,6 +56,14 @@ public final class ChannelReader {
     consumeUpTo(requireNonNull(head, "no element has been peeked").getSizeBytes());
   }
 
+  /**
+   * Asks every source upstream, on all workers, to pause or to resume. Unlike a lack of credit,
+   * this lets the records in flight, and the barriers behind them, arrive.
+   */
+  public void setSourcePauseRequested(boolean isRequested) {
+    channel.setSourcePauseRequested(isRequested);
+  }
+
   int getWindowBytes() {
     return windowBytes;
   }

@@ -30,6 +30,11 @@ public final class ChannelWriter {
     return channel.hasCreditAfter(flushedBytes + buffer.getPosition());
   }
 
+  /** Returns the reader's latest {@link ChannelReader#setSourcePauseRequested}. */
+  public boolean isSourcePauseRequested() {
+    return channel.isSourcePauseRequested();
+  }
+
   /** Returns the open batch, to which the caller appends whole records. Valid until a flush. */
   public ByteWriter getBuffer() {
     return buffer;

@@ -14,6 +14,7 @@ final class InboundChannel {
   private final ChannelReader reader;
   private long receivedBytes;
   private long announcedLimit;
+  private boolean isSourcePauseAnnounced;
 
   InboundChannel(int channelId, Channel channel, ChannelReader reader) {
     this.channelId = channelId;
@@ -35,6 +36,9 @@ final class InboundChannel {
    * queue whose window has shrunk. A sender without credit flushes, so it always gets an answer.
    */
   boolean isCreditUrgent() {
+    if (channel.isSourcePauseRequested() != isSourcePauseAnnounced) {
+      return true;
+    }
     int windowBytes = reader.getWindowBytes();
     long increase = channel.getCreditLimit() - announcedLimit;
     long unusedCredit = announcedLimit - receivedBytes;
@@ -45,6 +49,7 @@ final class InboundChannel {
 
   Credit announceCredit() {
     announcedLimit = channel.getCreditLimit();
-    return new Credit(channelId, announcedLimit);
+    isSourcePauseAnnounced = channel.isSourcePauseRequested();
+    return new Credit(channelId, announcedLimit, isSourcePauseAnnounced);
   }
 }

@@ -92,6 +92,7 @@ final class PeerLink {
       for (Outbound outbound : outbounds) {
         if (outbound.channelId() == credit.channelId()) {
           outbound.channel().setCreditLimit(credit.limit());
+          outbound.channel().setSourcePauseRequested(credit.isSourcePauseRequested());
         }
       }
     }

@@ -68,9 +68,18 @@ final class Router {
       firstInputIndex = (firstInputIndex + 1) % inputs.length;
     }
     window.recordTransfer(nowNanos, transferredBytes, isStalled);
+    updateFlowControl();
+  }
+
+  private void updateFlowControl() {
+    boolean isSourcePauseRequested = false;
+    for (ChannelWriter output : outputs) {
+      isSourcePauseRequested |= output.isSourcePauseRequested();
+    }
     int windowBytes = window.getWindowBytes(inputs.length);
     for (ChannelReader input : inputs) {
       input.setWindow(windowBytes);
+      input.setSourcePauseRequested(isSourcePauseRequested);
     }
   }
 

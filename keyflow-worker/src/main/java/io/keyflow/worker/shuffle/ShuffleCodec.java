@@ -18,7 +18,8 @@ import java.util.ArrayList;
  *
  * <pre>
  * frame     = 1 sender:i64 receiver:i64 | 2 (ping) | 3 (pong)
- *           | 4 attempt:i64 hopCount:u8 creditCount:u16 (channel:u16 limit:i64)* (channel:u16 element)*
+ *           | 4 attempt:i64 hopCount:u8 creditCount:u16 credit* (channel:u16 element)*
+ * credit    = channel:u16 limit:i64 pauseSources:u8
  * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 watermark | 3 watermark caughtUp:u8
  * watermark = millis:i64 idle:u8
  * </pre>
@@ -84,7 +85,10 @@ final class ShuffleCodec {
     frame.writeByte(TRANSFER).writeLong(transfer.attempt()).writeByte(transfer.hopCount());
     frame.writeShort(transfer.credits().size());
     for (Credit credit : transfer.credits()) {
-      frame.writeShort(credit.channelId()).writeLong(credit.limit());
+      frame
+          .writeShort(credit.channelId())
+          .writeLong(credit.limit())
+          .writeBoolean(credit.isSourcePauseRequested());
     }
     for (Delivery delivery : transfer.deliveries()) {
       encodeElement(delivery.element(), frame.writeShort(delivery.channelId()));
@@ -97,7 +101,7 @@ final class ShuffleCodec {
     int hopCount = frame.readUnsignedByte();
     var credits = new ArrayList<Credit>();
     for (int remaining = frame.readUnsignedShort(); remaining > 0; remaining--) {
-      credits.add(new Credit(frame.readUnsignedShort(), frame.readLong()));
+      credits.add(new Credit(frame.readUnsignedShort(), frame.readLong(), frame.readBoolean()));
     }
     var deliveries = new ArrayList<Delivery>();
     while (frame.isReadable()) {

@@ -22,7 +22,7 @@ sealed interface ShuffleMessage {
       implements ShuffleMessage {}
 
   /** A new credit limit for one channel. */
-  record Credit(int channelId, long limit) {}
+  record Credit(int channelId, long limit, boolean isSourcePauseRequested) {}
 
   /** The next element of one channel. */
   record Delivery(int channelId, StreamElement element) {}

@@ -112,7 +112,8 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
   private long runOperator() {
     long wallMillis = clock.getWallMillis();
     operator.advanceProcessingTime(wallMillis);
-    boolean areTimersPaused = attempt.outputQuota().isExhausted();
+    boolean areTimersPaused = output.isQuotaExhausted();
+    input.setSourcePauseRequested(areTimersPaused);
     if (!areTimersPaused) {
       if (!operator.fireTimers()) {
         return isFull() ? Tasklet.WAIT_FOR_WAKE_UP : Tasklet.RUN_AGAIN;

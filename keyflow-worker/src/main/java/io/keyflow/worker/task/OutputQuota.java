@@ -5,8 +5,8 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Counts the output of one worker and attempt that no completed checkpoint contains. Thread-safe.
  *
- * <p>An exhausted quota pauses sources and timers only. Records in flight are still processed,
- * because the barrier that will free the quota is behind them.
+ * <p>An exhausted quota pauses the sources and timers of all workers. Records in flight are still
+ * processed, because the barrier that will free the quota is behind them.
  */
 public final class OutputQuota {
   /** How often a paused task looks at the quota again. */

@@ -92,7 +92,7 @@ final class SourceAttempt<T> {
     if (splits.isEmpty() || !output.hasCredit()) {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
-    return attempt.outputQuota().isExhausted() ? OutputQuota.RETRY_NANOS : pollReader(reader);
+    return output.isQuotaExhausted() ? OutputQuota.RETRY_NANOS : pollReader(reader);
   }
 
   /**

@@ -92,6 +92,16 @@ final class TaskOutput<T> {
     return true;
   }
 
+  /** Returns whether this worker or any worker downstream has exhausted its {@link OutputQuota}. */
+  boolean isQuotaExhausted() {
+    for (ChannelWriter channel : channels) {
+      if (channel.isSourcePauseRequested()) {
+        return true;
+      }
+    }
+    return quota.isExhausted();
+  }
+
   void flush() {
     for (ChannelWriter channel : channels) {
       channel.flush();

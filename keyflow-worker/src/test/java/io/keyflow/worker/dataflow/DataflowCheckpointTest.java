@@ -1,0 +1,181 @@
+package io.keyflow.worker.dataflow;
+
+import static io.keyflow.worker.dataflow.CountingJob.appendEvents;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.WaitCondition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Invariants B1, B2, R1 and R2, for each topology. */
+@ParameterizedClass
+@ValueSource(strings = {"mesh", "two-hop"})
+record DataflowCheckpointTest(String exchange) {
+  private static final int EVENT_COUNT = 6000;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void appliesEachEventOnceAcrossAbortsResetsAndRescaling(long seed) {
+    try (TestCluster cluster = startCluster(seed)) {
+      for (int round = 0; round < 30; round++) {
+        appendEvents(cluster, EVENT_COUNT / 30);
+        cluster.advanceMillis(cluster.random.nextInt(10));
+        applyRandomAction(cluster);
+      }
+      cluster.startAttempt(cluster.workers);
+      cluster.waitUntilCaughtUp();
+
+      assertAllEventsAppliedOnce(cluster);
+    }
+  }
+
+  @Test
+  void snapshotReflectsExactlyTheEventsBeforeTheBarrier() {
+    try (TestCluster cluster = startCluster(1)) {
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.advanceMillis(30);
+      cluster.takeCheckpoint();
+      long savedEventCount = cluster.saved.sumOffsets();
+      cluster.source.setFailure(new IOException("prevents the replay"));
+
+      cluster.startAttempt(cluster.workers.reversed());
+      cluster.advanceMillis(100);
+
+      assertThat(savedEventCount).isStrictlyBetween(0L, (long) EVENT_COUNT);
+      assertThat(cluster.sumCounts(0)).isEqualTo(savedEventCount);
+      assertThat(cluster.sumCounts(1)).isEqualTo(2 * savedEventCount);
+      assertThat(cluster.saved.getOutput(0)).hasSize((int) savedEventCount);
+    }
+  }
+
+  @Test
+  void resumesInputsWhenTheAbortOfAPartlyTriggeredCheckpointArrives() {
+    try (TestCluster cluster = startCluster(1)) {
+      long checkpointId = cluster.triggerCheckpoint(cluster.workers.subList(0, 3));
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.advanceMillis(5000);
+      assertThat(cluster.sumCounts(0)).isLessThan(EVENT_COUNT);
+
+      cluster.workers.forEach(
+          worker -> worker.dataflow.abortCheckpoint(cluster.attempt, checkpointId));
+      cluster.workers.getLast().dataflow.triggerCheckpoint(cluster.attempt, checkpointId, 0);
+      cluster.advanceMillis(5000);
+
+      assertAllEventsAppliedOnce(cluster);
+    }
+  }
+
+  @Test
+  void failsTheAttemptWhenAConnectionIsLost() {
+    try (TestCluster cluster = startCluster(1)) {
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.advanceMillis(30);
+
+      cluster.network.resetConnections();
+      cluster.triggerCheckpoint(cluster.workers);
+      cluster.advanceMillis(5000);
+
+      for (TestWorker worker : cluster.workers) {
+        assertThat(worker.failure.getKind()).isEqualTo(AttemptFailure.Kind.KIND_CHANNEL);
+        assertThat(worker.failure.getMessage()).contains("worker-", "connection reset");
+        assertThat(worker.snapshots).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void keepsThreadsConnectionsReadersAndStateAcrossAttempts() {
+    try (TestCluster cluster = startCluster(1)) {
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.takeCheckpoint();
+      int connectionCount = cluster.network.getOpenedConnectionCount();
+      int readerCount = cluster.source.getCreatedReaderCount();
+      int threadCount = cluster.workers.getFirst().environment.getTaskletCount();
+
+      cluster.startAttempt(cluster.workers);
+      cluster.waitUntilCaughtUp();
+
+      assertAllEventsAppliedOnce(cluster);
+      assertThat(cluster.network.getOpenedConnectionCount()).isEqualTo(connectionCount);
+      assertThat(cluster.source.getCreatedReaderCount()).isEqualTo(readerCount);
+      assertThat(cluster.workers)
+          .allMatch(
+              worker ->
+                  worker.environment.getTaskletCount() == threadCount
+                      && worker.restoredKeyGroupCount == 0);
+    }
+  }
+
+  @Test
+  void reportsNoCatchUpUntilEverySourceHasPassedItsEndOffsets() {
+    try (TestCluster cluster = startCluster(1)) {
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.workers.getLast().environment.setKeyedTasksPaused(true);
+      cluster.startAttempt(cluster.workers);
+      cluster.advanceMillis(5000);
+
+      assertThat(cluster.workers).noneMatch(worker -> worker.caughtUpAttempt == cluster.attempt);
+      assertThat(cluster.workers.getFirst().dataflow.getWaitConditions())
+          .anyMatch(
+              condition ->
+                  condition.getKind() == WaitCondition.Kind.KIND_SOURCE_LAG
+                      && condition.getMessage().contains("Partition '0'"));
+
+      // These are beyond the first sample of the end offsets, which is now too old to count.
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.workers.getLast().environment.setKeyedTasksPaused(false);
+      cluster.waitUntilCaughtUp();
+
+      assertThat(cluster.sumCounts(1)).isEqualTo(4 * EVENT_COUNT);
+    }
+  }
+
+  private TestCluster startCluster(long seed) {
+    return new TestCluster(9, seed)
+        .startJob(
+            new CountingJob(),
+            7,
+            Map.of("shuffle.exchange", exchange, "shuffle.buffer-size", "4KiB"));
+  }
+
+  private static void applyRandomAction(TestCluster cluster) {
+    switch (cluster.random.nextInt(6)) {
+      case 0 -> cluster.startAttempt(selectWorkers(cluster, cluster.workers));
+      case 1 -> {
+        cluster.network.resetConnections();
+        cluster.advanceMillis(1);
+        cluster.startAttempt(cluster.members);
+      }
+      case 2 -> {
+        long checkpointId = cluster.triggerCheckpoint(selectWorkers(cluster, cluster.members));
+        selectWorkers(cluster, cluster.members)
+            .forEach(worker -> worker.dataflow.abortCheckpoint(cluster.attempt, checkpointId));
+      }
+      case 3 -> cluster.waitForSnapshots(cluster.triggerCheckpoint(cluster.members));
+      default -> cluster.takeCheckpoint();
+    }
+  }
+
+  private static List<TestWorker> selectWorkers(TestCluster cluster, List<TestWorker> candidates) {
+    List<TestWorker> shuffled = new ArrayList<>(candidates);
+    Collections.shuffle(shuffled, cluster.random);
+    return shuffled.subList(0, 1 + cluster.random.nextInt(shuffled.size()));
+  }
+
+  private static void assertAllEventsAppliedOnce(TestCluster cluster) {
+    assertThat(cluster.sumCounts(0)).isEqualTo(EVENT_COUNT);
+    assertThat(cluster.sumCounts(1)).isEqualTo(2 * EVENT_COUNT);
+    cluster.takeCheckpoint();
+    assertThat(cluster.saved.getOutput(0)).hasSize(EVENT_COUNT);
+    assertThat(Set.copyOf(cluster.saved.getOutput(0))).hasSize(EVENT_COUNT);
+  }
+}

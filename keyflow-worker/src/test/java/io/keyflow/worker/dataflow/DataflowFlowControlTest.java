@@ -1,0 +1,170 @@
+package io.keyflow.worker.dataflow;
+
+import static io.keyflow.worker.dataflow.CountingJob.appendEvents;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.protocol.control.HotKey;
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.worker.dataflow.CountingJob.Event;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Invariant B3, the message budget and the statistics. */
+class DataflowFlowControlTest {
+  private static final int EVENT_COUNT = 20_000;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"mesh", "two-hop"})
+  void leavesTheBacklogInTheSourceWhileOneWorkerIsPaused(String exchange) {
+    Map<String, String> settings =
+        Map.of("shuffle.exchange", exchange, "shuffle.buffer-size", "8KiB");
+    try (var cluster = new TestCluster(6, 1).startJob(CountingJob::defineOneStage, 6, settings)) {
+      cluster.waitUntilCaughtUp();
+      cluster.workers.getFirst().environment.setKeyedTasksPaused(true);
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.advanceMillis(10_000);
+
+      for (TestWorker worker : cluster.workers) {
+        assertThat(worker.dataflow.sampleStatistics().getBufferedBytes()).isBetween(1L, 4 * 8192L);
+        assertThat(worker.dataflow.sampleStatistics().getSourceRecordCount()).isLessThan(1000);
+        assertThat(worker.dataflow.sampleStatistics().getUnreachableIncarnationsList()).isEmpty();
+        assertThat(worker.dataflow.getLagMillis()).isGreaterThan(9000);
+      }
+
+      cluster.workers.getFirst().environment.setKeyedTasksPaused(false);
+      cluster.advanceMillis(10_000);
+      assertThat(cluster.sumCounts(0)).isEqualTo(EVENT_COUNT);
+      assertThat(cluster.workers).allMatch(worker -> worker.dataflow.getLagMillis() == 0);
+    }
+  }
+
+  @Test
+  void deliversRecordsLargerThanTheCreditWindow() {
+    Map<String, String> settings =
+        Map.of("shuffle.exchange", "two-hop", "shuffle.buffer-size", "1KiB");
+    try (var cluster = new TestCluster(1, 1).startJob(CountingJob::defineOneStage, 4, settings)) {
+      TestCluster.KEYS
+          .subList(0, 20)
+          .forEach(
+              key ->
+                  cluster.source.appendRecord(0, new Event(key, "x".repeat(500_000), 0).toJson()));
+      cluster.advanceMillis(2000);
+
+      assertThat(cluster.sumCounts(0)).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void pausesSourcesUntilACheckpointSavesTheBufferedOutput() {
+    Map<String, String> settings =
+        Map.of("shuffle.output-buffer-size", "100KiB", "shuffle.buffer-size", "4KiB");
+    try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 3, settings)) {
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.advanceMillis(20_000);
+
+      assertThat(cluster.workers)
+          .allMatch(worker -> worker.dataflow.sampleStatistics().getBufferedBytes() < 200 << 10);
+      assertThat(cluster.workers).anyMatch(worker -> worker.dataflow.isCheckpointRequested());
+      assertThat(
+              cluster.workers.stream()
+                  .flatMap(worker -> worker.dataflow.getWaitConditions().stream()))
+          .anyMatch(condition -> condition.getKind() == WaitCondition.Kind.KIND_OUTPUT_BUFFER_FULL);
+
+      for (int round = 0; round < 10; round++) {
+        cluster.takeCheckpoint();
+        cluster.advanceMillis(2000);
+      }
+      assertThat(cluster.saved.getOutput(0)).hasSize(EVENT_COUNT);
+    }
+  }
+
+  @Test
+  void boundsTheOutputOfAWorkerThatReadsNoPartition() {
+    Map<String, String> settings =
+        Map.of("shuffle.output-buffer-size", "100KiB", "shuffle.buffer-size", "4KiB");
+    try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, settings)) {
+      String remoteKey =
+          TestCluster.KEYS.stream()
+              .filter(key -> KeyGroups.getKeyGroup(key) > 200)
+              .findFirst()
+              .orElseThrow();
+      for (int index = 0; index < EVENT_COUNT; index++) {
+        cluster.source.appendRecord(0, new Event(remoteKey, remoteKey, index).toJson());
+      }
+
+      // A storage outage: barriers pass, but no checkpoint completes.
+      for (int round = 0; round < 50; round++) {
+        cluster.advanceMillis(500);
+        cluster.waitForSnapshots(cluster.triggerCheckpoint(cluster.workers));
+      }
+
+      assertThat(cluster.workers.getLast().dataflow.sampleStatistics().getBufferedBytes())
+          .isBetween(100L << 10, 200L << 10);
+    }
+  }
+
+  @Test
+  void sendsPartlyFilledBatchesWithinTheMessageBudget() {
+    try (var cluster =
+        new TestCluster(8, 1)
+            .startJob(CountingJob::defineOneStage, 8, Map.of("shuffle.message-budget", "50"))) {
+      cluster.waitUntilCaughtUp();
+      long initialMessageCount = cluster.network.getMessageCount();
+
+      for (int millis = 0; millis < 2000; millis++) {
+        appendEvents(cluster, 8);
+        cluster.advanceMillis(1);
+      }
+
+      assertThat(cluster.network.getMessageCount() - initialMessageCount)
+          .isBetween(8 * 90L, 8 * 115L);
+      cluster.advanceMillis(200);
+      assertThat(cluster.sumCounts(0)).isEqualTo(16_000);
+    }
+  }
+
+  @Test
+  void needsOnlyTwiceTheSquareRootOfTheWorkerCountInMessagesPerBarrier() {
+    try (var cluster = new TestCluster(64, 1).startJob(CountingJob::defineOneStage, 64, Map.of())) {
+      cluster.waitUntilCaughtUp();
+      long initialMessageCount = cluster.network.getMessageCount();
+
+      cluster.takeCheckpoint();
+
+      assertThat(cluster.network.getMessageCount() - initialMessageCount)
+          .isLessThanOrEqualTo(64 * 16);
+    }
+  }
+
+  @Test
+  void neitherSpinsNorSendsDataWhenIdle() {
+    try (var cluster = new TestCluster(1, 1).startJob(CountingJob::defineOneStage, 2, Map.of())) {
+      cluster.advanceMillis(10_000);
+
+      assertThat(cluster.network.getMessageCount()).isLessThan(50);
+      assertThat(cluster.workers.getLast().environment.getStepCount()).isLessThan(300);
+    }
+  }
+
+  @Test
+  void reportsAHotKeyWithItsShare() {
+    try (var cluster = new TestCluster(1, 1).startJob(CountingJob::defineOneStage, 1, Map.of())) {
+      String hotKey = TestCluster.KEYS.getFirst();
+      for (int index = 0; index < 1000; index++) {
+        cluster.source.appendRecord(0, new Event(hotKey, "", 0).toJson());
+        appendEvents(cluster, 4);
+      }
+      cluster.advanceMillis(1000);
+
+      List<HotKey> hotKeys =
+          cluster.workers.getFirst().dataflow.sampleStatistics().getHotKeysList();
+
+      assertThat(hotKeys.getFirst().getKey()).isEqualTo(hotKey);
+      assertThat(hotKeys.getFirst().getRecordFraction()).isBetween(0.15f, 0.25f);
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package io.keyflow.worker.dataflow;
+
+import static io.keyflow.worker.dataflow.CountingJob.countEvents;
+import static io.keyflow.worker.dataflow.CountingJob.readEvents;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.Job;
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.Stage;
+import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.time.EventTime;
+import io.keyflow.api.time.LatePolicy;
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.worker.dataflow.CountingJob.Event;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Watermarks, timers and source time (K6), for each topology. */
+@ParameterizedClass
+@ValueSource(strings = {"mesh", "two-hop"})
+record DataflowTimeTest(String exchange) {
+  private static final String KEY = TestCluster.KEYS.get(0);
+  private static final String OTHER_KEY = TestCluster.KEYS.get(1);
+
+  /** Stage 0 sets a timer at each event's time, and stage 1 counts the timers that are not late. */
+  private record TimerJob(TimeDomain domain) implements Job, KeyedFunction<Event, Event> {
+    @Override
+    public void define(JobBuilder job) {
+      Stage<Event> timers =
+          readEvents(job)
+              .withEventTime(EventTime.of(Event::time, Duration.ofMillis(100)))
+              .keyBy(Event.class, Event::key)
+              .process("timers", this);
+      countEvents("fired", timers, Event::key).withLatePolicy(LatePolicy.DROP);
+    }
+
+    @Override
+    public void processEvent(Event event, KeyedContext<Event> context) {
+      context.registerTimer(domain, event.time());
+    }
+
+    @Override
+    public void onTimer(TimeDomain timerDomain, long timestamp, KeyedContext<Event> context) {
+      context.emit(new Event(context.getKey(), "", timestamp));
+    }
+  }
+
+  @Test
+  void firesATimerOnlyWhenEveryActivePartitionHasPassedItsDisorderBound() {
+    try (TestCluster cluster = startCluster(new TimerJob(TimeDomain.EVENT_TIME))) {
+      appendEvent(cluster, 0, KEY, 1000);
+      appendEvent(cluster, 0, OTHER_KEY, 5000);
+      appendEvent(cluster, 1, OTHER_KEY, 1100);
+      cluster.advanceMillis(1000);
+      assertThat(cluster.readCount(1, KEY)).isZero();
+
+      appendEvent(cluster, 1, OTHER_KEY, 1101);
+      cluster.advanceMillis(1000);
+      assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void ignoresAPartitionAfterItsIdleTimeout() {
+    try (TestCluster cluster = startCluster(new TimerJob(TimeDomain.EVENT_TIME))) {
+      appendEvent(cluster, 0, KEY, 1000);
+      appendEvent(cluster, 0, OTHER_KEY, 5000);
+      cluster.advanceMillis(9000);
+      assertThat(cluster.sumCounts(1)).isZero();
+
+      cluster.advanceMillis(2000);
+      assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
+      assertThat(cluster.readCount(1, OTHER_KEY)).isZero();
+    }
+  }
+
+  @Test
+  void deliversTimerOutputBeforeTheWatermarkUnderBackpressure() {
+    try (TestCluster cluster = startCluster(new TimerJob(TimeDomain.EVENT_TIME))) {
+      for (int index = 0; index < 5000; index++) {
+        appendEvent(
+            cluster, index % 2, TestCluster.KEYS.get(index % TestCluster.KEYS.size()), index);
+      }
+      appendEvent(cluster, 0, KEY, 9000);
+      appendEvent(cluster, 1, KEY, 9000);
+      cluster.advanceMillis(9000);
+
+      assertThat(cluster.sumCounts(1)).isEqualTo(5000);
+    }
+  }
+
+  @Test
+  void restoresWatermarksFromTheCheckpoint() {
+    try (TestCluster cluster = startCluster(new TimerJob(TimeDomain.EVENT_TIME))) {
+      appendEvent(cluster, 0, KEY, 9000);
+      appendEvent(cluster, 1, KEY, 2000);
+      cluster.advanceMillis(50);
+      cluster.takeCheckpoint();
+      cluster.source.setFailure(new IOException("no broker"));
+      cluster.startAttempt(cluster.workers.reversed());
+      cluster.takeCheckpoint();
+      assertThat(cluster.saved.getClocks("fired").getEventTimeMillis()).isEqualTo(1899);
+
+      cluster.source.setFailure(null);
+      appendEvent(cluster, 1, KEY, 3000);
+      cluster.advanceMillis(1000);
+      cluster.takeCheckpoint();
+      assertThat(cluster.saved.getClocks("fired").getEventTimeMillis()).isEqualTo(2899);
+    }
+  }
+
+  @Test
+  void firesAProcessingTimeTimerWithoutFurtherInput() {
+    try (TestCluster cluster = startCluster(new TimerJob(TimeDomain.PROCESSING_TIME))) {
+      appendEvent(cluster, 0, KEY, cluster.time.getWallMillis() + 3000);
+      cluster.advanceMillis(2990);
+      assertThat(cluster.readCount(1, KEY)).isZero();
+
+      cluster.advanceMillis(50);
+      assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void expiresStateOnSourceTimeThatNeverPassesTheWallClock() {
+    Job job =
+        builder ->
+            countEvents("first", readEvents(builder), Event::key)
+                .withTimeToLive(Duration.ofMinutes(10));
+    try (TestCluster cluster = startCluster(job)) {
+      cluster.source.appendRecord(0, 1000, new Event(KEY, "", 0).toJson().getBytes(UTF_8));
+      cluster.advanceMillis(2000);
+      cluster.takeCheckpoint();
+      cluster.advanceMillis(2000);
+      assertThat(cluster.readCount(0, KEY)).as("an hour old by the wall clock").isEqualTo(1);
+
+      cluster.source.appendRecord(
+          0, Long.MAX_VALUE / 2, new Event(OTHER_KEY, "", 0).toJson().getBytes(UTF_8));
+      cluster.advanceMillis(2000);
+      cluster.takeCheckpoint();
+      cluster.advanceMillis(120_000);
+
+      assertThat(cluster.saved.getClocks("first").getSourceTimeMillis())
+          .isLessThan(cluster.time.getWallMillis());
+      assertThat(cluster.readCount(0, KEY)).isZero();
+      assertThat(cluster.readCount(0, OTHER_KEY)).isEqualTo(1);
+    }
+  }
+
+  private TestCluster startCluster(Job job) {
+    return new TestCluster(2, 1)
+        .startJob(job, 5, Map.of("shuffle.exchange", exchange, "shuffle.buffer-size", "4KiB"));
+  }
+
+  private static void appendEvent(TestCluster cluster, int partition, String key, long time) {
+    cluster.source.appendRecord(partition, new Event(key, "", time).toJson());
+  }
+}

@@ -1,0 +1,92 @@
+package io.keyflow.worker.dataflow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.SnapshotBlock;
+import io.keyflow.state.StateSnapshot;
+import io.keyflow.worker.task.OutputBlock;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The content of the latest completed checkpoint, and the output that all of them published. */
+final class SavedCheckpoints {
+  private record KeyGroupId(int stageIndex, int keyGroup) {}
+
+  private final Map<KeyGroupId, Map<Long, byte[]>> chains = new HashMap<>();
+  private final Map<SplitId, SplitPosition> positions = new HashMap<>();
+  private final Map<String, StageWatermark> clocks = new HashMap<>();
+  private final Map<Integer, List<String>> outputBySink = new HashMap<>();
+  private long latestId;
+
+  long getLatestId() {
+    return latestId;
+  }
+
+  List<String> getOutput(int sinkIndex) {
+    return outputBySink.computeIfAbsent(sinkIndex, _ -> new ArrayList<>());
+  }
+
+  StageWatermark getClocks(String stage) {
+    return clocks.get(stage);
+  }
+
+  long sumOffsets() {
+    return positions.values().stream().mapToLong(SplitPosition::getNextOffset).sum();
+  }
+
+  void addSnapshot(WorkerSnapshot snapshot) {
+    latestId = snapshot.checkpointId();
+    snapshot.input().getSplitsList().forEach(split -> positions.put(split.getId(), split));
+    snapshot.input().getWatermarksList().forEach(stage -> clocks.put(stage.getStage(), stage));
+    snapshot.outputs().forEach(this::publishOutput);
+    for (int stageIndex = 0; stageIndex < snapshot.stages().size(); stageIndex++) {
+      for (StateSnapshot state : snapshot.stages().get(stageIndex)) {
+        for (SnapshotBlock block : state.getBlocks()) {
+          chains
+              .computeIfAbsent(
+                  new KeyGroupId(stageIndex, block.getKeyGroup()), _ -> new TreeMap<>())
+              .put(latestId, block.toByteArray());
+        }
+      }
+    }
+  }
+
+  InputPosition getInput(List<SplitId> splits) {
+    InputPosition.Builder input = InputPosition.newBuilder().addAllWatermarks(clocks.values());
+    splits.forEach(
+        id ->
+            input.addSplits(
+                positions.getOrDefault(id, SplitPosition.newBuilder().setId(id).build())));
+    return input.build();
+  }
+
+  DetachedKeyGroup restoreKeyGroup(int stageIndex, DetachedKeyGroup keyGroup) {
+    chains
+        .getOrDefault(new KeyGroupId(stageIndex, keyGroup.getKeyGroup()), Map.of())
+        .forEach(
+            (checkpointId, block) -> keyGroup.applyBlock(checkpointId, block, 0, block.length));
+    return keyGroup;
+  }
+
+  private void publishOutput(OutputBlock block) {
+    try {
+      OutputRecords.readRecords(
+          block.records(),
+          block.records().length,
+          (_, value) -> getOutput(block.sinkIndex()).add(new String(value, UTF_8)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

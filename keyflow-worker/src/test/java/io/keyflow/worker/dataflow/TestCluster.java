@@ -1,0 +1,159 @@
+package io.keyflow.worker.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.Job;
+import io.keyflow.api.JobBuilder;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.testing.ManualEnvironment;
+import io.keyflow.routing.KeyGroups;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Plays the coordinator for several data planes on one thread and a manual clock. */
+final class TestCluster implements AutoCloseable {
+  static final String SOURCE_NAME = "events";
+  private static final int KEY_GROUP_COUNT = 256;
+
+  /** Keys of the assigned key groups. */
+  static final List<String> KEYS =
+      IntStream.iterate(0, index -> index + 1)
+          .mapToObj(index -> "key-" + index)
+          .filter(key -> KeyGroups.getKeyGroup(key) < KEY_GROUP_COUNT)
+          .limit(200)
+          .toList();
+
+  final ManualEnvironment time = new ManualEnvironment();
+  final SavedCheckpoints saved = new SavedCheckpoints();
+  final List<TestWorker> workers = new ArrayList<>();
+  final Random random;
+  final VirtualNetwork network;
+  final ListSource source;
+  List<TestWorker> members = List.of();
+  long attempt;
+  private long checkpointId;
+
+  TestCluster(int partitionCount, long seed) {
+    random = new Random(seed);
+    network = new VirtualNetwork(time, random);
+    source = new ListSource(partitionCount);
+  }
+
+  /** Creates the workers and starts the first attempt on all of them. */
+  TestCluster startJob(Job job, int workerCount, Map<String, String> settings) {
+    for (int index = 0; index < workerCount; index++) {
+      var environment = new VirtualEnvironment(time, network, random);
+      workers.add(
+          new TestWorker(
+              index,
+              environment,
+              JobBuilder.buildGraph(job),
+              Map.of(SOURCE_NAME, source),
+              settings,
+              saved));
+    }
+    startAttempt(workers);
+    return this;
+  }
+
+  /** Starts an attempt from the latest completed checkpoint. Members learn of it one by one. */
+  void startAttempt(List<TestWorker> newMembers) {
+    attempt++;
+    members = List.copyOf(newMembers);
+    Assignment assignment = createAssignment();
+    for (int index = 0; index < members.size(); index++) {
+      var input = saved.getInput(assignment.getWorkers(index).getSplitsList());
+      members.get(index).failure = null;
+      members
+          .get(index)
+          .dataflow
+          .startAttempt(new DataflowPlan(attempt, assignment, saved.getLatestId(), input, true));
+      advanceMillis(random.nextInt(4));
+    }
+  }
+
+  /** Allocates a checkpoint ID and sends its trigger to {@code receivers} one by one. */
+  long triggerCheckpoint(List<TestWorker> receivers) {
+    checkpointId++;
+    for (TestWorker worker : receivers) {
+      worker.dataflow.triggerCheckpoint(attempt, checkpointId, saved.getLatestId());
+      advanceMillis(random.nextInt(4));
+    }
+    return checkpointId;
+  }
+
+  void waitForSnapshots(long id) {
+    waitUntil(() -> members.stream().allMatch(worker -> worker.snapshots.containsKey(id)));
+  }
+
+  void takeCheckpoint() {
+    long id = triggerCheckpoint(members);
+    waitForSnapshots(id);
+    members.forEach(worker -> saved.addSnapshot(worker.snapshots.get(id)));
+    members.forEach(worker -> worker.dataflow.completeCheckpoint(id));
+  }
+
+  void waitUntilCaughtUp() {
+    waitUntil(() -> members.stream().allMatch(worker -> worker.caughtUpAttempt == attempt));
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    for (int elapsedMillis = 0; !condition.getAsBoolean(); elapsedMillis++) {
+      assertThat(elapsedMillis)
+          .as("simulated milliseconds until the condition holds")
+          .isLessThan(60_000);
+      advanceMillis(1);
+    }
+  }
+
+  void advanceMillis(long millis) {
+    time.advanceTime(Duration.ofMillis(millis));
+  }
+
+  long readCount(int stageIndex, String key) {
+    return members.stream().mapToLong(worker -> worker.readCount(stageIndex, key)).sum();
+  }
+
+  long sumCounts(int stageIndex) {
+    return KEYS.stream().mapToLong(key -> readCount(stageIndex, key)).sum();
+  }
+
+  @Override
+  public void close() {
+    for (TestWorker worker : workers) {
+      worker.snapshots.values().forEach(WorkerSnapshot::close);
+      worker.dataflow.close();
+    }
+    time.runAllTasks();
+  }
+
+  private Assignment createAssignment() {
+    Assignment.Builder assignment = Assignment.newBuilder();
+    for (int index = 0; index < members.size(); index++) {
+      var keyGroups = new BitSet();
+      keyGroups.set(
+          KEY_GROUP_COUNT * index / members.size(), KEY_GROUP_COUNT * (index + 1) / members.size());
+      WorkerAssignment.Builder worker =
+          assignment
+              .addWorkersBuilder()
+              .setWorker(members.get(index).descriptor)
+              .setKeyGroups(KeyGroupSets.encode(keyGroups));
+      for (int partition = index;
+          partition < source.getPartitionCount();
+          partition += members.size()) {
+        worker.addSplits(
+            SplitId.newBuilder().setSource(SOURCE_NAME).setSplit(String.valueOf(partition)));
+      }
+    }
+    return assignment.build();
+  }
+}

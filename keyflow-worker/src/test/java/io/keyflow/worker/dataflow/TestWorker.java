@@ -1,0 +1,116 @@
+package io.keyflow.worker.dataflow;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.operators.ViewReader;
+import io.keyflow.protocol.config.Settings;
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.transport.NodeAddress;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.state.SnapshotMode;
+import io.keyflow.worker.shuffle.ShuffleConfig;
+import io.keyflow.worker.task.SourceConfig;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A production data plane, and a control plane that records its reports. */
+final class TestWorker implements DataflowListener {
+  static final int TASK_COUNT = 2;
+
+  final WorkerDescriptor descriptor;
+  final VirtualEnvironment environment;
+  final Dataflow dataflow;
+  final Map<Long, WorkerSnapshot> snapshots = new HashMap<>();
+  AttemptFailure failure;
+  long caughtUpAttempt;
+  int restoredKeyGroupCount;
+  private final SavedCheckpoints saved;
+
+  TestWorker(
+      int index,
+      VirtualEnvironment environment,
+      JobGraph graph,
+      Map<String, Source> sources,
+      Map<String, String> settings,
+      SavedCheckpoints saved) {
+    this.environment = environment;
+    this.saved = saved;
+    var address = new NodeAddress("localhost", 1000 + 4 * index);
+    descriptor =
+        WorkerDescriptor.newBuilder()
+            .setIncarnation(environment.getRandom().nextLong())
+            .setName("worker-" + index)
+            .setHost(address.host())
+            .setPort(address.port())
+            .setKeyedTaskCount(TASK_COUNT)
+            .build();
+    var dataflowSettings =
+        new DataflowSettings(
+            descriptor.getIncarnation(),
+            address.getInternalEndpoint().port(),
+            TASK_COUNT,
+            TASK_COUNT,
+            SnapshotMode.INCREMENTAL,
+            Settings.bind(ShuffleConfig.class, Settings.selectSection(settings, "shuffle")),
+            Settings.bind(SourceConfig.class, Settings.selectSection(settings, "source")));
+    dataflow =
+        new TaskGraph(
+            environment,
+            dataflowSettings,
+            graph,
+            sources,
+            environment.createScheduler("control"),
+            this);
+  }
+
+  /** Returns the number in a stage's first view, or 0 if this worker has none for the key. */
+  long readCount(int stageIndex, String key) {
+    int keyGroup = KeyGroups.getKeyGroup(key);
+    byte[] keyBytes = key.getBytes(UTF_8);
+    ViewReader reader = dataflow.createViewReader(stageIndex, keyGroup % TASK_COUNT);
+    return reader.readView(0, keyGroup, keyBytes, 0, keyBytes.length) == ViewReader.Result.FOUND
+        ? Long.parseLong(new String(reader.getJsonArray(), 0, reader.getJsonLength(), UTF_8))
+        : 0;
+  }
+
+  @Override
+  public void onRolledBack(long attempt, List<BitSet> missingKeyGroups) {
+    restoredKeyGroupCount = missingKeyGroups.stream().mapToInt(BitSet::cardinality).sum();
+    for (int stageIndex = 0; stageIndex < missingKeyGroups.size(); stageIndex++) {
+      for (int keyGroup : missingKeyGroups.get(stageIndex).stream().toArray()) {
+        dataflow.adoptKeyGroups(
+            attempt,
+            stageIndex,
+            List.of(
+                saved.restoreKeyGroup(
+                    stageIndex, dataflow.createDetachedKeyGroup(stageIndex, keyGroup))));
+      }
+    }
+  }
+
+  @Override
+  public void onRestored(long attempt) {}
+
+  @Override
+  public void onSourcesPositioned(long attempt) {}
+
+  @Override
+  public void onCaughtUp(long attempt) {
+    caughtUpAttempt = attempt;
+  }
+
+  @Override
+  public void onSnapshot(WorkerSnapshot snapshot) {
+    snapshots.put(snapshot.checkpointId(), snapshot);
+  }
+
+  @Override
+  public void onFailure(long attempt, AttemptFailure newFailure) {
+    failure = newFailure;
+  }
+}

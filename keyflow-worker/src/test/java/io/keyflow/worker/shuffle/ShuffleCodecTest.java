@@ -1,0 +1,76 @@
+package io.keyflow.worker.shuffle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.keyflow.operators.RecordLayout;
+import io.keyflow.operators.RecordMetadata;
+import io.keyflow.worker.shuffle.ShuffleMessage.Credit;
+import io.keyflow.worker.shuffle.ShuffleMessage.Delivery;
+import io.keyflow.worker.shuffle.ShuffleMessage.Transfer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ShuffleCodecTest {
+  private final ShuffleCodec codec =
+      new ShuffleCodec(UnpooledByteBufAllocator.DEFAULT, new BatchPool());
+
+  @Test
+  void preservesCreditAndMarkers() throws IOException {
+    Transfer transfer =
+        createTransfer(
+            new Barrier(9, 7, new Watermark(-5, true)),
+            new Progress(new Watermark(12, false), true));
+
+    assertThat(decodeMessage(encodeMessage(transfer))).isEqualTo(transfer);
+  }
+
+  @Test
+  void rejectsATruncatedFrame() {
+    byte[] frame = encodeMessage(createTransfer(Progress.INITIAL));
+
+    assertThatIOException()
+        .isThrownBy(() -> decodeMessage(Arrays.copyOf(frame, frame.length - 1)))
+        .withMessageContaining("Truncated");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"16384, 4, 0", "0, 4, 1", "0, 5, -1", "0, 0, 0", "0, 0, -36"})
+  void rejectsARecordWithAnInvalidKeyGroupOrSize(int keyGroup, int keyLength, int payloadLength) {
+    var records = new byte[RecordLayout.HEADER_BYTES + 4];
+    RecordLayout.writeHeader(
+        records, 0, keyGroup, 0, keyLength, payloadLength, new RecordMetadata());
+    byte[] frame = encodeMessage(createTransfer(new RecordBatch(records, records.length)));
+
+    assertThatIOException()
+        .isThrownBy(() -> decodeMessage(frame))
+        .withMessageContaining("Malformed record");
+  }
+
+  private static Transfer createTransfer(StreamElement... elements) {
+    return new Transfer(
+        3,
+        2,
+        List.of(new Credit(1, 1L << 40, true)),
+        Arrays.stream(elements).map(element -> new Delivery(2, element)).toList());
+  }
+
+  private byte[] encodeMessage(ShuffleMessage message) {
+    ByteBuf frame = codec.encodeMessage(message);
+    byte[] bytes = ByteBufUtil.getBytes(frame);
+    frame.release();
+    return bytes;
+  }
+
+  private ShuffleMessage decodeMessage(byte[] frame) throws IOException {
+    return codec.decodeMessage(Unpooled.wrappedBuffer(frame));
+  }
+}
