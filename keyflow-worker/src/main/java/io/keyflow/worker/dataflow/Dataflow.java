@@ -1,10 +1,12 @@
 package io.keyflow.worker.dataflow;
 
+import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.operators.ViewReader;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.state.DetachedKeyGroup;
 import java.util.List;
+import java.util.function.IntFunction;
 
 /**
  * The source tasks, shuffle and keyed tasks of one worker. They outlive attempts.
@@ -46,6 +48,12 @@ public interface Dataflow extends AutoCloseable {
 
   /** Creates an empty key group to restore into. Any thread may call this. */
   DetachedKeyGroup createDetachedKeyGroup(int stageIndex, int keyGroup);
+
+  /**
+   * Like {@link #createDetachedKeyGroup}, for blocks written with {@code storedSchema}. Any thread
+   * may call this.
+   */
+  IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema);
 
   /** Estimates how far this worker's sources are behind their input. */
   long getLagMillis();

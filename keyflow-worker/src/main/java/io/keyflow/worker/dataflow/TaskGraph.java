@@ -155,6 +155,7 @@ public final class TaskGraph implements Dataflow {
         .createDetachedKeyGroup(keyGroup);
   }
 
+  @Override
   public IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema) {
     return tasks
         .stages()

@@ -1,0 +1,58 @@
+package io.keyflow.worker;
+
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.worker.control.ControlSettings;
+import io.keyflow.worker.control.WorkerController;
+import io.keyflow.worker.dataflow.TaskGraph;
+import io.keyflow.worker.lease.DeathDetector;
+
+/**
+ * Assembles the control plane and the dataflow of a worker. Both are deterministic, given the
+ * environment.
+ */
+public final class Worker {
+  private Worker() {}
+
+  /** Starts a worker that has no query server; its callers use the query backend directly. */
+  public static WorkerController start(
+      NodeEnvironment environment,
+      WorkerSettings settings,
+      WorkerJob job,
+      long incarnation,
+      DeathDetector deathDetector) {
+    WorkerController controller =
+        createController(environment, settings, job, incarnation, deathDetector);
+    controller.joinCluster(() -> {});
+    return controller;
+  }
+
+  static WorkerController createController(
+      NodeEnvironment environment,
+      WorkerSettings settings,
+      WorkerJob job,
+      long incarnation,
+      DeathDetector deathDetector) {
+    var controlSettings =
+        new ControlSettings(
+            settings.createDescriptor(incarnation),
+            job.fingerprint(),
+            settings.cluster().coordinators(),
+            settings.lease(),
+            settings.recovery(),
+            settings.worker().restoreParallelism());
+    return new WorkerController(
+        environment,
+        controlSettings,
+        job.graph(),
+        job.store(),
+        deathDetector,
+        (controlExecutor, listener) ->
+            new TaskGraph(
+                environment,
+                settings.createDataflowSettings(incarnation),
+                job.graph(),
+                job.sources(),
+                controlExecutor,
+                listener));
+  }
+}

@@ -1,0 +1,79 @@
+package io.keyflow.worker;
+
+import static io.keyflow.protocol.config.ConfigException.checkSetting;
+
+import io.keyflow.protocol.config.ByteSize;
+import io.keyflow.protocol.config.Setting;
+import java.nio.file.Path;
+import java.time.Duration;
+
+/**
+ * The {@code worker} section. Construction replaces each count of 0 by a value for this machine.
+ */
+public record WorkerConfig(
+    @Setting(
+            defaultValue = "0",
+            description = "Threads per keyed stage. 0: half of the available cores, from 1 to 8.")
+        int keyedTaskCount,
+    @Setting(
+            defaultValue = "0",
+            description = "Threads per source. 0: half of the available cores, from 1 to 8.")
+        int sourceTaskCount,
+    @Setting(
+            defaultValue = "0",
+            description =
+                "Concurrent reads of a restore or prefetch. 0: the available cores, from 4 to 16.")
+        int restoreParallelism,
+    @Setting(
+            description =
+                "Identifies workers that share a machine. Default: `node.advertised-host`.")
+        String machine,
+    @Setting(
+            defaultValue = "0B",
+            description =
+                "The most state that may be assigned to this worker; allow 1.5 times as much memory. 0B: no limit.")
+        ByteSize stateCapacity,
+    @Setting(
+            defaultValue = "true",
+            description =
+                "Write only the changes since the previous checkpoint, with a rolling base, instead of all state.")
+        boolean deltaCheckpoints,
+    @Setting(
+            defaultValue = "25s",
+            description =
+                "How long a worker waits for its key groups to move after SIGTERM, before it exits anyway.")
+        Duration drainTimeout,
+    @Setting(
+            defaultValue = "/dev/shm",
+            description =
+                "A tmpfs directory that the workers of one machine share, for `recovery.proof-of-death`.")
+        Path lockDirectory) {
+  private static final int MAX_THREAD_COUNT = 256;
+
+  public WorkerConfig {
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    keyedTaskCount =
+        resolveThreadCount(
+            "worker.keyed-task-count", keyedTaskCount, Math.clamp(coreCount / 2, 1, 8));
+    sourceTaskCount =
+        resolveThreadCount(
+            "worker.source-task-count", sourceTaskCount, Math.clamp(coreCount / 2, 1, 8));
+    restoreParallelism =
+        resolveThreadCount(
+            "worker.restore-parallelism", restoreParallelism, Math.clamp(coreCount, 4, 16));
+    checkSetting(
+        !drainTimeout.isNegative(),
+        "worker.drain-timeout",
+        drainTimeout,
+        "a duration of at least 0");
+  }
+
+  private static int resolveThreadCount(String key, int configuredCount, int defaultCount) {
+    checkSetting(
+        configuredCount >= 0 && configuredCount <= MAX_THREAD_COUNT,
+        key,
+        configuredCount,
+        "0.." + MAX_THREAD_COUNT);
+    return configuredCount == 0 ? defaultCount : configuredCount;
+  }
+}

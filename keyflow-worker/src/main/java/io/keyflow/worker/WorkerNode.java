@@ -1,0 +1,115 @@
+package io.keyflow.worker;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.protocol.security.NodeSecurity;
+import io.keyflow.query.QueryConfig;
+import io.keyflow.query.QueryServer;
+import io.keyflow.worker.control.WorkerController;
+import io.keyflow.worker.lease.DeathDetector;
+import io.keyflow.worker.lease.ProcessLocks;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running worker: a {@link Worker}, its query server and its process lock. Thread-safe. */
+public final class WorkerNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerNode.class);
+
+  private final WorkerController controller;
+  private final QueryServer queryServer;
+  private final @Nullable ProcessLocks processLocks;
+  private final Duration drainTimeout;
+
+  private WorkerNode(
+      WorkerController controller,
+      QueryServer queryServer,
+      @Nullable ProcessLocks processLocks,
+      Duration drainTimeout) {
+    this.controller = controller;
+    this.queryServer = queryServer;
+    this.processLocks = processLocks;
+    this.drainTimeout = drainTimeout;
+  }
+
+  /** Binds the node's ports, then joins the cluster under a new incarnation ID. */
+  public static WorkerNode start(
+      NodeEnvironment environment,
+      WorkerSettings settings,
+      QueryConfig queryConfig,
+      NodeSecurity security,
+      WorkerJob job)
+      throws IOException {
+    long incarnation = environment.getRandom().nextLong(1, Long.MAX_VALUE);
+    ProcessLocks locks =
+        settings.recovery().proofOfDeath()
+            ? acquireProcessLock(settings.worker(), incarnation)
+            : null;
+    WorkerController controller =
+        Worker.createController(
+            environment,
+            settings,
+            job,
+            incarnation,
+            locks == null ? DeathDetector.DISABLED : locks);
+    QueryServer queryServer =
+        QueryServer.start(
+            queryConfig,
+            settings.node(),
+            security,
+            environment.getMeterRegistry(),
+            controller.getQueryBackend(),
+            List.of());
+    controller.joinCluster(queryServer::notifyStatusChanged);
+    return new WorkerNode(controller, queryServer, locks, settings.worker().drainTimeout());
+  }
+
+  /** See {@link WorkerController#getTermination}. */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return controller.getTermination();
+  }
+
+  /**
+   * Waits until other workers own this worker's key groups, none can take them, or {@code
+   * worker.drain-timeout} elapses.
+   */
+  public void drain() {
+    if (controller
+        .requestDrain()
+        .completeOnTimeout(false, drainTimeout.toNanos(), NANOSECONDS)
+        .join()) {
+      LOG.info("Drained: this worker owns no key groups");
+    } else {
+      LOG.warn(
+          "Stopping without a drain: this worker's key groups will be restored from the latest checkpoint");
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    controller.requestStop();
+    controller.getTermination().exceptionally(_ -> null).join();
+    queryServer.close();
+    if (processLocks != null) {
+      processLocks.close();
+    }
+  }
+
+  private static @Nullable ProcessLocks acquireProcessLock(WorkerConfig config, long incarnation) {
+    Path directory = config.lockDirectory().resolve("keyflow-" + System.getProperty("user.name"));
+    try {
+      return ProcessLocks.acquireLock(directory, incarnation);
+    } catch (IOException e) {
+      LOG.info(
+          "Cannot use worker.lock-directory, so recovery from a crash of this worker will wait for its lease: {}",
+          e.toString());
+      return null;
+    }
+  }
+}

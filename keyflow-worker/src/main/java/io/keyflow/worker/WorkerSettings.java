@@ -1,0 +1,45 @@
+package io.keyflow.worker;
+
+import io.keyflow.protocol.config.ClusterConfig;
+import io.keyflow.protocol.config.LeaseConfig;
+import io.keyflow.protocol.config.NodeConfig;
+import io.keyflow.protocol.config.RecoveryConfig;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.state.SnapshotMode;
+import io.keyflow.worker.dataflow.DataflowSettings;
+import io.keyflow.worker.shuffle.ShuffleConfig;
+import io.keyflow.worker.task.SourceConfig;
+
+/** The configuration sections that a {@link Worker} reads. */
+public record WorkerSettings(
+    NodeConfig node,
+    ClusterConfig cluster,
+    LeaseConfig lease,
+    RecoveryConfig recovery,
+    WorkerConfig worker,
+    ShuffleConfig shuffle,
+    SourceConfig source) {
+  WorkerDescriptor createDescriptor(long incarnation) {
+    return WorkerDescriptor.newBuilder()
+        .setIncarnation(incarnation)
+        .setName(node.name())
+        .setHost(node.advertisedHost())
+        .setPort(node.port())
+        .setMachine(worker.machine().isEmpty() ? node.advertisedHost() : worker.machine())
+        .setKeyedTaskCount(worker.keyedTaskCount())
+        .setSourceTaskCount(worker.sourceTaskCount())
+        .setStateCapacityBytes(worker.stateCapacity().bytes())
+        .build();
+  }
+
+  DataflowSettings createDataflowSettings(long incarnation) {
+    return new DataflowSettings(
+        incarnation,
+        node.getListenAddress().getInternalEndpoint().port(),
+        worker.keyedTaskCount(),
+        worker.sourceTaskCount(),
+        worker.deltaCheckpoints() ? SnapshotMode.INCREMENTAL : SnapshotMode.FULL,
+        shuffle,
+        source);
+  }
+}

@@ -1,0 +1,125 @@
+package io.keyflow.worker.control;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.worker.lease.OwnershipLease;
+import io.keyflow.worker.serving.ServingState;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The phases of this worker's current attempt, and their effect on serving: RESTORING, CATCHING_UP,
+ * CAUGHT_UP; or STANDBY for a worker that is not a member.
+ *
+ * <p>Thread ownership: the control thread.
+ *
+ * <p>Invariants: entering an attempt releases the previous lease for good (L2). Queries are served
+ * only in CAUGHT_UP (R2).
+ */
+final class AttemptLifecycle {
+  private static final Logger LOG = LoggerFactory.getLogger(AttemptLifecycle.class);
+
+  private final NodeEnvironment environment;
+  private final long incarnation;
+  private final OwnershipLease lease;
+  private final ServingState serving;
+  private AttemptProgress progress;
+
+  AttemptLifecycle(
+      NodeEnvironment environment, long incarnation, OwnershipLease lease, ServingState serving) {
+    this.environment = environment;
+    this.incarnation = incarnation;
+    this.lease = lease;
+    this.serving = serving;
+    this.progress = new AttemptProgress(0, Assignment.getDefaultInstance(), incarnation, 0, 0);
+  }
+
+  AttemptProgress getProgress() {
+    return progress;
+  }
+
+  /** Stops serving. Only afterwards may the caller roll state back or report the new attempt. */
+  void enterAttempt(AttemptPlan plan, Assignment assignment) {
+    lease.releaseAttemptsBelow(plan.getAttempt());
+    serving.stopServing();
+    progress =
+        new AttemptProgress(
+            plan.getAttempt(),
+            assignment,
+            incarnation,
+            plan.getRestoreCheckpoint().getCheckpointId(),
+            environment.getClock().getElapsedNanos());
+    recordEvent("attempt_entered");
+    LOG.info(
+        "Entered attempt {} from checkpoint {} with {} key groups",
+        progress.attempt,
+        progress.restoreCheckpointId,
+        progress.ownedKeyGroups.cardinality());
+  }
+
+  void finishRollback() {
+    progress.phaseTimes.setRollbackMicros(getElapsedMicros());
+  }
+
+  void finishSeek() {
+    progress.phaseTimes.setSeekMicros(getElapsedMicros());
+  }
+
+  void finishRestore() {
+    progress.phaseTimes.setRestoreMicros(getElapsedMicros());
+    progress.phase = WorkerPhase.WORKER_PHASE_CATCHING_UP;
+    recordEvent("attempt_restored");
+  }
+
+  void finishCatchUp() {
+    progress.phaseTimes.setCatchUpMicros(getElapsedMicros());
+    progress.phase = WorkerPhase.WORKER_PHASE_CAUGHT_UP;
+    if (progress.failure == null) {
+      serving.startServing(progress.attempt, progress.ownedKeyGroups);
+    }
+    recordEvent("attempt_caught_up");
+    LOG.info(
+        "Caught up in attempt {} after {} ms (rollback {} ms, restore {} ms, seek {} ms)",
+        progress.attempt,
+        progress.phaseTimes.getCatchUpMicros() / 1000,
+        progress.phaseTimes.getRollbackMicros() / 1000,
+        progress.phaseTimes.getRestoreMicros() / 1000,
+        progress.phaseTimes.getSeekMicros() / 1000);
+  }
+
+  /** A lost channel leaves local state intact, so it is served until the next attempt starts. */
+  void failAttempt(AttemptFailure failure) {
+    progress.failure = failure;
+    if (failure.getKind() != AttemptFailure.Kind.KIND_CHANNEL) {
+      serving.stopServing();
+    }
+    environment
+        .getEventLog()
+        .recordEvent(
+            "attempt_failed", Map.of("attempt", progress.attempt, "cause", failure.getMessage()));
+    LOG.warn("Attempt {} failed: {}", progress.attempt, failure.getMessage());
+  }
+
+  /** Returns at least 1, because 0 means that a phase has not ended. */
+  private long getElapsedMicros() {
+    return Math.max(
+        1, NANOSECONDS.toMicros(environment.getClock().getElapsedNanos() - progress.startNanos));
+  }
+
+  private void recordEvent(String type) {
+    environment
+        .getEventLog()
+        .recordEvent(
+            type,
+            Map.of(
+                "attempt", progress.attempt,
+                "checkpoint_id", progress.restoreCheckpointId,
+                "key_group_count", progress.ownedKeyGroups.cardinality()));
+  }
+}

@@ -1,0 +1,16 @@
+package io.keyflow.worker.control;
+
+import io.keyflow.protocol.config.LeaseConfig;
+import io.keyflow.protocol.config.RecoveryConfig;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.transport.NodeAddress;
+import java.util.List;
+
+/** What is constant for the control plane of one worker process. */
+public record ControlSettings(
+    WorkerDescriptor descriptor,
+    String jobFingerprint,
+    List<NodeAddress> coordinators,
+    LeaseConfig lease,
+    RecoveryConfig recovery,
+    int restoreParallelism) {}

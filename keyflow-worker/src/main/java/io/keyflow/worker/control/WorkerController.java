@@ -1,0 +1,385 @@
+package io.keyflow.worker.control;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.protocol.ProtocolVersions;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.assignment.LocationTables;
+import io.keyflow.protocol.config.ConfigException;
+import io.keyflow.protocol.control.AbortCheckpoint;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.ClusterState;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.DrainState;
+import io.keyflow.protocol.control.Heartbeat;
+import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.control.LeaseGrant;
+import io.keyflow.protocol.control.Prefetch;
+import io.keyflow.protocol.control.PrefetchStatus;
+import io.keyflow.protocol.control.Registry;
+import io.keyflow.protocol.control.TriggerCheckpoint;
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.protocol.transport.Transport;
+import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.worker.dataflow.Dataflow;
+import io.keyflow.worker.dataflow.DataflowListener;
+import io.keyflow.worker.dataflow.DataflowPlan;
+import io.keyflow.worker.dataflow.WorkerSnapshot;
+import io.keyflow.worker.lease.DeathDetector;
+import io.keyflow.worker.lease.OwnershipLease;
+import io.keyflow.worker.restore.KeyGroupLoader;
+import io.keyflow.worker.serving.ServingState;
+import io.keyflow.worker.serving.WorkerQueryBackend;
+import io.keyflow.worker.upload.SnapshotUploader;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worker's control plane: routes the leader's commands and the dataflow's progress to the
+ * components that act on them, and reports the result in heartbeats.
+ *
+ * <p>Thread ownership: the thread of a transport that carries no data traffic, so that nothing
+ * delays a lease renewal. Any thread may call the public methods.
+ */
+public final class WorkerController {
+  private static final long STATISTICS_INTERVAL_NANOS = 900_000_000;
+
+  private final ControlSettings settings;
+  private final Clock clock;
+  private final Scheduler scheduler;
+  private final OwnershipLease lease;
+  private final ServingState serving;
+  private final AttemptLifecycle lifecycle;
+  private final CoordinatorLink link;
+  private final PeerDeathMonitor deathMonitor;
+  private final Dataflow dataflow;
+  private final WorkerMetrics metrics;
+  private final KeyGroupLoader loader;
+  private final SnapshotUploader uploader;
+  private final QueryBackend queryBackend;
+  private final DrainRequest drain = new DrainRequest();
+  private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private boolean isStopped;
+  private boolean isHeartbeatRequested;
+  private long nextStatisticsNanos;
+  private long prefetchId;
+  private long registryVersion;
+  private long jobLagMillis;
+
+  /**
+   * Creates the control plane. {@code dataflowFactory} receives the control thread and the
+   * listener.
+   */
+  public WorkerController(
+      NodeEnvironment environment,
+      ControlSettings settings,
+      JobGraph graph,
+      CheckpointStore store,
+      DeathDetector deathDetector,
+      BiFunction<Executor, DataflowListener, Dataflow> dataflowFactory) {
+    this.settings = settings;
+    Transport transport = environment.createTransport("control");
+    clock = environment.getClock();
+    scheduler = transport.getScheduler();
+    lease = new OwnershipLease(clock);
+    serving = new ServingState(clock, lease, settings.lease().timeout());
+    lifecycle =
+        new AttemptLifecycle(environment, settings.descriptor().getIncarnation(), lease, serving);
+    Hello hello =
+        Hello.newBuilder()
+            .setProtocolVersion(ProtocolVersions.WIRE_PROTOCOL)
+            .setWorker(settings.descriptor())
+            .setJobFingerprint(settings.jobFingerprint())
+            .build();
+    link =
+        new CoordinatorLink(
+            environment,
+            transport,
+            settings.coordinators(),
+            settings.lease(),
+            hello,
+            this::handleMessage);
+    deathMonitor =
+        new PeerDeathMonitor(
+            settings.recovery().proofOfDeath() ? deathDetector : DeathDetector.DISABLED);
+    dataflow = dataflowFactory.apply(scheduler, new ProgressListener());
+    metrics = new WorkerMetrics(environment.getMeterRegistry(), dataflow, serving);
+    List<String> stageNames = graph.stages().stream().map(StageNode::name).toList();
+    loader =
+        new KeyGroupLoader(
+            environment, scheduler, store, dataflow, stageNames, settings.restoreParallelism());
+    loader.setStatusListener(this::requestHeartbeat);
+    uploader =
+        new SnapshotUploader(
+            environment, scheduler, store, graph, metrics::getStateBytes, link::sendToLeader);
+    queryBackend = new WorkerQueryBackend(graph, dataflow, serving);
+  }
+
+  /**
+   * Connects to the coordinators. {@code statusListener} runs whenever the query backend's status
+   * changes.
+   */
+  public void joinCluster(Runnable statusListener) {
+    serving.setStatusListener(statusListener);
+    scheduler.execute(link::openConnections);
+    scheduler.scheduleRepeatedly(settings.lease().renewalInterval(), this::sendHeartbeat);
+  }
+
+  public QueryBackend getQueryBackend() {
+    return queryBackend;
+  }
+
+  /** Asks the leader to move this worker's key groups. The result tells whether they have moved. */
+  public CompletableFuture<Boolean> requestDrain() {
+    scheduler.execute(
+        () -> {
+          drain.startDrain();
+          sendHeartbeat();
+        });
+    return drain.getOutcome();
+  }
+
+  /** Stops serving and processing for good, then completes {@link #getTermination}. */
+  public void requestStop() {
+    scheduler.execute(
+        () -> {
+          stopWorker();
+          termination.complete(null);
+        });
+  }
+
+  /**
+   * Completes once the worker has stopped; with a {@link ConfigException} if the leader rejected
+   * it.
+   */
+  public CompletableFuture<@Nullable Void> getTermination() {
+    return termination;
+  }
+
+  private void stopWorker() {
+    if (!isStopped) {
+      isStopped = true;
+      lease.releaseAttemptsBelow(Long.MAX_VALUE);
+      serving.stopServing();
+      uploader.cancelUploadsThrough(Long.MAX_VALUE);
+      loader.cancelLoading();
+      link.close();
+      dataflow.close();
+    }
+  }
+
+  private void handleMessage(CoordinatorMessage message) {
+    switch (message.getBodyCase()) {
+      case LEADER_ANNOUNCEMENT -> sendHeartbeat();
+      case REJECTION -> {
+        stopWorker();
+        termination.completeExceptionally(new ConfigException(message.getRejection().getMessage()));
+      }
+      case CLUSTER_STATE -> applyClusterState(message.getClusterState());
+      case ATTEMPT_PLAN -> startAttempt(message.getAttemptPlan());
+      case TRIGGER_CHECKPOINT -> triggerCheckpoint(message.getTriggerCheckpoint());
+      case ABORT_CHECKPOINT -> abortCheckpoint(message.getAbortCheckpoint());
+      case PREFETCH -> startPrefetch(message.getPrefetch());
+      case BODY_NOT_SET -> {}
+    }
+  }
+
+  private void startAttempt(AttemptPlan plan) {
+    AttemptProgress previous = lifecycle.getProgress();
+    if (plan.getAttempt() <= previous.attempt) {
+      return;
+    }
+    Optional<Assignment> assignment =
+        AssignmentUpdates.applyUpdate(previous.attempt, previous.assignment, plan.getAssignment());
+    if (assignment.isEmpty()) {
+      link.reconnectToLeader();
+      return;
+    }
+    lifecycle.enterAttempt(plan, assignment.get());
+    AttemptProgress progress = lifecycle.getProgress();
+    uploader.cancelUploadsThrough(Long.MAX_VALUE);
+    dataflow.startAttempt(
+        new DataflowPlan(
+            progress.attempt,
+            progress.assignment,
+            progress.restoreCheckpointId,
+            plan.getInput(),
+            settings.recovery().inMemoryRollback()));
+    prefetchId = 0;
+    loader.startAttempt(progress.attempt, plan.getRestoreCheckpoint(), progress.ownedKeyGroups);
+    deathMonitor.startAttempt(progress);
+    jobLagMillis = 0;
+    publishLocationTable(Registry.getDefaultInstance());
+    requestHeartbeat();
+  }
+
+  private void applyClusterState(ClusterState state) {
+    if (state.getAttempt() != lifecycle.getProgress().attempt) {
+      return;
+    }
+    jobLagMillis = state.getJobLagMillis();
+    publishLag();
+    if (state.hasLeaseGrant()) {
+      LeaseGrant grant = state.getLeaseGrant();
+      serving.applyLeaseGrant(
+          state.getAttempt(), grant.getHeartbeatSequence(), grant.getDurationNanos());
+    }
+    if (state.getRegistry().getVersion() > registryVersion) {
+      publishLocationTable(state.getRegistry());
+    }
+    serving.recordLeaderContact();
+    if (state.getActivated()) {
+      deathMonitor.onAttemptActivated();
+    }
+    dataflow.completeCheckpoint(state.getCompletedCheckpointId());
+    drain.applyDrainState(state.getDrainState());
+  }
+
+  private void triggerCheckpoint(TriggerCheckpoint trigger) {
+    uploader.cancelUploadsThrough(trigger.getCheckpointId() - 1);
+    dataflow.triggerCheckpoint(
+        trigger.getAttempt(), trigger.getCheckpointId(), trigger.getBaseCheckpointId());
+  }
+
+  private void abortCheckpoint(AbortCheckpoint abort) {
+    uploader.cancelUploadsThrough(abort.getCheckpointId());
+    dataflow.abortCheckpoint(abort.getAttempt(), abort.getCheckpointId());
+  }
+
+  private void startPrefetch(Prefetch prefetch) {
+    prefetchId = prefetch.getPrefetchId();
+    loader.prefetchKeyGroups(
+        prefetch.getCheckpoint(), KeyGroupSets.decode(prefetch.getKeyGroups()));
+  }
+
+  private void publishLocationTable(Registry registry) {
+    AttemptProgress progress = lifecycle.getProgress();
+    registryVersion = registry.getVersion();
+    if (progress.assignment.getWorkersCount() > 0) {
+      serving.setLocationTable(
+          LocationTables.createTable(
+              link.getClusterId(), progress.attempt, progress.assignment, registry));
+    }
+  }
+
+  private void publishLag() {
+    serving.setLagMillis(Math.max(jobLagMillis, dataflow.getLagMillis()));
+  }
+
+  /** Sends one heartbeat for all changes of the current task. */
+  private void requestHeartbeat() {
+    if (!isHeartbeatRequested) {
+      isHeartbeatRequested = true;
+      scheduler.execute(this::sendHeartbeat);
+    }
+  }
+
+  private void sendHeartbeat() {
+    isHeartbeatRequested = false;
+    if (!isStopped) {
+      link.sendHeartbeat(createHeartbeat());
+      publishLag();
+    }
+    if (isStopped || !serving.hasRecentLeaderContact()) {
+      drain.applyDrainState(DrainState.DRAIN_STATE_BLOCKED);
+    }
+  }
+
+  private Heartbeat createHeartbeat() {
+    AttemptProgress progress = lifecycle.getProgress();
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder()
+            .setAttempt(progress.attempt)
+            .setPhase(progress.phase)
+            .setPhaseTimes(progress.phaseTimes)
+            .addAllWaitConditions(dataflow.getWaitConditions())
+            .setDrainRequested(drain.isRequested())
+            .setCheckpointRequested(dataflow.isCheckpointRequested())
+            .addAllDeadIncarnations(deathMonitor.findDeadIncarnations())
+            .setLagMillis(dataflow.getLagMillis());
+    if (progress.failure != null) {
+      heartbeat.setFailure(progress.failure);
+    }
+    if (progress.phase == WorkerPhase.WORKER_PHASE_RESTORING && !loader.getError().isEmpty()) {
+      heartbeat.addWaitConditions(
+          WaitCondition.newBuilder()
+              .setKind(WaitCondition.Kind.KIND_CHECKPOINT_UNREADABLE)
+              .setMessage(loader.getError()));
+    }
+    if (prefetchId != 0) {
+      heartbeat.setPrefetch(
+          PrefetchStatus.newBuilder()
+              .setPrefetchId(prefetchId)
+              .setCompleted(loader.isPrefetchComplete())
+              .setError(loader.getError()));
+    }
+    if (clock.getElapsedNanos() >= nextStatisticsNanos) {
+      nextStatisticsNanos = clock.getElapsedNanos() + STATISTICS_INTERVAL_NANOS;
+      heartbeat.setStatistics(metrics.sampleStatistics(progress.attempt));
+    }
+    return heartbeat.setSequence(lease.startRequest()).build();
+  }
+
+  /** Receives the progress of the current attempt; the dataflow reports no other. */
+  private final class ProgressListener implements DataflowListener {
+    @Override
+    public void onRolledBack(long attempt, List<BitSet> missingKeyGroups) {
+      lifecycle.finishRollback();
+      loader.restoreKeyGroups(missingKeyGroups);
+    }
+
+    @Override
+    public void onRestored(long attempt) {
+      lifecycle.finishRestore();
+      nextStatisticsNanos =
+          0; // The next acknowledgement must report the size of the restored state.
+      requestHeartbeat();
+    }
+
+    @Override
+    public void onSourcesPositioned(long attempt) {
+      lifecycle.finishSeek();
+    }
+
+    @Override
+    public void onCaughtUp(long attempt) {
+      publishLag();
+      lifecycle.finishCatchUp();
+      requestHeartbeat();
+    }
+
+    @Override
+    public void onSnapshot(WorkerSnapshot snapshot) {
+      uploader.uploadSnapshot(
+          snapshot,
+          ObjectNames.getObjectName(
+              link.getClusterId(),
+              snapshot.checkpointId(),
+              snapshot.attempt(),
+              settings.descriptor().getIncarnation()));
+    }
+
+    @Override
+    public void onFailure(long attempt, AttemptFailure failure) {
+      lifecycle.failAttempt(failure);
+      if (failure.getPeerIncarnation() != 0) {
+        deathMonitor.probeWorker(failure.getPeerIncarnation());
+      }
+      requestHeartbeat();
+    }
+  }
+}

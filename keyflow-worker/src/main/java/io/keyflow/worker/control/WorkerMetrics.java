@@ -1,0 +1,87 @@
+package io.keyflow.worker.control;
+
+import io.keyflow.protocol.control.WorkerStatistics;
+import io.keyflow.worker.dataflow.Dataflow;
+import io.keyflow.worker.serving.ServingState;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.function.Supplier;
+
+/**
+ * Samples the worker's statistics for heartbeats, and exposes the latest sample as meters.
+ *
+ * <p>Thread ownership: the control thread samples; any thread reads the meters.
+ */
+final class WorkerMetrics {
+  private static final String PREFIX = "keyflow.worker.";
+
+  private final MeterRegistry registry;
+  private final Dataflow dataflow;
+  private final ServingState serving;
+  private volatile WorkerStatistics sample = WorkerStatistics.getDefaultInstance();
+  private volatile long attempt;
+
+  WorkerMetrics(MeterRegistry registry, Dataflow dataflow, ServingState serving) {
+    this.registry = registry;
+    this.dataflow = dataflow;
+    this.serving = serving;
+    registerCounter(
+        "source.records",
+        "Records read from sources, replays included",
+        () -> sample.getSourceRecordCount());
+    registerCounter(
+        "processed.records",
+        "Records applied by keyed tasks, replays included",
+        () -> sample.getProcessedRecordCount());
+    registerCounter(
+        "processing.seconds",
+        "Time that keyed tasks spent on records",
+        () -> sample.getProcessingNanos() / 1e9);
+    registerGauge("attempt", "The worker's current attempt", () -> attempt);
+    registerGauge(
+        "serving",
+        "1 while the worker is caught up and holds a lease",
+        () -> serving.isReady() ? 1 : 0);
+    registerGauge(
+        "state.bytes", "Logical size of the worker's state", () -> sample.getStateBytes());
+    registerGauge("keys", "Keys that have state", () -> sample.getKeyCount());
+    registerGauge(
+        "buffered.bytes", "Records in shuffle and output buffers", () -> sample.getBufferedBytes());
+    registerGauge(
+        "source.lag.records",
+        "Unread records in the worker's partitions",
+        () -> sample.getSourceLagRecords());
+    registerGauge(
+        "lag.seconds", "The lag that query answers report", () -> serving.getLagMillis() / 1e3);
+    registerGauge(
+        "task.stall.seconds",
+        "Longest time that a task has spent in its current step",
+        () -> sample.getTaskStallMillis() / 1e3);
+  }
+
+  WorkerStatistics sampleStatistics(long currentAttempt) {
+    attempt = currentAttempt;
+    long refusedQueryCount = serving.getRefusedQueryCount();
+    sample =
+        dataflow.sampleStatistics().toBuilder()
+            .setQueryCount(serving.getAnsweredQueryCount() + refusedQueryCount)
+            .setRefusedQueryCount(refusedQueryCount)
+            .build();
+    return sample;
+  }
+
+  long getStateBytes() {
+    return sample.getStateBytes();
+  }
+
+  private void registerCounter(String name, String description, Supplier<Number> value) {
+    FunctionCounter.builder(PREFIX + name, this, _ -> value.get().doubleValue())
+        .description(description)
+        .register(registry);
+  }
+
+  private void registerGauge(String name, String description, Supplier<Number> value) {
+    Gauge.builder(PREFIX + name, value).description(description).register(registry);
+  }
+}

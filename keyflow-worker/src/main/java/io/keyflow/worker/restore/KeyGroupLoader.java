@@ -1,0 +1,286 @@
+package io.keyflow.worker.restore;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.checkpoint.CheckpointReader;
+import io.keyflow.protocol.control.CheckpointReference;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.dataflow.Dataflow;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Loads key groups from the checkpoint store in parallel: first those that the current attempt is
+ * missing, which it hands to the dataflow, then those that the leader asked it to prefetch.
+ *
+ * <p>Thread ownership: the control thread. Reads run on the blocking executor.
+ *
+ * <p>Invariants: an attempt receives only key groups of its restore checkpoint (R1). A failed read
+ * is reported and retried; no other checkpoint is tried instead (K5).
+ */
+public final class KeyGroupLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(KeyGroupLoader.class);
+  private static final int MAX_BATCH_KEY_GROUP_COUNT = 64;
+  private static final long MIN_RETRY_DELAY_MILLIS = 20;
+  private static final long MAX_RETRY_DELAY_MILLIS = 1000;
+
+  private final NodeEnvironment environment;
+  private final Scheduler scheduler;
+  private final CheckpointStore store;
+  private final Dataflow dataflow;
+  private final List<String> stageNames;
+  private final List<StageLoad> stages;
+  private final int parallelism;
+  private Runnable statusListener = () -> {};
+
+  private CheckpointReference checkpoint = CheckpointReference.getDefaultInstance();
+  private @Nullable CheckpointReader reader;
+  private boolean isOpeningCheckpoint;
+  private long attempt;
+  private boolean isAwaitingRollback;
+  private BitSet owned = new BitSet();
+  private BitSet expected = new BitSet();
+  private BitSet prefetched = new BitSet();
+  private boolean wasPrefetchComplete;
+  private int runningBatchCount;
+  private String error = "";
+  private boolean isRetryScheduled;
+  private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+
+  public KeyGroupLoader(
+      NodeEnvironment environment,
+      Scheduler scheduler,
+      CheckpointStore store,
+      Dataflow dataflow,
+      List<String> stageNames,
+      int parallelism) {
+    this.environment = environment;
+    this.scheduler = scheduler;
+    this.store = store;
+    this.dataflow = dataflow;
+    this.stageNames = stageNames;
+    this.stages = stageNames.stream().map(_ -> new StageLoad()).toList();
+    this.parallelism = parallelism;
+  }
+
+  /** Sets the callback for a change of {@link #isPrefetchComplete} or {@link #getError}. */
+  public void setStatusListener(Runnable listener) {
+    statusListener = listener;
+  }
+
+  /**
+   * Replaces the prefetch by the key groups that the attempt is certain to need, which load during
+   * the rollback.
+   */
+  public void startAttempt(
+      long newAttempt, CheckpointReference restoreCheckpoint, BitSet ownedKeyGroups) {
+    attempt = newAttempt;
+    BitSet heldByTasks = owned;
+    heldByTasks.andNot(expected);
+    stages.forEach(stage -> heldByTasks.andNot(stage.required));
+    owned = (BitSet) ownedKeyGroups.clone();
+    expected = (BitSet) ownedKeyGroups.clone();
+    expected.andNot(heldByTasks);
+    isAwaitingRollback = !owned.isEmpty();
+    prefetched = new BitSet();
+    stages.forEach(stage -> stage.required.clear());
+    selectCheckpoint(restoreCheckpoint);
+    advanceLoading();
+  }
+
+  /** Hands the current attempt's missing key groups to the dataflow as they become available. */
+  public void restoreKeyGroups(List<BitSet> missingKeyGroupsByStage) {
+    isAwaitingRollback = false;
+    expected = new BitSet();
+    for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
+      stages.get(stageIndex).required.or(missingKeyGroupsByStage.get(stageIndex));
+    }
+    advanceLoading();
+  }
+
+  /** Replaces the previous prefetch. Key groups that are in both are advanced, not read again. */
+  public void prefetchKeyGroups(CheckpointReference prefetchCheckpoint, BitSet keyGroups) {
+    // No checkpoint completes during a restore, so a request for another one is out of date.
+    if (!keyGroups.isEmpty() && !isRestoring()) {
+      selectCheckpoint(prefetchCheckpoint);
+    }
+    prefetched = keyGroups;
+    wasPrefetchComplete = false;
+    advanceLoading();
+  }
+
+  /** Frees everything that is loaded and starts no further read. */
+  public void cancelLoading() {
+    startAttempt(attempt, checkpoint, new BitSet());
+  }
+
+  public boolean isPrefetchComplete() {
+    return isLoaded(prefetched);
+  }
+
+  /** Returns the latest error of the unfinished loads, or an empty string. */
+  public String getError() {
+    return error;
+  }
+
+  private boolean isLoaded(BitSet keyGroups) {
+    return stages.stream().allMatch(stage -> stage.isUpToDate(keyGroups));
+  }
+
+  private boolean isRestoring() {
+    return isAwaitingRollback || hasRequiredKeyGroups();
+  }
+
+  private boolean hasRequiredKeyGroups() {
+    return stages.stream().anyMatch(stage -> !stage.required.isEmpty());
+  }
+
+  private void selectCheckpoint(CheckpointReference selected) {
+    if (!selected.equals(checkpoint)) {
+      checkpoint = selected;
+      reader = null;
+      stages.forEach(StageLoad::markOutdated);
+    }
+  }
+
+  private void advanceLoading() {
+    releaseKeyGroups();
+    boolean isPrefetchComplete = isPrefetchComplete();
+    if (isPrefetchComplete && !wasPrefetchComplete) {
+      statusListener.run();
+    }
+    wasPrefetchComplete = isPrefetchComplete;
+    if (isPrefetchComplete && isLoaded(expected) && !hasRequiredKeyGroups()) {
+      error = "";
+      reader = null;
+      retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+    } else if (!isRetryScheduled) {
+      if (reader == null) {
+        openCheckpoint();
+      } else {
+        startBatches(reader);
+      }
+    }
+  }
+
+  /** Passes finished key groups to the dataflow, and frees those that nothing needs. */
+  private void releaseKeyGroups() {
+    var retained = (BitSet) prefetched.clone();
+    retained.or(expected);
+    for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
+      List<LoadedKeyGroup> ready = stages.get(stageIndex).takeRequired();
+      if (!ready.isEmpty()) {
+        dataflow.adoptKeyGroups(
+            attempt, stageIndex, ready.stream().map(LoadedKeyGroup::state).toList());
+      }
+      List<LoadedKeyGroup> unneeded = stages.get(stageIndex).takeUnneeded(retained);
+      if (!unneeded.isEmpty()) {
+        environment
+            .getBlockingExecutor()
+            .execute(() -> unneeded.forEach(loaded -> loaded.state().close()));
+      }
+    }
+  }
+
+  private void openCheckpoint() {
+    if (isOpeningCheckpoint) {
+      return;
+    }
+    isOpeningCheckpoint = true;
+    CheckpointReference opened = checkpoint;
+    environment.callBlocking(
+        () ->
+            CheckpointReader.openCheckpoint(
+                store, opened.getManifestName(), opened.getCheckpointId()),
+        scheduler,
+        result -> {
+          isOpeningCheckpoint = false;
+          reader = opened.equals(checkpoint) ? result : null;
+          advanceLoading();
+        },
+        failure -> {
+          isOpeningCheckpoint = false;
+          scheduleRetry(opened.getCheckpointId(), failure);
+        });
+  }
+
+  private void startBatches(CheckpointReader source) {
+    for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
+      startStageBatches(source, stageIndex, stages.get(stageIndex).required);
+      startStageBatches(source, stageIndex, expected);
+    }
+    for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
+      startStageBatches(source, stageIndex, prefetched);
+    }
+  }
+
+  private void startStageBatches(CheckpointReader source, int stageIndex, BitSet candidates) {
+    StageLoad stage = stages.get(stageIndex);
+    while (runningBatchCount < parallelism) {
+      BitSet keyGroups = stage.startBatch(candidates, MAX_BATCH_KEY_GROUP_COUNT);
+      if (keyGroups.isEmpty()) {
+        return;
+      }
+      runningBatchCount++;
+      var batch =
+          new LoadBatch(
+              source, stageNames.get(stageIndex), keyGroups, stage.takeKeyGroups(keyGroups));
+      environment.callBlocking(
+          () -> batch.loadKeyGroups(createKeyGroupFactory(source, stageIndex)),
+          scheduler,
+          results -> finishBatch(stage, keyGroups, results),
+          failure -> {
+            scheduleRetry(source.getManifest().getCheckpointId(), failure);
+            finishBatch(stage, keyGroups, List.of());
+          });
+    }
+  }
+
+  /**
+   * Key groups of a stage that the checkpoint has are converted from its schema; those of a new
+   * stage are empty.
+   */
+  private IntFunction<DetachedKeyGroup> createKeyGroupFactory(
+      CheckpointReader source, int stageIndex) {
+    for (StageSchema stored :
+        JobSchema.fromBytes(source.getManifest().getJob().getSchema().toByteArray()).stages()) {
+      if (stored.name().equals(stageNames.get(stageIndex))) {
+        return dataflow.planRestore(stageIndex, stored);
+      }
+    }
+    return keyGroup -> dataflow.createDetachedKeyGroup(stageIndex, keyGroup);
+  }
+
+  private void finishBatch(StageLoad stage, BitSet keyGroups, List<LoadedKeyGroup> results) {
+    runningBatchCount--;
+    stage.finishBatch(keyGroups, results, checkpoint.getCheckpointId());
+    advanceLoading();
+  }
+
+  private void scheduleRetry(long checkpointId, Exception failure) {
+    boolean isFirstError = error.isEmpty();
+    error = "Cannot read checkpoint %d: %s".formatted(checkpointId, failure);
+    if (isFirstError) {
+      LOG.warn("{}. Retrying until the read succeeds", error);
+      statusListener.run();
+    }
+    if (!isRetryScheduled) {
+      isRetryScheduled = true;
+      scheduler.schedule(
+          Duration.ofMillis(retryDelayMillis),
+          () -> {
+            isRetryScheduled = false;
+            advanceLoading();
+          });
+      retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,11 @@
+package io.keyflow.worker.restore;
+
+import io.keyflow.state.DetachedKeyGroup;
+
+/**
+ * A detached key group and the position in its chain of blocks.
+ *
+ * @param checkpointId the checkpoint whose state it holds
+ * @param lastObjectName the object of the last block applied; empty if there was none
+ */
+record LoadedKeyGroup(DetachedKeyGroup state, long checkpointId, String lastObjectName) {}

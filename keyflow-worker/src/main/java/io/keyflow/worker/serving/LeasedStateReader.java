@@ -1,0 +1,70 @@
+package io.keyflow.worker.serving;
+
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.operators.ViewReader;
+import io.keyflow.query.backend.ReadResult;
+import io.keyflow.query.backend.StateReader;
+import io.keyflow.worker.dataflow.Dataflow;
+import io.keyflow.worker.serving.ServingState.Ownership;
+import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Reads a view in the order of invariant L4: the serving attempt, the value, then the lease and the
+ * attempt again. A pause at any point can delay or refuse an answer, but not make a deposed owner
+ * give one.
+ *
+ * <p>Thread ownership: one query thread.
+ */
+final class LeasedStateReader implements StateReader {
+  private record ViewRoute(int indexInStage, List<ViewReader> readersByTask) {}
+
+  private final ServingState serving;
+  private final List<ViewRoute> routesByView = new ArrayList<>();
+
+  LeasedStateReader(JobGraph graph, Dataflow dataflow, ServingState serving) {
+    this.serving = serving;
+    for (int stageIndex = 0; stageIndex < graph.stages().size(); stageIndex++) {
+      List<ViewReader> readers = new ArrayList<>();
+      for (int taskIndex = 0; taskIndex < dataflow.getKeyedTaskCount(); taskIndex++) {
+        readers.add(dataflow.createViewReader(stageIndex, taskIndex));
+      }
+      for (int index = 0; index < graph.stages().get(stageIndex).views().size(); index++) {
+        routesByView.add(new ViewRoute(index, readers));
+      }
+    }
+  }
+
+  @Override
+  public boolean read(int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result) {
+    boolean answered = readIfOwner(routesByView.get(viewIndex), keyGroup, key, keyLength, result);
+    serving.countQuery(answered);
+    return answered;
+  }
+
+  private boolean readIfOwner(
+      ViewRoute route, int keyGroup, byte[] key, int keyLength, ReadResult result) {
+    Ownership ownership = serving.getOwnership();
+    if (!ownership.keyGroups().get(keyGroup)) {
+      return false;
+    }
+    ViewReader reader = route.readersByTask.get(keyGroup % route.readersByTask.size());
+    switch (reader.readView(route.indexInStage, keyGroup, key, 0, keyLength)) {
+      case FOUND ->
+          result.setValue(
+              ownership.attempt(),
+              reader.getVersion(),
+              serving.getLagMillis(),
+              reader.getJsonArray(),
+              reader.getJsonLength());
+      case ABSENT ->
+          result.setAbsent(ownership.attempt(), reader.getVersion(), serving.getLagMillis());
+      case NOT_OWNED, BUSY -> {
+        return false;
+      }
+    }
+    VarHandle.acquireFence(); // Orders the reads of the value before the check.
+    return serving.isStillServing(ownership.attempt());
+  }
+}

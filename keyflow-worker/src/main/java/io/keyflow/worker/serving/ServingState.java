@@ -1,0 +1,127 @@
+package io.keyflow.worker.serving;
+
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.routing.LocationTable;
+import io.keyflow.worker.lease.OwnershipLease;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the control thread publishes to query threads: the served key groups, the location table and
+ * the lag.
+ *
+ * <p>Thread ownership: only the control thread changes it; any thread may call the getters.
+ */
+public final class ServingState {
+  /** The key groups that hold caught-up state of {@code attempt}. The set is never modified. */
+  record Ownership(long attempt, BitSet keyGroups) {}
+
+  private static final Ownership NOT_SERVING = new Ownership(-1, new BitSet());
+
+  private final Clock clock;
+  private final OwnershipLease lease;
+  private final long leaderTimeoutNanos;
+  private final LongAdder answeredQueryCount = new LongAdder();
+  private final LongAdder refusedQueryCount = new LongAdder();
+  private volatile Ownership ownership = NOT_SERVING;
+  private volatile @Nullable LocationTable locationTable;
+  private volatile long leaderDeadlineNanos;
+  private volatile long lagMillis;
+  private volatile Runnable statusListener = () -> {};
+
+  public ServingState(Clock clock, OwnershipLease lease, Duration leaderTimeout) {
+    this.clock = clock;
+    this.lease = lease;
+    this.leaderTimeoutNanos = leaderTimeout.toNanos();
+  }
+
+  /** Sets the callback for a new table, for a change of attempt and for becoming ready. */
+  public void setStatusListener(Runnable listener) {
+    statusListener = listener;
+  }
+
+  /**
+   * Answers for {@code keyGroups} whenever the lease of {@code attempt} is held. Call it after
+   * catch-up (R2).
+   */
+  public void startServing(long attempt, BitSet keyGroups) {
+    ownership = new Ownership(attempt, (BitSet) keyGroups.clone());
+    statusListener.run();
+  }
+
+  /** Refuses all queries, including those in progress. Call it before any state rolls back (L4). */
+  public void stopServing() {
+    ownership = NOT_SERVING;
+    statusListener.run();
+  }
+
+  /** Extends the lease; see {@link OwnershipLease#applyGrant}. */
+  public void applyLeaseGrant(long attempt, long sequence, long durationNanos) {
+    boolean wasReady = isReady();
+    lease.applyGrant(attempt, sequence, durationNanos);
+    if (!wasReady && isReady()) {
+      statusListener.run();
+    }
+  }
+
+  public void setLocationTable(LocationTable table) {
+    locationTable = table;
+    statusListener.run();
+  }
+
+  /** Records that the leader has just confirmed the attempt of the location table. */
+  public void recordLeaderContact() {
+    boolean hadContact = hasRecentLeaderContact();
+    leaderDeadlineNanos = clock.getElapsedNanos() + leaderTimeoutNanos;
+    if (!hadContact) {
+      statusListener.run();
+    }
+  }
+
+  public void setLagMillis(long lagMillis) {
+    this.lagMillis = lagMillis;
+  }
+
+  public long getLagMillis() {
+    return lagMillis;
+  }
+
+  public boolean hasRecentLeaderContact() {
+    return clock.getElapsedNanos() < leaderDeadlineNanos;
+  }
+
+  public boolean isReady() {
+    return lease.isHeld(ownership.attempt);
+  }
+
+  public long getAnsweredQueryCount() {
+    return answeredQueryCount.sum();
+  }
+
+  /** Returns the number of queries that were refused or redirected. */
+  public long getRefusedQueryCount() {
+    return refusedQueryCount.sum();
+  }
+
+  @Nullable LocationTable getLocationTable() {
+    return locationTable;
+  }
+
+  Ownership getOwnership() {
+    return ownership;
+  }
+
+  /**
+   * Returns whether a value that the caller has just read as the owner in {@code attempt} may be
+   * sent (L4).
+   */
+  boolean isStillServing(long attempt) {
+    return lease.isHeld(attempt) && ownership.attempt == attempt;
+  }
+
+  void countQuery(boolean answered) {
+    (answered ? answeredQueryCount : refusedQueryCount).increment();
+  }
+}

@@ -1,0 +1,176 @@
+package io.keyflow.worker.upload;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.control.CheckpointDecline;
+import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.worker.dataflow.WorkerSnapshot;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Uploads snapshots in the background, and acknowledges each once it is durable (C2). A storage
+ * error declines the checkpoint and has no other effect.
+ *
+ * <p>Thread ownership: the control thread.
+ *
+ * <p>Invariant: at most two snapshots are held, one uploading and one waiting, however slow the
+ * store is.
+ */
+public final class SnapshotUploader {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotUploader.class);
+
+  private final NodeEnvironment environment;
+  private final Executor controlExecutor;
+  private final CheckpointStore store;
+  private final JobGraph graph;
+  private final LongSupplier stateBytes;
+  private final Consumer<WorkerMessage> leader;
+  private final Timer uploadTimer;
+  private final Counter uploadedBytes;
+  private final Counter failureCount;
+  private @Nullable SnapshotUpload running;
+  private @Nullable SnapshotUpload waiting;
+
+  public SnapshotUploader(
+      NodeEnvironment environment,
+      Executor controlExecutor,
+      CheckpointStore store,
+      JobGraph graph,
+      LongSupplier stateBytes,
+      Consumer<WorkerMessage> leader) {
+    this.environment = environment;
+    this.controlExecutor = controlExecutor;
+    this.store = store;
+    this.graph = graph;
+    this.stateBytes = stateBytes;
+    this.leader = leader;
+    MeterRegistry meters = environment.getMeterRegistry();
+    uploadTimer =
+        Timer.builder("keyflow.worker.checkpoint.upload")
+            .description("Time to compress and write a checkpoint object")
+            .register(meters);
+    uploadedBytes =
+        Counter.builder("keyflow.worker.checkpoint.uploaded")
+            .baseUnit("bytes")
+            .description("Size of the checkpoint objects written")
+            .register(meters);
+    failureCount =
+        Counter.builder("keyflow.worker.checkpoint.upload.failures")
+            .description("Checkpoints declined after a storage error")
+            .register(meters);
+  }
+
+  /** Takes ownership of {@code snapshot}. It supersedes every earlier one. */
+  public void uploadSnapshot(WorkerSnapshot snapshot, String objectName) {
+    cancelUploadsThrough(Long.MAX_VALUE);
+    waiting = new SnapshotUpload(snapshot, objectName);
+    startNextUpload();
+  }
+
+  /** Abandons the snapshots of all checkpoints up to and including {@code checkpointId}. */
+  public void cancelUploadsThrough(long checkpointId) {
+    if (running != null && running.snapshot.checkpointId() <= checkpointId) {
+      running.cancel();
+    }
+    if (waiting != null && waiting.snapshot.checkpointId() <= checkpointId) {
+      environment.getBlockingExecutor().execute(waiting.snapshot::close);
+      waiting = null;
+    }
+  }
+
+  private void startNextUpload() {
+    SnapshotUpload upload = waiting;
+    if (running != null || upload == null) {
+      return;
+    }
+    running = upload;
+    waiting = null;
+    long startNanos = environment.getClock().getElapsedNanos();
+    environment.callBlocking(
+        () -> upload.writeObject(store, graph),
+        controlExecutor,
+        object ->
+            finishUpload(upload, () -> acknowledgeCheckpoint(upload.snapshot, object, startNanos)),
+        failure -> finishUpload(upload, () -> declineCheckpoint(upload.snapshot, failure)));
+  }
+
+  private void finishUpload(SnapshotUpload upload, Runnable reportOutcome) {
+    running = null;
+    if (!upload.isCancelled()) {
+      reportOutcome.run();
+    }
+    startNextUpload();
+  }
+
+  private void acknowledgeCheckpoint(
+      WorkerSnapshot snapshot, Optional<CheckpointObject> object, long startNanos) {
+    long uploadNanos = environment.getClock().getElapsedNanos() - startNanos;
+    CheckpointAcknowledgement.Builder acknowledgement =
+        CheckpointAcknowledgement.newBuilder()
+            .setAttempt(snapshot.attempt())
+            .setCheckpointId(snapshot.checkpointId())
+            .setInput(snapshot.input())
+            .setStateBytes(stateBytes.getAsLong())
+            .setRejectedRecordCount(snapshot.countRejectedRecords())
+            .setAlignmentMicros(NANOSECONDS.toMicros(snapshot.alignmentNanos()))
+            .setSnapshotMicros(NANOSECONDS.toMicros(snapshot.snapshotNanos()))
+            .setUploadMicros(NANOSECONDS.toMicros(uploadNanos));
+    object.ifPresent(acknowledgement::setObject);
+    long sizeBytes = acknowledgement.getObject().getSizeBytes();
+    uploadTimer.record(uploadNanos, NANOSECONDS);
+    uploadedBytes.increment((double) sizeBytes);
+    environment
+        .getEventLog()
+        .recordEvent(
+            "checkpoint_acknowledged",
+            Map.of(
+                "attempt", snapshot.attempt(),
+                "checkpoint_id", snapshot.checkpointId(),
+                "base_checkpoint_id", snapshot.baseCheckpointId(),
+                "object_name", acknowledgement.getObject().getName(),
+                "size_bytes", sizeBytes));
+    leader.accept(WorkerMessage.newBuilder().setCheckpointAcknowledgement(acknowledgement).build());
+  }
+
+  private void declineCheckpoint(WorkerSnapshot snapshot, Exception failure) {
+    String message =
+        "Cannot write checkpoint %d to checkpoint.uri: %s"
+            .formatted(snapshot.checkpointId(), failure);
+    LOG.warn("{}", message);
+    failureCount.increment();
+    environment
+        .getEventLog()
+        .recordEvent(
+            "checkpoint_declined",
+            Map.of(
+                "attempt",
+                snapshot.attempt(),
+                "checkpoint_id",
+                snapshot.checkpointId(),
+                "cause",
+                message));
+    leader.accept(
+        WorkerMessage.newBuilder()
+            .setCheckpointDecline(
+                CheckpointDecline.newBuilder()
+                    .setAttempt(snapshot.attempt())
+                    .setCheckpointId(snapshot.checkpointId())
+                    .setMessage(message))
+            .build());
+  }
+}

@@ -1,0 +1,149 @@
+package io.keyflow.worker.control;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.operators.ViewReader;
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.control.WorkerStatistics;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.dataflow.Dataflow;
+import io.keyflow.worker.dataflow.DataflowPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
+/** Records the control plane's calls. A key group's state is the concatenation of its blocks. */
+final class FakeDataflow implements Dataflow {
+  final List<DataflowPlan> plans = new ArrayList<>();
+  final Map<Integer, String> adoptedStates = new TreeMap<>();
+  int detachedKeyGroupCount;
+  ViewReader.Result readResult = ViewReader.Result.FOUND;
+  Runnable duringRead = () -> {};
+  Runnable duringRollback = () -> {};
+
+  @Override
+  public void startAttempt(DataflowPlan plan) {
+    plans.add(plan);
+    duringRollback.run();
+  }
+
+  @Override
+  public void adoptKeyGroups(long attempt, int stageIndex, List<DetachedKeyGroup> keyGroups) {
+    for (DetachedKeyGroup keyGroup : keyGroups) {
+      adoptedStates.put(keyGroup.getKeyGroup(), ((TextKeyGroup) keyGroup).state);
+      detachedKeyGroupCount--;
+    }
+  }
+
+  @Override
+  public DetachedKeyGroup createDetachedKeyGroup(int stageIndex, int keyGroup) {
+    detachedKeyGroupCount++;
+    return new TextKeyGroup(keyGroup);
+  }
+
+  @Override
+  public ViewReader createViewReader(int stageIndex, int taskIndex) {
+    return new ViewReader() {
+      @Override
+      public Result readView(
+          int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength) {
+        duringRead.run();
+        return readResult;
+      }
+
+      @Override
+      public long getVersion() {
+        return 1;
+      }
+
+      @Override
+      public byte[] getJsonArray() {
+        return new byte[] {'1'};
+      }
+
+      @Override
+      public int getJsonLength() {
+        return 1;
+      }
+    };
+  }
+
+  @Override
+  public IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema) {
+    return keyGroup -> createDetachedKeyGroup(stageIndex, keyGroup);
+  }
+
+  @Override
+  public void triggerCheckpoint(long attempt, long checkpointId, long baseCheckpointId) {}
+
+  @Override
+  public void abortCheckpoint(long attempt, long checkpointId) {}
+
+  @Override
+  public void completeCheckpoint(long checkpointId) {}
+
+  @Override
+  public int getKeyedTaskCount() {
+    return 1;
+  }
+
+  @Override
+  public int getSourceTaskCount() {
+    return 1;
+  }
+
+  @Override
+  public long getLagMillis() {
+    return 5;
+  }
+
+  @Override
+  public List<WaitCondition> getWaitConditions() {
+    return List.of();
+  }
+
+  @Override
+  public boolean isCheckpointRequested() {
+    return false;
+  }
+
+  @Override
+  public WorkerStatistics sampleStatistics() {
+    return WorkerStatistics.getDefaultInstance();
+  }
+
+  @Override
+  public void close() {}
+
+  private final class TextKeyGroup implements DetachedKeyGroup {
+    private final int keyGroup;
+    private String state = "";
+
+    TextKeyGroup(int keyGroup) {
+      this.keyGroup = keyGroup;
+    }
+
+    @Override
+    public int getKeyGroup() {
+      return keyGroup;
+    }
+
+    @Override
+    public void applyBlock(long checkpointId, byte[] block, int offset, int length) {
+      state += new String(block, offset, length, UTF_8);
+    }
+
+    @Override
+    public long getSizeBytes() {
+      return state.length();
+    }
+
+    @Override
+    public void close() {
+      detachedKeyGroupCount--;
+    }
+  }
+}

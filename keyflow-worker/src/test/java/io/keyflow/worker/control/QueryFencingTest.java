@@ -1,0 +1,160 @@
+package io.keyflow.worker.control;
+
+import static io.keyflow.worker.control.WorkerFixture.LEASE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.operators.ViewReader;
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.ClusterState;
+import io.keyflow.protocol.control.Heartbeat;
+import io.keyflow.protocol.control.WorkerPhase;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class QueryFencingTest {
+  private final WorkerFixture worker = new WorkerFixture();
+
+  @Test
+  void answersOnlyForOwnedKeyGroupsWithTheAttemptAndTheJobLag() {
+    worker.startServing(3);
+    worker.sendClusterState(ClusterState.newBuilder().setAttempt(3).setJobLagMillis(40));
+
+    assertThat(worker.answersQuery(1)).isFalse();
+    assertThat(worker.answersQuery(0)).isTrue();
+    assertThat(worker.readResult.getAttempt()).isEqualTo(3);
+    assertThat(worker.readResult.getLagMillis()).isEqualTo(40);
+  }
+
+  /** L1. */
+  @Test
+  void countsTheLeaseFromTheRequest() {
+    worker.sendFromLeader(worker.createPlan(1, 0, 0));
+    worker.finishCatchUp(1);
+    Heartbeat request = worker.getLastHeartbeat();
+
+    worker.environment.pauseProcess(LEASE.timeout().minusNanos(1));
+    worker.grantLease(request);
+    assertThat(worker.answersQuery(0)).isTrue();
+
+    worker.environment.pauseProcess(Duration.ofNanos(1));
+    assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  /** L2 and L3. */
+  @Test
+  void ignoresGrantsForRequestsOfAReleasedAttempt() {
+    worker.startServing(1);
+    Heartbeat oldRequest = worker.getLastHeartbeat();
+    worker.sendFromLeader(worker.createPlan(2, 0, 0));
+    worker.finishCatchUp(2);
+
+    worker.grantLease(oldRequest);
+    worker.grantLease(oldRequest.toBuilder().setAttempt(2).build());
+
+    assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  /** L4. */
+  @Test
+  void refusesWhenTheLeaseExpiresDuringTheRead() {
+    worker.startServing(1);
+    worker.dataflow.duringRead = () -> worker.environment.pauseProcess(LEASE.timeout());
+
+    assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  /** L4. */
+  @Test
+  void refusesWhenAWholeRecoveryHappensDuringTheRead() {
+    worker.startServing(1);
+    worker.dataflow.duringRead = () -> worker.startServing(2);
+
+    assertThat(worker.answersQuery(0)).isFalse();
+    assertThat(worker.controller.getQueryBackend().isReady()).isTrue();
+  }
+
+  /** L4 and K2. */
+  @Test
+  void stopsServingBeforeTheOnlyRollbackOfAnAttempt() {
+    worker.startServing(1);
+    List<Boolean> answersDuringRollback = new ArrayList<>();
+    worker.dataflow.duringRollback = () -> answersDuringRollback.add(worker.answersQuery(0));
+
+    worker.sendFromLeader(worker.createPlan(2, 0, 0));
+    worker.sendFromLeader(worker.createPlan(2, 0, 0));
+
+    assertThat(answersDuringRollback).containsExactly(false);
+  }
+
+  /** L6. */
+  @Test
+  void renewsAnExpiredLeaseAndNotifiesWaitingClients() {
+    worker.startServing(1);
+    worker.environment.pauseProcess(LEASE.timeout());
+    assertThat(worker.answersQuery(0)).isFalse();
+    worker.statusChangeCount = 0;
+
+    worker.grantLease(worker.getLastHeartbeat());
+
+    assertThat(worker.answersQuery(0)).isTrue();
+    assertThat(worker.statusChangeCount).isPositive();
+  }
+
+  /** R2. */
+  @Test
+  void refusesUntilCaughtUpDespiteALease() {
+    worker.sendFromLeader(worker.createPlan(1, 0, 0));
+    worker.getListener().onRestored(1);
+    worker.grantLease(worker.getLastHeartbeat());
+    assertThat(worker.answersQuery(0)).isFalse();
+
+    worker.getListener().onCaughtUp(1);
+
+    assertThat(worker.answersQuery(0)).isTrue();
+    assertThat(worker.getLastHeartbeat().getPhase()).isEqualTo(WorkerPhase.WORKER_PHASE_CAUGHT_UP);
+  }
+
+  /** Q1. */
+  @Test
+  void reportsAnAbsentKeyOnlyFromAKeyGroupThatItHolds() {
+    worker.startServing(1);
+
+    worker.dataflow.readResult = ViewReader.Result.NOT_OWNED;
+    assertThat(worker.answersQuery(0)).isFalse();
+
+    worker.dataflow.readResult = ViewReader.Result.ABSENT;
+    assertThat(worker.answersQuery(0)).isTrue();
+    assertThat(worker.readResult.isPresent()).isFalse();
+  }
+
+  @Test
+  void refusesAfterAFailureOfUserCode() {
+    worker.startServing(1);
+
+    worker
+        .getListener()
+        .onFailure(
+            1,
+            AttemptFailure.newBuilder()
+                .setKind(AttemptFailure.Kind.KIND_USER_CODE)
+                .setMessage("cause")
+                .build());
+
+    assertThat(worker.answersQuery(0)).isFalse();
+    assertThat(worker.getLastHeartbeat().getFailure().getMessage()).isEqualTo("cause");
+  }
+
+  @Test
+  void neverAnswersAfterTermination() {
+    worker.startServing(1);
+
+    worker.controller.requestStop();
+    worker.environment.runAllTasks();
+    worker.startServing(2);
+
+    assertThat(worker.controller.getTermination()).isCompleted();
+    assertThat(worker.answersQuery(0)).isFalse();
+  }
+}

@@ -1,0 +1,219 @@
+package io.keyflow.worker.control;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.function.TimerFunction;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.View;
+import io.keyflow.checkpoint.InMemoryCheckpointStore;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.config.LeaseConfig;
+import io.keyflow.protocol.config.RecoveryConfig;
+import io.keyflow.protocol.config.Settings;
+import io.keyflow.protocol.control.AssignmentUpdate;
+import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.CheckpointReference;
+import io.keyflow.protocol.control.ClusterState;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.Heartbeat;
+import io.keyflow.protocol.control.LeaderAnnouncement;
+import io.keyflow.protocol.control.LeaseGrant;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.testing.FakeConnection;
+import io.keyflow.protocol.testing.ManualEnvironment;
+import io.keyflow.protocol.transport.NodeAddress;
+import io.keyflow.query.backend.ReadResult;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.worker.dataflow.DataflowListener;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A production control plane, with the test in the roles of the coordinators and the dataflow. */
+final class WorkerFixture {
+  static final long INCARNATION = 11;
+  static final long PEER_INCARNATION = 22;
+  static final LeaseConfig LEASE = Settings.bind(LeaseConfig.class, Map.of());
+  private static final List<NodeAddress> COORDINATORS =
+      IntStream.range(0, 3)
+          .mapToObj(index -> new NodeAddress("coordinator-" + index, 7000))
+          .toList();
+
+  final ManualEnvironment environment = new ManualEnvironment();
+  final InMemoryCheckpointStore store = new InMemoryCheckpointStore();
+  final FakeDataflow dataflow = new FakeDataflow();
+  final Set<Long> deadIncarnations = new HashSet<>();
+  final ReadResult readResult = new ReadResult();
+  final WorkerController controller;
+  int statusChangeCount;
+  private final List<WorkerMessage> leaderMessages = new ArrayList<>();
+  private @Nullable DataflowListener listener;
+  private int leaderIndex;
+  private long term;
+
+  WorkerFixture() {
+    var settings =
+        new ControlSettings(
+            createDescriptor(INCARNATION),
+            "fingerprint",
+            COORDINATORS,
+            LEASE,
+            Settings.bind(RecoveryConfig.class, Map.of()),
+            2);
+    var view = new View<>("view", Codecs.of(String.class), _ -> "");
+    var stage =
+        new StageNode<String>(
+            "stage",
+            List.of(),
+            new TimerFunction<>() {},
+            List.of(),
+            List.of(view),
+            null,
+            List.of());
+    controller =
+        new WorkerController(
+            environment,
+            settings,
+            new JobGraph(List.of(), List.of(stage), List.of()),
+            store,
+            deadIncarnations::contains,
+            (_, dataflowListener) -> {
+              listener = dataflowListener;
+              return dataflow;
+            });
+    controller.joinCluster(() -> statusChangeCount++);
+    environment.runAllTasks();
+    electLeader(0);
+  }
+
+  static BitSet createKeyGroups(int... keyGroups) {
+    var set = new BitSet();
+    IntStream.of(keyGroups).forEach(set::set);
+    return set;
+  }
+
+  static CheckpointReference createReference(long checkpointId) {
+    return CheckpointReference.newBuilder()
+        .setCheckpointId(checkpointId)
+        .setManifestName("manifest-" + checkpointId)
+        .build();
+  }
+
+  DataflowListener getListener() {
+    return requireNonNull(listener);
+  }
+
+  FakeConnection getConnection(int coordinatorIndex) {
+    return environment.getConnection(COORDINATORS.get(coordinatorIndex).getInternalEndpoint());
+  }
+
+  void electLeader(int coordinatorIndex) {
+    leaderIndex = coordinatorIndex;
+    term++;
+    sendFromLeader(
+        CoordinatorMessage.newBuilder()
+            .setLeaderAnnouncement(LeaderAnnouncement.newBuilder().setClusterId("cluster")));
+  }
+
+  void sendFromLeader(CoordinatorMessage.Builder message) {
+    getConnection(leaderIndex).deliverMessage(message.setTerm(term).build());
+    environment.runSchedulerTasks();
+  }
+
+  /**
+   * Returns a plan in which a peer on the same machine owns all but {@code keyGroups}. Without any,
+   * the worker is no member.
+   */
+  CoordinatorMessage.Builder createPlan(long attempt, long checkpointId, int... keyGroups) {
+    BitSet peerKeyGroups = createKeyGroups(keyGroups);
+    peerKeyGroups.flip(0, KeyGroups.COUNT);
+    AssignmentUpdate.Builder assignment =
+        AssignmentUpdate.newBuilder()
+            .addChangedWorkers(createAssignment(PEER_INCARNATION, peerKeyGroups));
+    if (keyGroups.length > 0) {
+      assignment.addChangedWorkers(createAssignment(INCARNATION, createKeyGroups(keyGroups)));
+    }
+    return CoordinatorMessage.newBuilder()
+        .setAttemptPlan(
+            AttemptPlan.newBuilder()
+                .setAttempt(attempt)
+                .setAssignment(assignment)
+                .setRestoreCheckpoint(createReference(checkpointId)));
+  }
+
+  /** Makes the worker the caught-up, leased owner of key group 0. */
+  void startServing(long attempt) {
+    sendFromLeader(createPlan(attempt, 0, 0));
+    finishCatchUp(attempt);
+    grantLease(getLastHeartbeat());
+  }
+
+  void finishCatchUp(long attempt) {
+    getListener().onRolledBack(attempt, List.of(new BitSet()));
+    getListener().onRestored(attempt);
+    getListener().onCaughtUp(attempt);
+  }
+
+  void grantLease(Heartbeat request) {
+    sendClusterState(
+        ClusterState.newBuilder()
+            .setAttempt(request.getAttempt())
+            .setActivated(true)
+            .setLeaseGrant(
+                LeaseGrant.newBuilder()
+                    .setHeartbeatSequence(request.getSequence())
+                    .setDurationNanos(LEASE.timeout().toNanos())));
+  }
+
+  void sendClusterState(ClusterState.Builder state) {
+    sendFromLeader(CoordinatorMessage.newBuilder().setClusterState(state));
+  }
+
+  /** Returns everything that the worker has sent to leaders. */
+  List<WorkerMessage> getLeaderMessages() {
+    environment.runSchedulerTasks();
+    leaderMessages.addAll(getConnection(leaderIndex).takeSentMessages(WorkerMessage.parser()));
+    return leaderMessages;
+  }
+
+  Heartbeat getLastHeartbeat() {
+    return getLeaderMessages().stream()
+        .filter(WorkerMessage::hasHeartbeat)
+        .toList()
+        .getLast()
+        .getHeartbeat();
+  }
+
+  boolean answersQuery(int keyGroup) {
+    return controller
+        .getQueryBackend()
+        .createReader()
+        .read(0, keyGroup, new byte[1], 1, readResult);
+  }
+
+  private static WorkerAssignment createAssignment(long incarnation, BitSet keyGroups) {
+    return WorkerAssignment.newBuilder()
+        .setWorker(createDescriptor(incarnation))
+        .setKeyGroups(KeyGroupSets.encode(keyGroups))
+        .build();
+  }
+
+  private static WorkerDescriptor createDescriptor(long incarnation) {
+    return WorkerDescriptor.newBuilder()
+        .setIncarnation(incarnation)
+        .setName("worker-" + incarnation)
+        .setHost("worker-" + incarnation)
+        .setPort(7000)
+        .setMachine("machine")
+        .build();
+  }
+}

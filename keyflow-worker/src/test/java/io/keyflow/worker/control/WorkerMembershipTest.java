@@ -1,0 +1,163 @@
+package io.keyflow.worker.control;
+
+import static io.keyflow.worker.control.WorkerFixture.LEASE;
+import static io.keyflow.worker.control.WorkerFixture.PEER_INCARNATION;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.ClusterState;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.DrainState;
+import io.keyflow.protocol.control.Rejection;
+import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.testing.FakeConnection;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class WorkerMembershipTest {
+  private final WorkerFixture worker = new WorkerFixture();
+
+  @Test
+  void keepsItsLeaseWhenTheLeaderIsPausedAndReplaced() {
+    worker.startServing(1);
+    worker.environment.advanceTime(Duration.ofMillis(1900));
+    worker.getConnection(1).takeSentMessages(WorkerMessage.parser());
+
+    worker.electLeader(1);
+    worker.grantLease(worker.getLastHeartbeat());
+    worker.environment.advanceTime(Duration.ofMillis(1900));
+
+    assertThat(worker.answersQuery(0)).isTrue();
+    assertThat(worker.dataflow.plans).hasSize(1);
+  }
+
+  @Test
+  void ignoresCommandsOfALowerTerm() {
+    worker.startServing(1);
+    worker.electLeader(1);
+
+    worker.getConnection(0).deliverMessage(worker.createPlan(2, 0).setTerm(1).build());
+
+    assertThat(worker.answersQuery(0)).isTrue();
+  }
+
+  @Test
+  void sendsHeartbeatsToFollowersOnlyWhileTheLeaderIsSilent() {
+    worker.environment.advanceTime(LEASE.renewalInterval());
+    assertThat(worker.getConnection(2).takeSentMessages(WorkerMessage.parser()))
+        .noneMatch(WorkerMessage::hasHeartbeat);
+
+    worker.environment.advanceTime(LEASE.renewalInterval());
+    assertThat(worker.getConnection(2).takeSentMessages(WorkerMessage.parser()))
+        .anyMatch(WorkerMessage::hasHeartbeat);
+  }
+
+  @Test
+  void replacesSilentConnectionsAndNamesItsCluster() {
+    FakeConnection silentConnection = worker.getConnection(0);
+
+    worker.environment.advanceTime(LEASE.timeout().plusSeconds(1));
+
+    assertThat(silentConnection.isClosed()).isTrue();
+    assertThat(
+            worker
+                .getConnection(0)
+                .takeSentMessages(WorkerMessage.parser())
+                .getFirst()
+                .getHello()
+                .getClusterId())
+        .isEqualTo("cluster");
+  }
+
+  @Test
+  void reconnectsWhenAPlanIsRelativeToAnUnknownAttempt() {
+    CoordinatorMessage.Builder message = worker.createPlan(5, 0, 0);
+    message.getAttemptPlanBuilder().getAssignmentBuilder().setBaseAttempt(4);
+
+    worker.sendFromLeader(message);
+
+    assertThat(worker.dataflow.plans).isEmpty();
+    assertThat(worker.getConnection(0).isClosed()).isTrue();
+  }
+
+  @Test
+  void standsByAfterAnEvictionAndServesALaterAttempt() {
+    worker.startServing(1);
+
+    worker.sendFromLeader(worker.createPlan(2, 0));
+    assertThat(worker.answersQuery(0)).isFalse();
+    assertThat(worker.getLastHeartbeat().getAttempt()).isEqualTo(2);
+    assertThat(worker.getLastHeartbeat().getPhase()).isEqualTo(WorkerPhase.WORKER_PHASE_STANDBY);
+
+    worker.startServing(3);
+    assertThat(worker.answersQuery(0)).isTrue();
+  }
+
+  /** L3. */
+  @Test
+  void reportsADeathOnlyWithProofAndUntilTheNextActivation() {
+    worker.startServing(1);
+    worker
+        .getListener()
+        .onFailure(
+            1,
+            AttemptFailure.newBuilder()
+                .setKind(AttemptFailure.Kind.KIND_CHANNEL)
+                .setPeerIncarnation(PEER_INCARNATION)
+                .build());
+    assertThat(worker.getLastHeartbeat().getDeadIncarnationsList()).isEmpty();
+
+    worker.deadIncarnations.add(PEER_INCARNATION);
+    worker.environment.advanceTime(LEASE.renewalInterval());
+    assertThat(worker.getLastHeartbeat().getDeadIncarnationsList())
+        .containsExactly(PEER_INCARNATION);
+
+    worker.sendFromLeader(worker.createPlan(2, 0));
+    assertThat(worker.getLastHeartbeat().getDeadIncarnationsList())
+        .containsExactly(PEER_INCARNATION);
+
+    worker.grantLease(worker.getLastHeartbeat());
+    worker.environment.advanceTime(LEASE.renewalInterval());
+    assertThat(worker.getLastHeartbeat().getDeadIncarnationsList()).isEmpty();
+  }
+
+  @Test
+  void servesDuringADrainAndReportsItsCompletion() {
+    worker.startServing(1);
+
+    CompletableFuture<Boolean> drained = worker.controller.requestDrain();
+    assertThat(worker.getLastHeartbeat().getDrainRequested()).isTrue();
+    worker.sendClusterState(
+        ClusterState.newBuilder().setAttempt(1).setDrainState(DrainState.DRAIN_STATE_IN_PROGRESS));
+    assertThat(drained).isNotDone();
+    assertThat(worker.answersQuery(0)).isTrue();
+
+    worker.sendFromLeader(worker.createPlan(2, 0));
+    worker.sendClusterState(
+        ClusterState.newBuilder().setAttempt(2).setDrainState(DrainState.DRAIN_STATE_COMPLETED));
+    assertThat(drained).isCompletedWithValue(true);
+  }
+
+  @Test
+  void abandonsADrainWithoutALeader() {
+    worker.startServing(1);
+    CompletableFuture<Boolean> drained = worker.controller.requestDrain();
+
+    worker.environment.advanceTime(LEASE.timeout().plusSeconds(1));
+
+    assertThat(drained).isCompletedWithValue(false);
+  }
+
+  @Test
+  void terminatesWithTheMessageOfARejection() {
+    worker.sendFromLeader(
+        CoordinatorMessage.newBuilder()
+            .setRejection(Rejection.newBuilder().setMessage("wrong job")));
+
+    assertThatThrownBy(() -> worker.controller.getTermination().getNow(null))
+        .hasRootCauseMessage("wrong job");
+  }
+}

@@ -1,0 +1,199 @@
+package io.keyflow.worker.control;
+
+import static io.keyflow.worker.control.WorkerFixture.createKeyGroups;
+import static io.keyflow.worker.control.WorkerFixture.createReference;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.checkpoint.BlockContent;
+import io.keyflow.checkpoint.CheckpointObjectWriter;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.protocol.ProtocolVersions;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.Prefetch;
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import io.keyflow.protocol.manifest.Manifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WorkerRestoreTest {
+  private static final JobSchema SCHEMA =
+      new JobSchema(List.of(new StageSchema("stage", List.of())));
+
+  private final WorkerFixture worker = new WorkerFixture();
+  private long prefetchId;
+
+  @Test
+  void restoresBasesAndDeltasInSeveralBatches() throws IOException {
+    int[] keyGroups = IntStream.range(0, 1000).toArray();
+    writeManifest(2, writeObject("base", true, 1, 999), writeObject("+delta", false, 999));
+
+    restoreKeyGroups(1, 2, keyGroups);
+
+    assertThat(worker.dataflow.adoptedStates)
+        .hasSize(1000)
+        .containsAllEntriesOf(Map.of(0, "", 1, "base", 999, "base+delta"));
+  }
+
+  @Test
+  void readsNothingAfterAnInMemoryRollback() {
+    worker.store.setAvailable(false);
+
+    worker.startServing(1);
+    worker.environment.runAllTasks();
+
+    assertThat(worker.answersQuery(0)).isTrue();
+    assertThat(worker.store.takeReadNames()).isEmpty();
+  }
+
+  @Test
+  void adoptsPrefetchedKeyGroupsWithoutAReadAndFreesTheOthers() throws IOException {
+    writeManifest(1, writeObject("base", true, 1, 2));
+    prefetchKeyGroups(1, 1, 2);
+    worker.environment.runAllTasks();
+    assertThat(worker.getLastHeartbeat().getPrefetch().getCompleted()).isTrue();
+    worker.store.setAvailable(false);
+
+    restoreKeyGroups(1, 1, 1);
+
+    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "base"));
+    assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
+  }
+
+  /** R1. */
+  @Test
+  void advancesPrefetchedKeyGroupsToTheRestoreCheckpoint() throws IOException {
+    CheckpointObject base = writeObject("base", true, 1, 2);
+    writeManifest(1, base);
+    writeManifest(2, base, writeObject("+delta", false, 2));
+    prefetchKeyGroups(1, 1, 2);
+    worker.environment.runAllTasks();
+    worker.store.takeReadNames();
+
+    restoreKeyGroups(1, 2, 1, 2);
+
+    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "base", 2, "base+delta"));
+    assertThat(worker.store.takeReadNames()).doesNotContain("base");
+  }
+
+  /** R1, after an operator has restored older state under a new checkpoint ID. */
+  @Test
+  void reloadsAPrefetchedKeyGroupThatIsAheadOfTheRestoreCheckpoint() throws IOException {
+    CheckpointObject base = writeObject("base", true, 1);
+    writeManifest(2, base, writeObject("+delta", false, 1, 2));
+    writeManifest(3, base);
+    prefetchKeyGroups(2, 1, 2);
+    worker.environment.runAllTasks();
+
+    restoreKeyGroups(1, 3, 1, 2);
+
+    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "base", 2, ""));
+    assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
+  }
+
+  /** R1. */
+  @Test
+  void ignoresThePrefetchCheckpointDuringARestore() throws IOException {
+    writeManifest(1, writeObject("old", true, 1));
+    writeManifest(2, writeObject("new", true, 1));
+    prefetchKeyGroups(1, 1);
+    worker.sendFromLeader(worker.createPlan(1, 2, 1));
+    prefetchKeyGroups(1, 1);
+
+    worker.getListener().onRolledBack(1, List.of(createKeyGroups(1)));
+    worker.environment.runAllTasks();
+
+    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "new"));
+  }
+
+  @Test
+  void freesACancelledPrefetch() throws IOException {
+    writeManifest(1, writeObject("base", true, 1));
+    prefetchKeyGroups(1, 1);
+    worker.environment.runAllTasks();
+    assertThat(worker.dataflow.detachedKeyGroupCount).isOne();
+
+    prefetchKeyGroups(1);
+    worker.environment.runAllTasks();
+
+    assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
+  }
+
+  /** K5. */
+  @Test
+  void waitsAndReportsWhileTheRestoreCheckpointIsCorrupt() throws IOException {
+    CheckpointObject base = writeObject("base", true, 1);
+    writeManifest(1, base);
+    writeManifest(2, base, writeObject("+delta", false, 1));
+    byte[] delta = worker.store.readObject("+delta");
+    worker.store.writeObject("+delta", new byte[delta.length]);
+
+    restoreKeyGroups(1, 2, 1);
+    worker.environment.advanceTime(Duration.ofSeconds(30));
+
+    assertThat(worker.dataflow.adoptedStates).isEmpty();
+    assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
+    WaitCondition condition = worker.getLastHeartbeat().getWaitConditions(0);
+    assertThat(condition.getKind()).isEqualTo(WaitCondition.Kind.KIND_CHECKPOINT_UNREADABLE);
+    assertThat(condition.getMessage()).contains("checkpoint 2", "+delta");
+
+    worker.store.writeObject("+delta", delta);
+    worker.environment.advanceTime(Duration.ofSeconds(1));
+
+    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "base+delta"));
+  }
+
+  private void restoreKeyGroups(long attempt, long checkpointId, int... keyGroups) {
+    worker.sendFromLeader(worker.createPlan(attempt, checkpointId, keyGroups));
+    worker.getListener().onRolledBack(attempt, List.of(createKeyGroups(keyGroups)));
+    worker.environment.runAllTasks();
+  }
+
+  private void prefetchKeyGroups(long checkpointId, int... keyGroups) {
+    worker.sendFromLeader(
+        CoordinatorMessage.newBuilder()
+            .setPrefetch(
+                Prefetch.newBuilder()
+                    .setPrefetchId(++prefetchId)
+                    .setCheckpoint(createReference(checkpointId))
+                    .setKeyGroups(KeyGroupSets.encode(createKeyGroups(keyGroups)))));
+  }
+
+  /** Writes an object in which each block's content is the object's name. */
+  private CheckpointObject writeObject(String name, boolean selfContained, int... keyGroups)
+      throws IOException {
+    try (var writer = new CheckpointObjectWriter(worker.store, name, 1)) {
+      for (int keyGroup : keyGroups) {
+        writer.writeStateBlock(
+            "stage",
+            keyGroup,
+            selfContained,
+            BlockContent.wrapArray(name.getBytes(UTF_8)),
+            name.length());
+      }
+      return writer.commitObject();
+    }
+  }
+
+  private void writeManifest(long checkpointId, CheckpointObject... objects) throws IOException {
+    new ManifestStore(worker.store)
+        .writeManifest(
+            createReference(checkpointId).getManifestName(),
+            Manifest.newBuilder()
+                .setFormatVersion(ProtocolVersions.MANIFEST_FORMAT)
+                .setCheckpointId(checkpointId)
+                .setJob(JobDescriptor.newBuilder().setSchema(ByteString.copyFrom(SCHEMA.toBytes())))
+                .addAllObjects(List.of(objects))
+                .build());
+  }
+}

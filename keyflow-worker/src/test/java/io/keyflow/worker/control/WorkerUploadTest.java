@@ -1,0 +1,127 @@
+package io.keyflow.worker.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.checkpoint.CheckpointObjectReader;
+import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.protocol.control.AbortCheckpoint;
+import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.state.SnapshotBlock;
+import io.keyflow.state.StateSnapshot;
+import io.keyflow.worker.dataflow.WorkerSnapshot;
+import io.keyflow.worker.task.OutputBlock;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class WorkerUploadTest {
+  private final WorkerFixture worker = new WorkerFixture();
+  private final List<Long> openSnapshotIds = new ArrayList<>();
+
+  /** C2. */
+  @Test
+  void acknowledgesOnlyOnceTheObjectIsDurable() throws IOException {
+    worker.startServing(1);
+
+    takeSnapshot(1);
+    assertThat(getAcknowledgements()).isEmpty();
+    worker.environment.runAllTasks();
+
+    CheckpointAcknowledgement acknowledgement = getAcknowledgements().getFirst();
+    assertThat(acknowledgement.getRejectedRecordCount()).isOne();
+    assertThat(
+            new CheckpointObjectReader(worker.store, acknowledgement.getObject())
+                .readIndex()
+                .getFirst()
+                .name())
+        .isEqualTo(OutputRecords.REJECTED_SINK);
+    assertThat(openSnapshotIds).isEmpty();
+  }
+
+  @Test
+  void declinesAndKeepsServingDuringAStorageOutage() {
+    worker.startServing(1);
+    worker.store.setAvailable(false);
+
+    takeSnapshot(1);
+    worker.environment.runAllTasks();
+
+    assertThat(worker.getLeaderMessages().getLast().getCheckpointDecline().getMessage())
+        .contains("unavailable");
+    assertThat(getAcknowledgements()).isEmpty();
+    assertThat(openSnapshotIds).isEmpty();
+    assertThat(worker.answersQuery(0)).isTrue();
+  }
+
+  @Test
+  void uploadsOnlyTheLatestSnapshotWhenTheStoreIsSlow() throws IOException {
+    worker.startServing(1);
+
+    IntStream.rangeClosed(1, 5).forEach(this::takeSnapshot);
+    worker.environment.runAllTasks();
+
+    assertThat(getAcknowledgements())
+        .extracting(CheckpointAcknowledgement::getCheckpointId)
+        .containsExactly(5L);
+    assertThat(worker.store.listAllObjects("")).hasSize(1);
+    assertThat(openSnapshotIds).isEmpty();
+  }
+
+  @Test
+  void acknowledgesNeitherAnAbortedCheckpointNorOneOfAnEarlierAttempt() {
+    worker.startServing(1);
+
+    takeSnapshot(1);
+    worker.sendFromLeader(
+        CoordinatorMessage.newBuilder()
+            .setAbortCheckpoint(AbortCheckpoint.newBuilder().setAttempt(1).setCheckpointId(1)));
+    worker.environment.runAllTasks();
+    takeSnapshot(2);
+    worker.sendFromLeader(worker.createPlan(2, 0, 0));
+    worker.environment.runAllTasks();
+
+    assertThat(getAcknowledgements()).isEmpty();
+    assertThat(openSnapshotIds).isEmpty();
+  }
+
+  private List<CheckpointAcknowledgement> getAcknowledgements() {
+    return worker.getLeaderMessages().stream()
+        .filter(WorkerMessage::hasCheckpointAcknowledgement)
+        .map(WorkerMessage::getCheckpointAcknowledgement)
+        .toList();
+  }
+
+  private void takeSnapshot(long checkpointId) {
+    openSnapshotIds.add(checkpointId);
+    StateSnapshot state =
+        new StateSnapshot() {
+          @Override
+          public List<SnapshotBlock> getBlocks() {
+            return List.of();
+          }
+
+          @Override
+          public void close() {
+            openSnapshotIds.remove(checkpointId);
+          }
+        };
+    var rejected = new OutputBlock(OutputBlock.REJECTED_RECORDS, 1, new byte[] {0, 0});
+    worker
+        .getListener()
+        .onSnapshot(
+            new WorkerSnapshot(
+                1,
+                checkpointId,
+                0,
+                List.of(List.of(state)),
+                InputPosition.getDefaultInstance(),
+                List.of(rejected),
+                0,
+                0));
+  }
+}
