@@ -1,12 +1,11 @@
 package io.keyflow.protocol.assignment;
 
 import io.keyflow.protocol.manifest.KeyGroupSet;
+import io.keyflow.routing.KeyGroups;
 import java.util.BitSet;
 
 /** Converts between {@link BitSet} and the run-length encoded {@link KeyGroupSet}. */
 public final class KeyGroupSets {
-  /** Bounds the memory that decoding a corrupt set can allocate. */
-  private static final int KEY_GROUP_LIMIT = 1 << 14;
 
   private KeyGroupSets() {}
 
@@ -34,9 +33,9 @@ public final class KeyGroupSets {
     for (int index = 0; index < encoded.getRunsCount(); index += 2) {
       long start = end + Integer.toUnsignedLong(encoded.getRuns(index));
       end = start + Integer.toUnsignedLong(encoded.getRuns(index + 1));
-      if (end > KEY_GROUP_LIMIT) {
+      if (end > KeyGroups.COUNT) {
         throw new IllegalArgumentException(
-            "Key group set ends at %d, expected at most %d".formatted(end, KEY_GROUP_LIMIT));
+            "Key group set ends at %d, expected at most %d".formatted(end, KeyGroups.COUNT));
       }
       keyGroups.set((int) start, (int) end);
     }

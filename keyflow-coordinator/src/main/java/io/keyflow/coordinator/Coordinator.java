@@ -1,0 +1,216 @@
+package io.keyflow.coordinator;
+
+import io.keyflow.coordinator.config.CoordinatorConfig;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.control.ControlServer;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.log.LeadershipListener;
+import io.keyflow.coordinator.log.ReplicatedLog;
+import io.keyflow.coordinator.metadata.MetadataStateMachine;
+import io.keyflow.coordinator.operation.CheckpointImporter;
+import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.operation.LeaderService;
+import io.keyflow.coordinator.operation.OperationException;
+import io.keyflow.coordinator.operation.PinnedCheckpoint;
+import io.keyflow.coordinator.session.LeaderSession;
+import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.protocol.transport.Transport;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic logic of one coordinator: accepts workers, and runs a {@link LeaderSession}
+ * while it leads.
+ *
+ * <p>Thread ownership: public methods may be called from any thread. All state belongs to the
+ * control thread, which is the I/O thread of the control transport.
+ */
+public final class Coordinator implements CoordinatorOperations, LeadershipListener {
+  private final CoordinatorConfig config;
+  private final NodeEnvironment environment;
+  private final JobDeployment deployment;
+  private final MetadataStateMachine stateMachine;
+  private final ReplicatedLog log;
+  private final LeaderService.Factory serviceFactory;
+  private final Scheduler scheduler;
+  private final ControlServer server;
+  private final Map<Long, CompletableFuture<?>> pendingOperations = new LinkedHashMap<>();
+  private long lastOperationId;
+  private @Nullable LeaderSession session;
+
+  public Coordinator(
+      CoordinatorConfig config,
+      NodeEnvironment environment,
+      JobDeployment deployment,
+      MetadataStateMachine stateMachine,
+      ReplicatedLog log,
+      LeaderService.Factory serviceFactory) {
+    this.config = config;
+    this.environment = environment;
+    this.deployment = deployment;
+    this.stateMachine = stateMachine;
+    this.log = log;
+    this.serviceFactory = serviceFactory;
+    Transport transport = environment.createTransport("control");
+    this.scheduler = transport.getScheduler();
+    this.server = new ControlServer(transport);
+  }
+
+  /** Binds the control port. */
+  public void start() {
+    stateMachine.addListener(
+        _ ->
+            scheduler.execute(
+                () -> {
+                  if (session != null) {
+                    session.getContext().getLoop().requestStep();
+                  }
+                }));
+    server.listen(config.controlPort());
+  }
+
+  @Override
+  public void onLeadershipAcquired(long term) {
+    scheduler.execute(() -> startSession(term));
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    scheduler.execute(this::endSession);
+  }
+
+  @Override
+  public ClusterMetadata getMetadata() {
+    return stateMachine.getMetadata();
+  }
+
+  @Override
+  public CompletableFuture<ClusterStatus> getStatus() {
+    return callLeader(leader -> CompletableFuture.completedFuture(leader.getStatus()));
+  }
+
+  @Override
+  public CompletableFuture<List<CheckpointStatus>> getCheckpoints() {
+    return callLeader(leader -> CompletableFuture.completedFuture(leader.getCheckpoints()));
+  }
+
+  @Override
+  public CompletableFuture<Void> drainWorker(String worker) {
+    return callLeader(leader -> leader.getCommands().drainWorker(worker));
+  }
+
+  @Override
+  public CompletableFuture<PinnedCheckpoint> takeCheckpoint() {
+    return callLeader(leader -> leader.getCommands().takeCheckpoint());
+  }
+
+  @Override
+  public CompletableFuture<PinnedCheckpoint> pinCheckpoint(long checkpointId) {
+    return callLeader(leader -> leader.getCommands().pinCheckpoint(checkpointId));
+  }
+
+  @Override
+  public CompletableFuture<PinnedCheckpoint> suspendJob() {
+    return callLeader(leader -> leader.getCommands().suspendJob());
+  }
+
+  @Override
+  public CompletableFuture<Void> resumeJob() {
+    return callLeader(leader -> leader.getCommands().resumeJob());
+  }
+
+  @Override
+  public CompletableFuture<CompletedCheckpoint> importCheckpoint(
+      long minimumCheckpointId, CheckpointImporter importer) {
+    return callLeader(
+        leader -> leader.getCommands().importCheckpoint(minimumCheckpointId, importer));
+  }
+
+  @Override
+  public CompletableFuture<Void> markPublished(long checkpointId) {
+    return callLeader(leader -> leader.getCommands().markPublished(checkpointId));
+  }
+
+  private void startSession(long term) {
+    if (session != null && session.getContext().getTerm() >= term) {
+      return;
+    }
+    endSession();
+    LeaderContext context =
+        new LeaderContext(term, config, deployment, environment, log, scheduler);
+    context.setMetadata(getMetadata());
+    LeaderSession started =
+        new LeaderSession(context, serviceFactory.createService(this, context.getLoop()));
+    session = started;
+    server.setListener(started);
+    context
+        .getLoop()
+        .start(
+            () -> {
+              ClusterMetadata metadata = getMetadata();
+              if (metadata.getTerm() > term) {
+                // A successor's decisions must not be mistaken for the results of this term's
+                // proposals.
+                endSession();
+              } else {
+                started.advance(metadata);
+              }
+            });
+  }
+
+  private void endSession() {
+    if (session != null) {
+      server.clearListener();
+      session.close();
+      session = null;
+      List<CompletableFuture<?>> abandoned = List.copyOf(pendingOperations.values());
+      pendingOperations.clear();
+      abandoned.forEach(operation -> operation.completeExceptionally(createNotLeaderException()));
+    }
+  }
+
+  private <T> CompletableFuture<T> callLeader(
+      Function<LeaderSession, CompletableFuture<T>> operation) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    scheduler.execute(
+        () -> {
+          if (session == null) {
+            result.completeExceptionally(createNotLeaderException());
+            return;
+          }
+          long operationId = ++lastOperationId;
+          pendingOperations.put(operationId, result);
+          var _ =
+              CompletableFuture.completedFuture(session)
+                  .thenCompose(operation)
+                  .whenComplete(
+                      (value, failure) -> {
+                        pendingOperations.keySet().remove(operationId);
+                        if (failure != null) {
+                          result.completeExceptionally(
+                              Objects.requireNonNullElse(failure.getCause(), failure));
+                        } else if (!result.complete(value)
+                            && value instanceof PinnedCheckpoint pin) {
+                          // The caller has timed out and will never release the pin.
+                          pin.close();
+                        }
+                      });
+        });
+    return result;
+  }
+
+  private OperationException createNotLeaderException() {
+    return new OperationException(
+        OperationException.Reason.NOT_LEADER, config.name() + " is not the leader");
+  }
+}

@@ -1,0 +1,67 @@
+package io.keyflow.coordinator.assignment;
+
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.manifest.SplitId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * Plans the successor of an assignment. Deterministic.
+ *
+ * @param stateBytes the logical size of all state
+ * @param stateBytesByOwner by incarnation; an owner without an entry has its proportional share of
+ *     {@code stateBytes}
+ */
+public record AssignmentPlanner(
+    int keyGroupCount, Assignment current, long stateBytes, Map<Long, Long> stateBytesByOwner) {
+  /**
+   * Distributes all key groups and {@code splits} over {@code workers}. A current owner gives up
+   * key groups only to a new worker.
+   *
+   * @return empty if there is no worker, or the state exceeds the workers' declared capacity (L6)
+   */
+  public Optional<Assignment> planAssignment(List<WorkerDescriptor> workers, List<SplitId> splits) {
+    if (workers.isEmpty()) {
+      return Optional.empty();
+    }
+    Map<Long, WorkerAssignment> departed = AssignmentUpdates.indexByIncarnation(current);
+    Map<String, Integer> workerCountByMachine = new HashMap<>();
+    List<WorkerAllocation> allocations = new ArrayList<>();
+    for (WorkerDescriptor worker :
+        workers.stream().sorted(AssignmentUpdates.WORKER_ORDER).toList()) {
+      WorkerAssignment owned =
+          Objects.requireNonNullElse(
+              departed.remove(worker.getIncarnation()), WorkerAssignment.getDefaultInstance());
+      int indexOnMachine = workerCountByMachine.getOrDefault(worker.getMachine(), 0);
+      workerCountByMachine.put(worker.getMachine(), indexOnMachine + 1);
+      allocations.add(new WorkerAllocation(worker, indexOnMachine, owned, estimateBytes(owned)));
+    }
+    double unownedBytes =
+        current.getWorkersCount() == 0
+            ? (double) stateBytes
+            : departed.values().stream().mapToDouble(this::estimateBytes).sum();
+    if (!new KeyGroupBalancer(keyGroupCount, allocations, unownedBytes).distributeKeyGroups()) {
+      return Optional.empty();
+    }
+    SplitBalancer.distributeSplits(allocations, splits);
+    return Optional.of(
+        Assignment.newBuilder()
+            .addAllWorkers(allocations.stream().map(WorkerAllocation::toAssignment).toList())
+            .build());
+  }
+
+  private double estimateBytes(WorkerAssignment owner) {
+    Long reportedBytes = stateBytesByOwner.get(owner.getWorker().getIncarnation());
+    return reportedBytes != null
+        ? reportedBytes.doubleValue()
+        : (double) stateBytes * KeyGroupSets.countKeyGroups(owner.getKeyGroups()) / keyGroupCount;
+  }
+}

@@ -1,0 +1,93 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.checkpoint.CheckpointController;
+import io.keyflow.coordinator.health.HealthMonitor;
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+
+/** Carries out, in order of priority, a stop of the job, a recovery or a planned move. */
+public final class AttemptController implements LeaderComponent {
+  private final LeaderContext context;
+  private final Membership membership;
+  private final BooleanSupplier isImporting;
+  private final PrefetchController prefetch;
+  private final AttemptLauncher launcher;
+  private final FailureRecovery recovery;
+  private final Rebalancer rebalancer;
+  private Optional<WaitReason> waitReason = Optional.empty();
+
+  /** The job stays stopped while {@code isImporting} holds. */
+  public AttemptController(
+      LeaderContext context,
+      Membership membership,
+      HealthMonitor health,
+      CheckpointController checkpoints,
+      RecoveryTracker tracker,
+      BooleanSupplier isImporting) {
+    this.context = context;
+    this.membership = membership;
+    this.isImporting = isImporting;
+    this.prefetch = new PrefetchController(context, membership);
+    this.launcher = new AttemptLauncher(context, membership, prefetch, tracker);
+    this.recovery = new FailureRecovery(context, membership, health, launcher);
+    this.rebalancer = new Rebalancer(context, membership, health, checkpoints, launcher);
+  }
+
+  /** Returns whether the workers that are not draining cannot hold the state. */
+  public boolean isDrainBlocked() {
+    return waitReason
+            .filter(reason -> reason.code() == WaitReason.Code.INSUFFICIENT_MEMORY)
+            .isPresent()
+        || membership.getWorkers().stream()
+            .allMatch(
+                worker ->
+                    membership.isDraining(worker) || worker.getTerminationEvidence().isPresent());
+  }
+
+  @Override
+  public void advance() {
+    if (context.getMetadata().getCheckpointsCount() == 0 || !launcher.isIdle()) {
+      return;
+    }
+    switch (decideNextStep()) {
+      case Decision.Start(Assignment target, JobDescriptor job, AttemptCause cause) -> {
+        waitReason = Optional.empty();
+        launcher.startAttempt(target, job, cause);
+      }
+      case Decision.Prepare(Assignment target, Optional<WaitReason> reason) -> {
+        waitReason = reason;
+        prefetch.prefetchAssignment(target);
+      }
+    }
+  }
+
+  @Override
+  public void collectWaitReasons(List<WaitReason> reasons) {
+    waitReason.ifPresent(reasons::add);
+    prefetch.collectWaitReasons(reasons);
+  }
+
+  private Decision decideNextStep() {
+    if (context.getMetadata().getSuspended() || isImporting.getAsBoolean()) {
+      return membership.getMembers().isEmpty()
+          ? Decision.NONE
+          : new Decision.Start(
+              Assignment.getDefaultInstance(),
+              context.getMetadata().getJob(),
+              new AttemptCause("stopped by an operator", context.getNowNanos()));
+    }
+    Optional<Decision> recoveryStep = recovery.decideRecovery(prefetch);
+    if (recoveryStep.isPresent()) {
+      rebalancer.cancelMove();
+      return recoveryStep.get();
+    }
+    return rebalancer.decideMove(prefetch);
+  }
+}

@@ -1,0 +1,147 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.assignment.AssignmentPlanner;
+import io.keyflow.coordinator.leader.CommandWriter;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.protocol.metadata.StartAttempt;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Plans and proposes the next attempt. Confined to the control thread. */
+final class AttemptLauncher {
+  /** State sizes change, so a plan that did not fit is computed again. */
+  private static final Duration REPLAN_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int MAX_CAUSE_LENGTH = 2000;
+
+  private record PlanInput(long attempt, List<WorkerDescriptor> workers, List<SplitId> splits) {}
+
+  private record Plan(PlanInput input, Optional<Assignment> assignment, long timeNanos) {}
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final PrefetchController prefetch;
+  private final RecoveryTracker tracker;
+  private final CommandWriter writer;
+  private @Nullable Plan feasiblePlan;
+  private @Nullable Plan infeasiblePlan;
+
+  AttemptLauncher(
+      LeaderContext context,
+      Membership membership,
+      PrefetchController prefetch,
+      RecoveryTracker tracker) {
+    this.context = context;
+    this.membership = membership;
+    this.prefetch = prefetch;
+    this.tracker = tracker;
+    this.writer = new CommandWriter(context);
+  }
+
+  boolean isIdle() {
+    return writer.isIdle();
+  }
+
+  /** Returns the committed splits that {@code job} reads. */
+  List<SplitId> getSplits(JobDescriptor job) {
+    return context.getMetadata().getInput().getSplitsList().stream()
+        .map(SplitPosition::getId)
+        .filter(split -> job.getSourcesList().contains(split.getSource()))
+        .toList();
+  }
+
+  /**
+   * Returns the same assignment while the workers and splits are the same, so that a prefetch stays
+   * useful.
+   */
+  Optional<Assignment> planAssignment(List<WorkerSession> workers, JobDescriptor job) {
+    PlanInput input =
+        new PlanInput(
+            context.getAttemptNumber(),
+            workers.stream().map(WorkerSession::getDescriptor).toList(),
+            getSplits(job));
+    if (feasiblePlan != null && feasiblePlan.input().equals(input)) {
+      return feasiblePlan.assignment();
+    }
+    if (infeasiblePlan != null
+        && infeasiblePlan.input().equals(input)
+        && !context.getLoop().hasElapsed(infeasiblePlan.timeNanos(), REPLAN_INTERVAL)) {
+      return Optional.empty();
+    }
+    Map<Long, Long> stateBytesByOwner = new HashMap<>();
+    for (WorkerSession member : membership.getMembers()) {
+      // Only a sample from after a checkpoint of this attempt is certain to cover the member's
+      // current key groups.
+      if (getLatestCheckpoint().getAttempt() == context.getAttemptNumber()
+          && member.getStatistics().getStateBytes() > 0) {
+        stateBytesByOwner.put(member.getIncarnation(), member.getStatistics().getStateBytes());
+      }
+    }
+    Optional<Assignment> assignment =
+        new AssignmentPlanner(
+                context.getConfig().keyGroupCount(),
+                context.getAssignment(),
+                getLatestCheckpoint().getStateBytes(),
+                stateBytesByOwner)
+            .planAssignment(input.workers(), input.splits());
+    Plan plan = new Plan(input, assignment, context.getNowNanos());
+    if (assignment.isPresent()) {
+      feasiblePlan = plan;
+    } else {
+      infeasiblePlan = plan;
+    }
+    return assignment;
+  }
+
+  /** Explains why {@link #planAssignment} found no assignment for {@code workers}. */
+  WaitReason describeShortage(List<WorkerSession> workers) {
+    return new WaitReason(
+        WaitReason.Code.INSUFFICIENT_MEMORY,
+        "The %d available workers declare %d bytes for state, which cannot hold the job's state (%d bytes at the latest checkpoint). Add workers or memory."
+            .formatted(
+                workers.size(),
+                workers.stream()
+                    .mapToLong(worker -> worker.getDescriptor().getStateCapacityBytes())
+                    .sum(),
+                getLatestCheckpoint().getStateBytes()));
+  }
+
+  void startAttempt(Assignment assignment, JobDescriptor job, AttemptCause cause) {
+    StartAttempt.Builder command =
+        StartAttempt.newBuilder()
+            .setAttempt(context.getAttemptNumber() + 1)
+            .setAssignment(
+                AssignmentUpdates.createUpdate(
+                    context.getAttemptNumber(), context.getAssignment(), assignment))
+            .setCause(
+                cause
+                    .description()
+                    .substring(0, Math.min(cause.description().length(), MAX_CAUSE_LENGTH)))
+            .setStartTimeMillis(context.getWallMillis());
+    if (!job.equals(context.getMetadata().getJob())) {
+      command.setJob(job);
+    }
+    tracker.recordProposal(cause, prefetch.getCompletionNanos());
+    writer.proposeCommand(MetadataCommand.newBuilder().setStartAttempt(command));
+  }
+
+  private CompletedCheckpoint getLatestCheckpoint() {
+    return MetadataQueries.getLatestCheckpoint(context.getMetadata());
+  }
+}

@@ -1,0 +1,22 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import java.util.Optional;
+
+/** What to do about the next attempt in one step. */
+sealed interface Decision {
+  /** The current attempt continues and no other is planned. */
+  Decision NONE = new Prepare(Assignment.getDefaultInstance(), Optional.empty());
+
+  /** Commit the next attempt now. */
+  record Start(Assignment target, JobDescriptor job, AttemptCause cause) implements Decision {}
+
+  /** Commit nothing yet, and prefetch for {@code target} unless it is empty. */
+  record Prepare(Assignment target, Optional<WaitReason> waitReason) implements Decision {}
+
+  static Decision waitFor(WaitReason reason) {
+    return new Prepare(Assignment.getDefaultInstance(), Optional.of(reason));
+  }
+}

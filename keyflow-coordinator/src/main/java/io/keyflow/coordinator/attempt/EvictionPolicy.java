@@ -1,0 +1,72 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.leader.ControlLoop;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.protocol.config.LeaseConfig;
+import io.keyflow.protocol.config.RecoveryConfig;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Decides when the leader stops waiting for suspected members (L6). Confined to the control thread.
+ */
+final class EvictionPolicy {
+  private final LeaderContext context;
+  private final Membership membership;
+  private final Duration evictionTimeout;
+  private long lastMajoritySilenceNanos = Long.MIN_VALUE;
+
+  EvictionPolicy(LeaderContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+    RecoveryConfig recovery = context.getConfig().recovery();
+    LeaseConfig lease = context.getConfig().lease();
+    this.evictionTimeout =
+        recovery.earlyAttemptStart()
+            ? recovery.evictionTimeout()
+            : Collections.max(
+                List.of(recovery.evictionTimeout(), lease.timeout().plus(lease.maxClockDrift())));
+  }
+
+  /**
+   * Returns whether most members are silent without evidence of termination, which suggests a
+   * network fault.
+   */
+  boolean isMajoritySilent() {
+    return membership.getSuspects().stream()
+                .filter(suspect -> suspect.getTerminationEvidence().isEmpty())
+                .count()
+            * 2
+        > membership.getMembers().size();
+  }
+
+  /**
+   * Returns whether the next attempt should start now. It then excludes all suspects, so that the
+   * workers of a lost machine, whose last heartbeats differ in time, cost one attempt. Call it in
+   * every step.
+   */
+  boolean isEvictionDue() {
+    ControlLoop loop = context.getLoop();
+    if (isMajoritySilent()) {
+      lastMajoritySilenceNanos = context.getNowNanos();
+      return membership.getSuspects().stream()
+          .allMatch(
+              suspect ->
+                  suspect.getTerminationEvidence().isPresent()
+                      || loop.hasElapsed(
+                          suspect.getLastHeartbeatNanos(),
+                          context.getConfig().recovery().majorityEvictionTimeout()));
+    }
+    // After a network fault workers return one by one, so the timeout starts again for the
+    // remaining ones.
+    return membership.getSuspects().stream()
+        .anyMatch(
+            suspect ->
+                suspect.getTerminationEvidence().isPresent()
+                    || loop.hasElapsed(
+                        Math.max(suspect.getLastHeartbeatNanos(), lastMajoritySilenceNanos),
+                        evictionTimeout));
+  }
+}

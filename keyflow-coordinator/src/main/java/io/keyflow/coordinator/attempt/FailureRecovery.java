@@ -1,0 +1,153 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.health.HealthMonitor;
+import io.keyflow.coordinator.health.Symptom;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Reacts to suspected, hung and unreachable members and to failed attempts. Confined to the control
+ * thread.
+ */
+final class FailureRecovery {
+  private final LeaderContext context;
+  private final Membership membership;
+  private final HealthMonitor health;
+  private final AttemptLauncher launcher;
+  private final EvictionPolicy evictionPolicy;
+  private final RestartPolicy restartPolicy;
+  private final JobStarter starter;
+  private long detectionAttempt = -1;
+  private long detectionNanos;
+
+  FailureRecovery(
+      LeaderContext context,
+      Membership membership,
+      HealthMonitor health,
+      AttemptLauncher launcher) {
+    this.context = context;
+    this.membership = membership;
+    this.health = health;
+    this.launcher = launcher;
+    this.evictionPolicy = new EvictionPolicy(context, membership);
+    this.restartPolicy = new RestartPolicy(context, membership);
+    this.starter = new JobStarter(context, membership, launcher);
+  }
+
+  /** Returns empty if the current attempt needs no recovery. */
+  Optional<Decision> decideRecovery(PrefetchController prefetch) {
+    Optional<RestartPolicy.Failure> failure = restartPolicy.detectFailure();
+    Optional<Symptom> symptom = health.getRemovalCause().filter(Symptom::blocksCheckpoints);
+    if (failure.isEmpty()
+        && symptom.isEmpty()
+        && membership.getSuspects().isEmpty()
+        && !membership.getMembers().isEmpty()) {
+      detectionAttempt = -1;
+      return Optional.empty();
+    }
+    if (detectionAttempt != context.getAttemptNumber()) {
+      detectionAttempt = context.getAttemptNumber();
+      detectionNanos = context.getNowNanos();
+    }
+    return Optional.of(
+        membership.getMembers().isEmpty()
+            ? starter.decideStart(new AttemptCause("job start", context.getNowNanos()))
+            : decideNextAttempt(failure, symptom, prefetch));
+  }
+
+  private Decision decideNextAttempt(
+      Optional<RestartPolicy.Failure> failure,
+      Optional<Symptom> symptom,
+      PrefetchController prefetch) {
+    boolean isEvictionDue = evictionPolicy.isEvictionDue();
+    if (evictionPolicy.isMajoritySilent() && !isEvictionDue) {
+      return Decision.waitFor(
+          new WaitReason(
+              WaitReason.Code.MOST_WORKERS_SILENT,
+              "%d of %d workers are silent (%s). They are evicted after recovery.majority-eviction-timeout."
+                  .formatted(
+                      membership.getSuspects().size(),
+                      membership.getMembers().size(),
+                      AttemptCause.formatNames(membership.getSuspects()))));
+    }
+    List<WorkerSession> workers = new ArrayList<>(membership.getMembers());
+    workers.removeAll(membership.getSuspects());
+    if (workers.isEmpty()) {
+      return starter.decideStart(describeEviction());
+    }
+    symptom.ifPresent(unhealthy -> workers.remove(unhealthy.worker()));
+    JobDescriptor job = context.getMetadata().getJob();
+    // Survivors restore in parallel with compiled code, so standbys normally join later, by a
+    // planned move.
+    boolean needsStandbys =
+        workers.size() * 2 < membership.getMembers().size()
+            || launcher.planAssignment(workers, job).isEmpty();
+    if (needsStandbys || failure.filter(RestartPolicy.Failure::isOutOfMemory).isPresent()) {
+      workers.addAll(membership.getAvailableStandbys(job));
+    }
+    Optional<Assignment> target = launcher.planAssignment(workers, job);
+    if (target.isEmpty()) {
+      return Decision.waitFor(launcher.describeShortage(workers));
+    }
+    if (isEvictionDue) {
+      return new Decision.Start(target.get(), job, describeEviction());
+    }
+    if (membership.getSuspects().isEmpty()) {
+      Optional<AttemptCause> cause =
+          symptom.isPresent()
+              ? symptom
+                  .filter(_ -> prefetch.ensurePrefetched(target.get()))
+                  .map(
+                      unhealthy ->
+                          new AttemptCause(
+                              unhealthy.getMessage(),
+                              Math.min(unhealthy.sinceNanos(), detectionNanos),
+                              detectionNanos))
+              : failure
+                  .filter(restartPolicy::isRestartDue)
+                  .map(
+                      failed ->
+                          new AttemptCause(
+                              failed.workerName() + " failed: " + failed.message(),
+                              failed.reportNanos()));
+      if (cause.isPresent()) {
+        return new Decision.Start(target.get(), job, cause.get());
+      }
+    }
+    return new Decision.Prepare(target.get(), failure.map(FailureRecovery::describeBackoff));
+  }
+
+  private AttemptCause describeEviction() {
+    WorkerSession first =
+        Collections.min(
+            membership.getSuspects(),
+            Comparator.comparingLong(WorkerSession::getLastHeartbeatNanos));
+    String evidence =
+        first
+            .getTerminationEvidence()
+            .orElse(
+                "no heartbeat for %d ms"
+                    .formatted(context.getMillisSince(first.getLastHeartbeatNanos())));
+    return new AttemptCause(
+        "lost %s: %s".formatted(AttemptCause.formatNames(membership.getSuspects()), evidence),
+        Math.min(first.getLastHeartbeatNanos(), detectionNanos),
+        detectionNanos);
+  }
+
+  private static WaitReason describeBackoff(RestartPolicy.Failure failure) {
+    return new WaitReason(
+        WaitReason.Code.RESTART_BACKOFF,
+        failure.workerName(),
+        "Attempt %d failed and restarts after %d ms: %s"
+            .formatted(failure.attempt(), failure.delay().toMillis(), failure.message()));
+  }
+}

@@ -1,0 +1,76 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.config.RecoveryConfig;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Starts the job when it has no surviving member: at first, after a suspension and after the loss
+ * of all workers. Only such a start can upgrade the job. Confined to the control thread.
+ */
+final class JobStarter {
+  private static final Duration INCOMPLETE_START_DELAY = Duration.ofSeconds(30);
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final AttemptLauncher launcher;
+  private final JobDescriptor leaderJob;
+
+  JobStarter(LeaderContext context, Membership membership, AttemptLauncher launcher) {
+    this.context = context;
+    this.membership = membership;
+    this.launcher = launcher;
+    this.leaderJob = context.getDeployment().describeJob();
+  }
+
+  /** Returns the next step towards running the job on the standby workers. */
+  Decision decideStart(AttemptCause cause) {
+    JobDescriptor job = context.getMetadata().getJob();
+    if (!leaderJob.getFingerprint().equals(job.getFingerprint())
+        && !membership.getAvailableStandbys(leaderJob).isEmpty()) {
+      Optional<String> incompatibility = context.getDeployment().findIncompatibility(job);
+      if (incompatibility.isEmpty()) {
+        job = leaderJob;
+      } else if (membership.getAvailableStandbys(job).isEmpty()) {
+        return Decision.waitFor(
+            new WaitReason(
+                WaitReason.Code.JOB_INCOMPATIBLE,
+                "%s Nothing has changed: restart the nodes with the previous job jar or a compatible one."
+                    .formatted(incompatibility.get())));
+      }
+    }
+    List<WorkerSession> workers = membership.getAvailableStandbys(job);
+    RecoveryConfig config = context.getConfig().recovery();
+    if (!haveWorkersJoined(workers, config)) {
+      return Decision.waitFor(
+          new WaitReason(
+              WaitReason.Code.WORKERS_JOINING,
+              "Waiting for workers with job fingerprint %s: %d have joined and recovery.initial-worker-count is %d."
+                  .formatted(job.getFingerprint(), workers.size(), config.initialWorkerCount())));
+    }
+    Optional<Assignment> target = launcher.planAssignment(workers, job);
+    return target.isPresent()
+        ? new Decision.Start(target.get(), job, cause)
+        : Decision.waitFor(launcher.describeShortage(workers));
+  }
+
+  private boolean haveWorkersJoined(List<WorkerSession> workers, RecoveryConfig config) {
+    if (workers.isEmpty()) {
+      return false;
+    }
+    long lastJoinNanos =
+        workers.stream().mapToLong(WorkerSession::getResponsiveSinceNanos).max().orElseThrow();
+    if (config.initialWorkerCount() == 0) {
+      return context.getLoop().hasElapsed(lastJoinNanos, config.joinDelay());
+    }
+    return workers.size() >= config.initialWorkerCount()
+        || context.getLoop().hasElapsed(lastJoinNanos, INCOMPLETE_START_DELAY);
+  }
+}

@@ -1,0 +1,140 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.checkpoint.CheckpointController;
+import io.keyflow.coordinator.health.HealthMonitor;
+import io.keyflow.coordinator.health.Symptom;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plans moves for draining, slow and joining workers and for new splits. Confined to the control
+ * thread.
+ */
+final class Rebalancer {
+  /** Workers that keep arriving postpone a move by at most this many join delays. */
+  private static final int MAX_JOIN_DELAY_COUNT = 10;
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final HealthMonitor health;
+  private final CheckpointController checkpoints;
+  private final AttemptLauncher launcher;
+  private @Nullable PlannedMove move;
+
+  Rebalancer(
+      LeaderContext context,
+      Membership membership,
+      HealthMonitor health,
+      CheckpointController checkpoints,
+      AttemptLauncher launcher) {
+    this.context = context;
+    this.membership = membership;
+    this.health = health;
+    this.checkpoints = checkpoints;
+    this.launcher = launcher;
+  }
+
+  void cancelMove() {
+    move = null;
+  }
+
+  Decision decideMove(PrefetchController prefetch) {
+    JobDescriptor job = context.getMetadata().getJob();
+    Optional<Symptom> straggler = health.getRemovalCause();
+    List<WorkerSession> draining =
+        membership.getMembers().stream().filter(membership::isDraining).toList();
+    List<WorkerSession> joining = findJoiningWorkers(job, !draining.isEmpty());
+    String description = describeMove(straggler, draining, joining);
+    if (description.isEmpty()) {
+      cancelMove();
+      return Decision.NONE;
+    }
+    List<WorkerSession> workers = new ArrayList<>(membership.getMembers());
+    workers.removeIf(membership::isDraining);
+    straggler.ifPresent(symptom -> workers.remove(symptom.worker()));
+    workers.addAll(joining);
+    Optional<Assignment> target = launcher.planAssignment(workers, job);
+    if (target.isEmpty()) {
+      cancelMove();
+      return Decision.waitFor(launcher.describeShortage(workers));
+    }
+    if (move == null || !move.hasTarget(target.get())) {
+      move = new PlannedMove(context, target.get());
+    }
+    // A straggler may delay the checkpoints for longer than a replay takes.
+    if (move.advancePreparation(prefetch, checkpoints)
+        || (straggler.isPresent()
+            && move.hasExceeded(context.getConfig().recovery().unhealthyTimeout())
+            && prefetch.ensurePrefetched(target.get()))) {
+      return new Decision.Start(
+          target.get(), job, new AttemptCause(description, move.getStartNanos()));
+    }
+    return new Decision.Prepare(
+        target.get(),
+        Optional.of(
+            new WaitReason(
+                WaitReason.Code.PLANNED_MOVE,
+                "A planned move (" + description + ") waits for " + move.describePhase() + ".")));
+  }
+
+  /**
+   * A standby replaces a draining member at once; otherwise workers join together, once arrivals
+   * have stopped.
+   */
+  private List<WorkerSession> findJoiningWorkers(JobDescriptor job, boolean isReplacementNeeded) {
+    List<WorkerSession> candidates =
+        membership.getAvailableStandbys(job).stream()
+            .filter(worker -> !health.isQuarantined(worker))
+            .toList();
+    if (candidates.isEmpty() || isReplacementNeeded) {
+      return candidates;
+    }
+    Duration joinDelay = context.getConfig().recovery().joinDelay();
+    List<WorkerSession> stable =
+        candidates.stream().filter(worker -> hasBeenResponsive(worker, joinDelay)).toList();
+    boolean isDue =
+        move != null
+            || stable.size() == candidates.size()
+            || stable.stream()
+                .anyMatch(
+                    worker ->
+                        hasBeenResponsive(worker, joinDelay.multipliedBy(MAX_JOIN_DELAY_COUNT)));
+    return isDue ? stable : List.of();
+  }
+
+  private boolean hasBeenResponsive(WorkerSession worker, Duration duration) {
+    return context.getLoop().hasElapsed(worker.getResponsiveSinceNanos(), duration);
+  }
+
+  /** Returns empty text if there is no reason to move. */
+  private String describeMove(
+      Optional<Symptom> straggler, List<WorkerSession> draining, List<WorkerSession> joining) {
+    List<String> reasons = new ArrayList<>();
+    straggler.ifPresent(symptom -> reasons.add(symptom.getMessage()));
+    if (!draining.isEmpty()) {
+      reasons.add("drain " + AttemptCause.formatNames(draining));
+    }
+    if (!joining.isEmpty()) {
+      reasons.add("join " + AttemptCause.formatNames(joining));
+    }
+    int newSplitCount =
+        launcher.getSplits(context.getMetadata().getJob()).size()
+            - context.getAssignment().getWorkersList().stream()
+                .mapToInt(WorkerAssignment::getSplitsCount)
+                .sum();
+    if (newSplitCount > 0) {
+      reasons.add("new splits: " + newSplitCount);
+    }
+    return String.join("; ", reasons);
+  }
+}

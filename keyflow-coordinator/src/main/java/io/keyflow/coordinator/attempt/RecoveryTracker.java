@@ -1,0 +1,151 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.status.RecoveryTimeline;
+import io.keyflow.protocol.control.Heartbeat;
+import io.keyflow.protocol.control.PhaseTimes;
+import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.metadata.Attempt;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Records each attempt's events and the timeline of its recovery. */
+public final class RecoveryTracker implements LeaderComponent {
+  private static final int MAX_TIMELINE_COUNT = 20;
+
+  private record Proposal(AttemptCause cause, OptionalLong prefetchNanos) {}
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final Deque<RecoveryTimeline> timelines = new ArrayDeque<>();
+  private ClusterMetadata observed;
+  private @Nullable Proposal proposal;
+  private long originNanos;
+
+  public RecoveryTracker(LeaderContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+    this.observed = context.getMetadata();
+  }
+
+  /** Returns the timelines of the recent attempts that this leader started, oldest first. */
+  public List<RecoveryTimeline> getTimelines() {
+    return List.copyOf(timelines);
+  }
+
+  @Override
+  public void advance() {
+    ClusterMetadata metadata = context.getMetadata();
+    Attempt attempt = metadata.getAttempt();
+    boolean isNewAttempt = attempt.getNumber() != observed.getAttempt().getNumber();
+    if (isNewAttempt) {
+      recordStart(attempt);
+    }
+    if (attempt.getActivated() && (isNewAttempt || !observed.getAttempt().getActivated())) {
+      context.recordEvent("attempt_activated", Map.of("attempt", attempt.getNumber()));
+    }
+    if (isNewAttempt || !MetadataQueries.isServing(observed)) {
+      if (!timelines.isEmpty() && timelines.getLast().attempt() == attempt.getNumber()) {
+        timelines.addLast(updateTimeline(timelines.removeLast()));
+      }
+      if (MetadataQueries.isServing(metadata)) {
+        context.recordEvent("attempt_serving", Map.of("attempt", attempt.getNumber()));
+      }
+    }
+    observed = metadata;
+  }
+
+  void recordProposal(AttemptCause cause, OptionalLong prefetchNanos) {
+    proposal = new Proposal(cause, prefetchNanos);
+  }
+
+  private void recordStart(Attempt attempt) {
+    long checkpointId = attempt.getRestoreCheckpoint().getCheckpointId();
+    context.recordEvent(
+        "attempt_started",
+        Map.of(
+            "attempt",
+            attempt.getNumber(),
+            "restored_checkpoint_id",
+            checkpointId,
+            "cause",
+            attempt.getCause(),
+            "workers",
+            membership.getMembers().stream().map(WorkerSession::getName).toList()));
+    if (proposal == null || membership.getMembers().isEmpty()) {
+      return;
+    }
+    originNanos = proposal.cause().originNanos();
+    long commitMillis = context.getMillisSince(originNanos);
+    Long prefetchMillis =
+        proposal.prefetchNanos().isPresent()
+            ? TimeUnit.NANOSECONDS.toMillis(proposal.prefetchNanos().getAsLong() - originNanos)
+            : null;
+    timelines.addLast(
+        new RecoveryTimeline(
+            attempt.getNumber(),
+            attempt.getCause(),
+            checkpointId,
+            context.getWallMillis() - commitMillis,
+            TimeUnit.NANOSECONDS.toMillis(proposal.cause().detectionNanos() - originNanos),
+            prefetchMillis,
+            commitMillis,
+            null,
+            null,
+            null,
+            null,
+            null,
+            null));
+    if (timelines.size() > MAX_TIMELINE_COUNT) {
+      timelines.removeFirst();
+    }
+  }
+
+  private RecoveryTimeline updateTimeline(RecoveryTimeline timeline) {
+    Long nowMillis = context.getMillisSince(originNanos);
+    Long activationMillis =
+        timeline.activationMs() == null && context.getMetadata().getAttempt().getActivated()
+            ? nowMillis
+            : timeline.activationMs();
+    return new RecoveryTimeline(
+        timeline.attempt(),
+        timeline.cause(),
+        timeline.restoredCheckpointId(),
+        timeline.originTimeMs(),
+        timeline.detectionMs(),
+        timeline.prefetchMs(),
+        timeline.commitMs(),
+        findPhaseEndMillis(timeline, PhaseTimes::getRollbackMicros),
+        findPhaseEndMillis(timeline, PhaseTimes::getRestoreMicros),
+        findPhaseEndMillis(timeline, PhaseTimes::getSeekMicros),
+        findPhaseEndMillis(timeline, PhaseTimes::getCatchUpMicros),
+        activationMillis,
+        MetadataQueries.isServing(context.getMetadata()) ? nowMillis : null);
+  }
+
+  /** Returns when the slowest member ended a phase, or null while any member may still be in it. */
+  private @Nullable Long findPhaseEndMillis(
+      RecoveryTimeline timeline, ToLongFunction<PhaseTimes> phase) {
+    long maxMicros = 0;
+    for (WorkerSession member : membership.getMembers()) {
+      Heartbeat report = member.getAttemptReport();
+      long micros = phase.applyAsLong(report.getPhaseTimes());
+      if (micros == 0 && report.getPhase() != WorkerPhase.WORKER_PHASE_CAUGHT_UP) {
+        return null;
+      }
+      maxMicros = Math.max(maxMicros, micros);
+    }
+    return timeline.commitMs() + TimeUnit.MICROSECONDS.toMillis(maxMicros);
+  }
+}

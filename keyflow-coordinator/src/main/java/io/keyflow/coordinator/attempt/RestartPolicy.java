@@ -1,0 +1,105 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.leader.Backoff;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Decides when an attempt that a member reported as failed is restarted. Confined to the control
+ * thread.
+ */
+final class RestartPolicy {
+  private static final Duration INITIAL_DELAY = Duration.ofSeconds(1);
+
+  /**
+   * A persistent channel failure ends with an eviction, so its restarts need not slow down further.
+   */
+  private static final Backoff CHANNEL_BACKOFF =
+      new Backoff(Duration.ofMillis(250), Duration.ofSeconds(1));
+
+  /** The first failure reported in an attempt, and the delay before its restart. */
+  record Failure(
+      long attempt,
+      String workerName,
+      String message,
+      long reportNanos,
+      Duration delay,
+      boolean isOutOfMemory) {}
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private Optional<Failure> failure = Optional.empty();
+  private int channelFailureCount;
+  private int otherFailureCount;
+
+  RestartPolicy(LeaderContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+  }
+
+  /** Returns the failure of the current attempt. Call it in every step. */
+  Optional<Failure> detectFailure() {
+    failure =
+        failure
+            .filter(known -> known.attempt() == context.getAttemptNumber())
+            .or(
+                () ->
+                    membership.getMembers().stream()
+                        .filter(member -> member.getAttemptReport().hasFailure())
+                        .findFirst()
+                        .map(this::recordFailure));
+    ClusterMetadata metadata = context.getMetadata();
+    if (failure.isEmpty()
+        && MetadataQueries.isServing(metadata)
+        && MetadataQueries.getLatestCheckpoint(metadata).getAttempt()
+            == context.getAttemptNumber()) {
+      channelFailureCount = 0;
+      otherFailureCount = 0;
+    }
+    return failure;
+  }
+
+  /**
+   * A channel fails when its peer dies, so the restart also waits until every member has shown that
+   * it is alive.
+   */
+  boolean isRestartDue(Failure current) {
+    return context.getLoop().hasElapsed(current.reportNanos(), current.delay())
+        && membership.getMembers().stream()
+            .allMatch(member -> member.getLastHeartbeatNanos() >= current.reportNanos());
+  }
+
+  private Failure recordFailure(WorkerSession reporter) {
+    AttemptFailure reported = reporter.getAttemptReport().getFailure();
+    Duration delay =
+        reported.getKind() == AttemptFailure.Kind.KIND_CHANNEL
+            ? CHANNEL_BACKOFF.getDelay(channelFailureCount++)
+            : new Backoff(INITIAL_DELAY, context.getConfig().recovery().maxRestartBackoff())
+                .getDelay(otherFailureCount++);
+    context.recordEvent(
+        "attempt_failed",
+        Map.of(
+            "attempt",
+            context.getAttemptNumber(),
+            "worker",
+            reporter.getName(),
+            "cause",
+            reported.getMessage(),
+            "restart_delay_ms",
+            delay.toMillis()));
+    return new Failure(
+        context.getAttemptNumber(),
+        reporter.getName(),
+        reported.getMessage(),
+        reporter.getLastHeartbeatNanos(),
+        delay,
+        reported.getKind() == AttemptFailure.Kind.KIND_OUT_OF_MEMORY);
+  }
+}

@@ -1,0 +1,314 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.coordinator.leader.CommandWriter;
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.operation.OperationException;
+import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.control.AbortCheckpoint;
+import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.control.CheckpointDecline;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.TriggerCheckpoint;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.metadata.AllocateCheckpoint;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one checkpoint at a time: commit its ID (C1), trigger, collect all acknowledgements, write
+ * the manifest and commit the completion (C2).
+ *
+ * <p>Invariant: a checkpoint is announced as aborted only if no completion was proposed for it, or
+ * the log has superseded its ID (C5).
+ */
+public final class CheckpointController implements LeaderComponent {
+  private static final Duration DELAY_REPORT_THRESHOLD = Duration.ofSeconds(3);
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final ManifestStore manifestStore;
+  private final CommandWriter writer;
+  private final CheckpointSchedule schedule;
+  private final CheckpointHistory history;
+  private @Nullable AllocateCheckpoint allocation;
+  private @Nullable PendingCheckpoint pending;
+  private @Nullable CompletableFuture<CompletedCheckpoint> request;
+  private @Nullable Manifest lastWrittenManifest;
+  private String lastFailure = "";
+
+  public CheckpointController(LeaderContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+    this.manifestStore = new ManifestStore(context.getDeployment().store());
+    this.writer = new CommandWriter(context);
+    this.schedule = new CheckpointSchedule(context);
+    this.history = new CheckpointHistory(context);
+  }
+
+  /** Returns the outcome of a checkpoint that is triggered after this call, as soon as possible. */
+  public CompletableFuture<CompletedCheckpoint> requestCheckpoint() {
+    if (request == null) {
+      request = new CompletableFuture<>();
+      context.getLoop().requestStep();
+    }
+    return request;
+  }
+
+  /** Returns whether every member of a running attempt can take part in a checkpoint. */
+  public boolean canTrigger() {
+    return !membership.getMembers().isEmpty()
+        && membership.getSuspects().isEmpty()
+        && membership.getMembers().stream()
+            .allMatch(member -> member.isConnected() && member.isProcessing());
+  }
+
+  /** Returns the recent checkpoints, oldest first. */
+  public List<CheckpointStatus> getHistory() {
+    List<CheckpointStatus> entries = new ArrayList<>(history.getEntries());
+    if (pending != null) {
+      entries.add(
+          pending.createIncompleteStatus(context.getMillisSince(pending.getTriggerNanos()), null));
+    }
+    return entries;
+  }
+
+  public void recordAcknowledgement(
+      WorkerSession worker, CheckpointAcknowledgement acknowledgement) {
+    PendingCheckpoint checkpoint = pending;
+    if (checkpoint == null
+        || !checkpoint.isWaitingFor(
+            worker, acknowledgement.getAttempt(), acknowledgement.getCheckpointId())) {
+      return;
+    }
+    Set<SplitId> actualSplits = MetadataQueries.indexBySplit(acknowledgement.getInput()).keySet();
+    Set<SplitId> expectedSplits =
+        new LinkedHashSet<>(membership.getAssignment(worker).getSplitsList());
+    if (!actualSplits.equals(expectedSplits)) {
+      abortCheckpoint(
+          checkpoint,
+          "%s acknowledged the splits %s, expected %s"
+              .formatted(
+                  worker.getName(),
+                  actualSplits.stream().map(SplitId::getSplit).toList(),
+                  expectedSplits.stream().map(SplitId::getSplit).toList()));
+      return;
+    }
+    checkpoint.addAcknowledgement(worker, acknowledgement);
+    context.recordEvent(
+        "checkpoint_acknowledged",
+        Map.of(
+            "checkpoint_id",
+            checkpoint.getId(),
+            "attempt",
+            checkpoint.getAttempt(),
+            "worker",
+            worker.getName(),
+            "incarnation",
+            worker.formatIncarnation()));
+    if (checkpoint.getMissingWorkers().isEmpty()) {
+      writeManifest(checkpoint);
+    }
+  }
+
+  public void recordDecline(WorkerSession worker, CheckpointDecline decline) {
+    if (pending != null
+        && pending.isWaitingFor(worker, decline.getAttempt(), decline.getCheckpointId())) {
+      abortCheckpoint(
+          pending, "%s declined it: %s".formatted(worker.getName(), decline.getMessage()));
+    }
+  }
+
+  @Override
+  public void advance() {
+    if (pending != null) {
+      advancePending(pending);
+    }
+    history.recordImportIfAny();
+    boolean isDue =
+        schedule.isDue(
+            request != null
+                || membership.getMembers().stream()
+                    .anyMatch(member -> member.getAttemptReport().getCheckpointRequested()));
+    if (pending != null || !isDue || !canTrigger()) {
+      return;
+    }
+    ClusterMetadata metadata = context.getMetadata();
+    if (allocation != null
+        && allocation.getAttempt() == context.getAttemptNumber()
+        && allocation.getCheckpointId() == metadata.getPendingCheckpointId()) {
+      allocation = null;
+      triggerCheckpoint(metadata);
+    } else if (writer.isIdle()) {
+      allocation =
+          AllocateCheckpoint.newBuilder()
+              .setAttempt(context.getAttemptNumber())
+              .setCheckpointId(metadata.getLastCheckpointId() + 1)
+              .build();
+      writer.proposeCommand(MetadataCommand.newBuilder().setAllocateCheckpoint(allocation));
+    }
+  }
+
+  @Override
+  public void collectWaitReasons(List<WaitReason> reasons) {
+    if (schedule.getFailureCount() > 0) {
+      reasons.add(
+          new WaitReason(
+              WaitReason.Code.CHECKPOINT_FAILING,
+              "%s (consecutive failures: %d)".formatted(lastFailure, schedule.getFailureCount())));
+    }
+    if (pending != null
+        && context.getMillisSince(pending.getTriggerNanos()) > DELAY_REPORT_THRESHOLD.toMillis()) {
+      String worker =
+          pending.getMissingWorkers().stream().map(WorkerSession::getName).findFirst().orElse(null);
+      String awaited =
+          worker == null
+              ? "its manifest to be written"
+              : "%d workers, including %s".formatted(pending.getMissingWorkers().size(), worker);
+      reasons.add(
+          new WaitReason(
+              WaitReason.Code.CHECKPOINT_DELAYED,
+              worker,
+              "Checkpoint %d has run for %d ms and waits for %s."
+                  .formatted(
+                      pending.getId(),
+                      context.getMillisSince(pending.getTriggerNanos()),
+                      awaited)));
+    }
+  }
+
+  private void triggerCheckpoint(ClusterMetadata metadata) {
+    TriggerCheckpoint trigger =
+        TriggerCheckpoint.newBuilder()
+            .setAttempt(context.getAttemptNumber())
+            .setCheckpointId(metadata.getPendingCheckpointId())
+            .setBaseCheckpointId(MetadataQueries.getLatestCheckpointId(metadata))
+            .build();
+    pending =
+        new PendingCheckpoint(
+            Manifests.createHeader(metadata, trigger.getCheckpointId(), context.getWallMillis())
+                .build(),
+            context.getNowNanos(),
+            membership.getMembers(),
+            request == null ? new CompletableFuture<>() : request);
+    request = null;
+    schedule.recordTrigger();
+    context.recordEvent(
+        "checkpoint_triggered",
+        Map.of(
+            "checkpoint_id",
+            trigger.getCheckpointId(),
+            "attempt",
+            trigger.getAttempt(),
+            "base_checkpoint_id",
+            trigger.getBaseCheckpointId(),
+            "worker_count",
+            membership.getMembers().size()));
+    membership
+        .getMembers()
+        .forEach(
+            member ->
+                member.sendMessage(CoordinatorMessage.newBuilder().setTriggerCheckpoint(trigger)));
+  }
+
+  private void advancePending(PendingCheckpoint checkpoint) {
+    ClusterMetadata metadata = context.getMetadata();
+    Duration timeout = context.getConfig().checkpoint().timeout();
+    if (MetadataQueries.getLatestCheckpointId(metadata) == checkpoint.getId()) {
+      CompletedCheckpoint completed = MetadataQueries.getLatestCheckpoint(metadata);
+      pending = null;
+      schedule.recordCompletion();
+      history.recordCompleted(checkpoint.createCompletedStatus(completed));
+      checkpoint.getResult().complete(completed);
+    } else if (metadata.getPendingCheckpointId() != checkpoint.getId()) {
+      abortCheckpoint(checkpoint, "attempt %d started".formatted(context.getAttemptNumber()));
+    } else if (checkpoint.getCompletion().isPresent()) {
+      writer.proposeCommand(
+          MetadataCommand.newBuilder().setCompleteCheckpoint(checkpoint.getCompletion().get()));
+    } else if (context.getLoop().hasElapsed(checkpoint.getTriggerNanos(), timeout)) {
+      abortCheckpoint(
+          checkpoint,
+          "it exceeded checkpoint.timeout (%d ms) with %d acknowledgements missing"
+              .formatted(timeout.toMillis(), checkpoint.getMissingWorkers().size()));
+    } else {
+      checkpoint
+          .findDisconnectedWorker()
+          .ifPresent(
+              worker ->
+                  abortCheckpoint(
+                      checkpoint,
+                      "the control connection of %s closed".formatted(worker.getName())));
+    }
+  }
+
+  private void writeManifest(PendingCheckpoint checkpoint) {
+    CompletedCheckpoint base = MetadataQueries.getLatestCheckpoint(context.getMetadata());
+    Manifest cached = lastWrittenManifest;
+    Manifest header = checkpoint.getHeader();
+    List<CheckpointAcknowledgement> acknowledgements = checkpoint.getAcknowledgements();
+    context.callBlocking(
+        () -> {
+          Manifest baseManifest =
+              cached != null && cached.getCheckpointId() == base.getCheckpointId()
+                  ? cached
+                  : manifestStore.readManifest(base.getManifestName());
+          Manifest manifest =
+              Manifests.mergeAcknowledgements(header, baseManifest, acknowledgements);
+          manifestStore.writeManifest(Manifests.getName(manifest), manifest);
+          return manifest;
+        },
+        manifest -> {
+          lastWrittenManifest = manifest;
+          checkpoint.setCompletion(
+              Manifests.createCompletion(
+                      manifest,
+                      Manifests.getName(manifest),
+                      context.getMillisSince(checkpoint.getTriggerNanos()))
+                  .build());
+        },
+        failure -> abortCheckpoint(checkpoint, "its manifest cannot be written: " + failure));
+  }
+
+  private void abortCheckpoint(PendingCheckpoint checkpoint, String cause) {
+    if (pending == null || pending.getId() != checkpoint.getId()) {
+      return;
+    }
+    pending = null;
+    lastFailure = "Checkpoint %d was aborted because %s".formatted(checkpoint.getId(), cause);
+    schedule.recordFailure();
+    history.recordAborted(
+        checkpoint.createIncompleteStatus(
+            context.getMillisSince(checkpoint.getTriggerNanos()), cause));
+    if (checkpoint.getAttempt() == context.getAttemptNumber()) {
+      AbortCheckpoint abort =
+          AbortCheckpoint.newBuilder()
+              .setAttempt(checkpoint.getAttempt())
+              .setCheckpointId(checkpoint.getId())
+              .build();
+      membership
+          .getMembers()
+          .forEach(
+              member ->
+                  member.sendMessage(CoordinatorMessage.newBuilder().setAbortCheckpoint(abort)));
+    }
+    checkpoint
+        .getResult()
+        .completeExceptionally(
+            new OperationException(OperationException.Reason.REJECTED, lastFailure));
+  }
+}

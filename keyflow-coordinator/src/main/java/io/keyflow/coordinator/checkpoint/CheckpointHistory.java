@@ -1,0 +1,112 @@
+package io.keyflow.coordinator.checkpoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Records checkpoint outcomes in the event log and keeps the recent ones. Confined to the control
+ * thread.
+ */
+final class CheckpointHistory {
+  private static final int MAX_ENTRY_COUNT = 500;
+
+  private final LeaderContext context;
+  private final Deque<CheckpointStatus> entries = new ArrayDeque<>();
+  private long latestCompletedId;
+
+  CheckpointHistory(LeaderContext context) {
+    this.context = context;
+    this.latestCompletedId = MetadataQueries.getLatestCheckpointId(context.getMetadata());
+    context
+        .getMetadata()
+        .getCheckpointsList()
+        .forEach(checkpoint -> addEntry(createStatus(checkpoint, null)));
+  }
+
+  static CheckpointStatus createStatus(
+      CompletedCheckpoint checkpoint, CheckpointStatus.@Nullable SlowestWorker slowestWorker) {
+    return new CheckpointStatus(
+        checkpoint.getCheckpointId(),
+        checkpoint.getAttempt(),
+        CheckpointStatus.Outcome.COMPLETED,
+        checkpoint.getTriggerTimeMillis(),
+        checkpoint.getDurationMillis(),
+        checkpoint.getSizeBytes(),
+        checkpoint.getStateBytes(),
+        checkpoint.getManifestName(),
+        slowestWorker,
+        null);
+  }
+
+  List<CheckpointStatus> getEntries() {
+    return List.copyOf(entries);
+  }
+
+  void recordCompleted(CheckpointStatus status) {
+    latestCompletedId = status.id();
+    addEntry(status);
+    context.recordEvent(
+        "checkpoint_completed",
+        Map.of(
+            "checkpoint_id",
+            status.id(),
+            "attempt",
+            status.attempt(),
+            "manifest",
+            requireNonNull(status.manifestName()),
+            "size_bytes",
+            status.sizeBytes(),
+            "duration_ms",
+            status.durationMs()));
+  }
+
+  void recordAborted(CheckpointStatus status) {
+    addEntry(status);
+    context.recordEvent(
+        "checkpoint_aborted",
+        Map.of(
+            "checkpoint_id",
+            status.id(),
+            "attempt",
+            status.attempt(),
+            "cause",
+            requireNonNull(status.failure())));
+  }
+
+  /**
+   * Records the latest checkpoint if it committed without a trigger: checkpoint 0 or an operator's
+   * restore.
+   */
+  void recordImportIfAny() {
+    if (MetadataQueries.getLatestCheckpointId(context.getMetadata()) > latestCompletedId) {
+      CompletedCheckpoint imported = MetadataQueries.getLatestCheckpoint(context.getMetadata());
+      latestCompletedId = imported.getCheckpointId();
+      addEntry(createStatus(imported, null));
+      context.recordEvent(
+          "checkpoint_imported",
+          Map.of(
+              "checkpoint_id",
+              latestCompletedId,
+              "attempt",
+              imported.getAttempt(),
+              "manifest",
+              imported.getManifestName()));
+    }
+  }
+
+  private void addEntry(CheckpointStatus status) {
+    entries.addLast(status);
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      entries.removeFirst();
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.leader.CommandWriter;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.operation.CheckpointImporter;
+import io.keyflow.coordinator.operation.OperationException;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.AllocateCheckpoint;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompleteCheckpoint;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * One restore by an operator. The imported state gets a new checkpoint ID (C1), so no worker
+ * mistakes state that it holds in memory for it. The owner keeps the job stopped and calls {@link
+ * #advance} until the result is done.
+ *
+ * <p>Thread ownership: confined to the control thread, except for the two methods that block.
+ */
+public final class CheckpointImport {
+  /**
+   * Coordinators that lost their log can have allocated IDs that left no object, one per failed
+   * checkpoint.
+   */
+  private static final long UNKNOWN_ID_MARGIN = 1_000_000;
+
+  private final LeaderContext context;
+  private final JobDeployment deployment;
+  private final CheckpointImporter importer;
+  private final CommandWriter writer;
+  private final CompletableFuture<CompletedCheckpoint> result = new CompletableFuture<>();
+  private Runnable currentPhase;
+
+  public CheckpointImport(
+      LeaderContext context, long minimumCheckpointId, CheckpointImporter importer) {
+    this.context = context;
+    this.deployment = context.getDeployment();
+    this.importer = importer;
+    this.writer = new CommandWriter(context);
+    this.currentPhase = () -> selectId(minimumCheckpointId);
+  }
+
+  public CompletableFuture<CompletedCheckpoint> getResult() {
+    return result;
+  }
+
+  /** Continues the import, without blocking. */
+  public void advance() {
+    currentPhase.run();
+  }
+
+  private void selectId(long minimumId) {
+    ClusterMetadata metadata = context.getMetadata();
+    if (metadata.getClusterId().isEmpty() || context.getAssignment().getWorkersCount() > 0) {
+      return;
+    }
+    runBlockingPhase(
+        () -> {
+          long unusedId =
+              Math.max(
+                  metadata.getLastCheckpointId() + 1,
+                  metadata.getCheckpointsCount() == 0 ? findIdAboveStoredObjects() : 0);
+          return AllocateCheckpoint.newBuilder()
+              .setAttempt(metadata.getAttempt().getNumber())
+              .setCheckpointId(Math.max(minimumId, unusedId))
+              .build();
+        },
+        this::allocateId);
+  }
+
+  private void allocateId(AllocateCheckpoint allocation) {
+    if (allocation.getAttempt() != context.getAttemptNumber()
+        || context.getMetadata().getLastCheckpointId() > allocation.getCheckpointId()) {
+      failAsSuperseded();
+    } else if (context.getMetadata().getPendingCheckpointId() == allocation.getCheckpointId()) {
+      Manifest header =
+          Manifests.createHeader(
+                  context.getMetadata(), allocation.getCheckpointId(), context.getWallMillis())
+              .build();
+      runBlockingPhase(() -> writeManifest(header), this::commitCheckpoint);
+    } else {
+      writer.proposeCommand(MetadataCommand.newBuilder().setAllocateCheckpoint(allocation));
+    }
+  }
+
+  private void commitCheckpoint(CompleteCheckpoint completion) {
+    long checkpointId = completion.getCheckpoint().getCheckpointId();
+    if (MetadataQueries.getLatestCheckpointId(context.getMetadata()) == checkpointId) {
+      result.complete(completion.getCheckpoint());
+    } else if (context.getMetadata().getPendingCheckpointId() == checkpointId) {
+      writer.proposeCommand(MetadataCommand.newBuilder().setCompleteCheckpoint(completion));
+    } else {
+      failAsSuperseded();
+    }
+  }
+
+  private <T> void runBlockingPhase(Callable<T> call, Consumer<T> nextPhase) {
+    currentPhase = () -> {};
+    context.callBlocking(
+        call,
+        value -> currentPhase = () -> nextPhase.accept(value),
+        failure -> failImport(failure.toString()));
+  }
+
+  private long findIdAboveStoredObjects() throws IOException {
+    long unusedId = 0;
+    for (CheckpointStore.ObjectInfo object :
+        deployment.store().listAllObjects(ObjectNames.ROOT_PREFIX)) {
+      String clusterId = object.name().substring(ObjectNames.ROOT_PREFIX.length()).split("/", 2)[0];
+      OptionalLong checkpointId = ObjectNames.parseCheckpointId(clusterId, object.name());
+      if (checkpointId.isPresent()) {
+        unusedId = Math.max(unusedId, checkpointId.getAsLong() + UNKNOWN_ID_MARGIN);
+      }
+    }
+    return unusedId;
+  }
+
+  private CompleteCheckpoint writeManifest(Manifest header) throws IOException {
+    Manifest imported =
+        importer.importObjects(
+            header.getClusterId(), header.getAttempt(), header.getCheckpointId());
+    Optional<String> incompatibility = deployment.findIncompatibility(imported.getJob());
+    if (incompatibility.isPresent()) {
+      throw new IOException(incompatibility.get());
+    }
+    Manifest manifest =
+        header.toBuilder()
+            .setJob(imported.getJob())
+            .addAllObjects(
+                imported.getObjectsList().stream()
+                    .map(object -> object.toBuilder().clearOutputs().build())
+                    .toList())
+            .setInput(imported.getInput())
+            .setStateBytes(imported.getStateBytes())
+            .setRejectedRecordCount(imported.getRejectedRecordCount())
+            .build();
+    new ManifestStore(deployment.store()).writeManifest(Manifests.getName(manifest), manifest);
+    return Manifests.createCompletion(manifest, Manifests.getName(manifest), 0)
+        .setImportedJob(deployment.describeJob())
+        .build();
+  }
+
+  private void failAsSuperseded() {
+    failImport("another attempt or restore started meanwhile; repeat the command");
+  }
+
+  private void failImport(String cause) {
+    result.completeExceptionally(
+        new OperationException(
+            OperationException.Reason.REJECTED,
+            "The restore failed and the job's state is unchanged: " + cause));
+  }
+}

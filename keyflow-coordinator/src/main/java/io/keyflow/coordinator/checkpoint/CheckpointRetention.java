@@ -1,0 +1,138 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.coordinator.leader.BlockingCaller;
+import io.keyflow.coordinator.leader.CommandWriter;
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.operation.OperationException;
+import io.keyflow.coordinator.operation.PinnedCheckpoint;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.DiscardCheckpoints;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
+
+/**
+ * Removes old checkpoints from the replicated state, and only then deletes the objects that nothing
+ * references (K4). Each sweep starts from a listing, so it also removes what aborted checkpoints
+ * and deposed nodes wrote.
+ */
+public final class CheckpointRetention implements LeaderComponent {
+  /**
+   * 1,000 workers create 100 objects per second, which is more than sequential S3 deletions remove.
+   */
+  private static final int MAX_CONCURRENT_DELETIONS = 8;
+
+  private final LeaderContext context;
+  private final UnreferencedObjectFinder finder;
+  private final CommandWriter writer;
+  private final BlockingCaller listingCaller;
+  private final List<BlockingCaller> deletionCallers;
+  private final Map<Long, CompletedCheckpoint> checkpointsByPinId = new LinkedHashMap<>();
+  private long lastPinId;
+  private List<CompletedCheckpoint> sweptCheckpoints = List.of();
+
+  public CheckpointRetention(LeaderContext context) {
+    this.context = context;
+    this.finder = new UnreferencedObjectFinder(context.getDeployment().store());
+    this.writer = new CommandWriter(context);
+    this.listingCaller = new BlockingCaller(context);
+    this.deletionCallers =
+        Stream.generate(() -> new BlockingCaller(context)).limit(MAX_CONCURRENT_DELETIONS).toList();
+  }
+
+  /** Keeps a retained checkpoint's objects until the result is closed or the term ends. */
+  public PinnedCheckpoint pinCheckpoint(long checkpointId) {
+    List<CompletedCheckpoint> retained = context.getMetadata().getCheckpointsList();
+    CompletedCheckpoint checkpoint =
+        retained.stream()
+            .filter(candidate -> candidate.getCheckpointId() == checkpointId)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new OperationException(
+                        OperationException.Reason.NOT_FOUND,
+                        "Checkpoint %d is not retained, expected one of %s"
+                            .formatted(
+                                checkpointId,
+                                retained.stream()
+                                    .map(CompletedCheckpoint::getCheckpointId)
+                                    .toList())));
+    long pinId = ++lastPinId;
+    checkpointsByPinId.put(pinId, checkpoint);
+    return new PinnedCheckpoint(
+        checkpoint, () -> context.getLoop().execute(() -> checkpointsByPinId.remove(pinId)));
+  }
+
+  @Override
+  public void advance() {
+    ClusterMetadata metadata = context.getMetadata();
+    List<CompletedCheckpoint> checkpoints = metadata.getCheckpointsList();
+    List<Long> expiredIds =
+        checkpoints.stream()
+            .limit(
+                Math.max(0, checkpoints.size() - context.getConfig().checkpoint().retainedCount()))
+            .filter(
+                checkpoint ->
+                    !MetadataQueries.hasUnpublishedOutput(metadata, checkpoint)
+                        && !checkpointsByPinId.containsValue(checkpoint))
+            .map(CompletedCheckpoint::getCheckpointId)
+            .toList();
+    if (!expiredIds.isEmpty()) {
+      writer.proposeCommand(
+          MetadataCommand.newBuilder()
+              .setDiscardCheckpoints(
+                  DiscardCheckpoints.newBuilder().addAllCheckpointIds(expiredIds)));
+    } else if (!checkpoints.equals(sweptCheckpoints)
+        && deletionCallers.stream().allMatch(BlockingCaller::isIdle)) {
+      // A checkpoint can be pinned while the command that discards it is in flight.
+      List<CompletedCheckpoint> retained =
+          Stream.concat(checkpoints.stream(), checkpointsByPinId.values().stream()).toList();
+      listingCaller.startCall(
+          () -> finder.findUnreferencedObjects(metadata.getClusterId(), retained),
+          names -> {
+            sweptCheckpoints = checkpoints;
+            startDeletions(names);
+          });
+    }
+  }
+
+  @Override
+  public void collectWaitReasons(List<WaitReason> reasons) {
+    Stream.concat(Stream.of(listingCaller), deletionCallers.stream())
+        .flatMap(caller -> caller.getFailure().stream())
+        .findFirst()
+        .ifPresent(
+            failure ->
+                reasons.add(
+                    new WaitReason(
+                        WaitReason.Code.STORE_UNAVAILABLE,
+                        "Cannot delete old checkpoints: " + failure)));
+  }
+
+  private void startDeletions(List<String> names) {
+    CheckpointStore store = context.getDeployment().store();
+    Queue<String> remainingNames = new ConcurrentLinkedQueue<>(names);
+    for (BlockingCaller caller : deletionCallers) {
+      caller.startCall(() -> deleteObjects(store, remainingNames), _ -> {});
+    }
+  }
+
+  private static int deleteObjects(CheckpointStore store, Queue<String> names) throws IOException {
+    int deletedCount = 0;
+    for (String name = names.poll(); name != null; name = names.poll()) {
+      store.deleteObject(name);
+      deletedCount++;
+    }
+    return deletedCount;
+  }
+}

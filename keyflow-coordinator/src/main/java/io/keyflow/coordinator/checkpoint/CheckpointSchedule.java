@@ -1,0 +1,77 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.coordinator.leader.Backoff;
+import io.keyflow.coordinator.leader.ControlLoop;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
+/** Decides when the next checkpoint starts. Confined to the control thread. */
+final class CheckpointSchedule {
+  private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(250);
+
+  private final LeaderContext context;
+  private final Duration interval;
+  private long lastTriggerNanos;
+  private long attempt;
+  private long attemptStartNanos;
+  private long retryNanos;
+  private int failureCount;
+
+  CheckpointSchedule(LeaderContext context) {
+    this.context = context;
+    this.interval = context.getConfig().checkpoint().interval();
+    // A new leader continues its predecessor's period, so that frequent failovers cannot prevent
+    // checkpoints.
+    ClusterMetadata metadata = context.getMetadata();
+    long ageMillis =
+        metadata.getCheckpointsCount() == 0
+            ? 0
+            : context.getWallMillis()
+                - MetadataQueries.getLatestCheckpoint(metadata).getTriggerTimeMillis();
+    this.lastTriggerNanos =
+        context.getNowNanos()
+            - TimeUnit.MILLISECONDS.toNanos(Math.clamp(ageMillis, 0, interval.toMillis()));
+  }
+
+  /** Returns the number of checkpoints that have failed since the last one completed. */
+  int getFailureCount() {
+    return failureCount;
+  }
+
+  /**
+   * Call once per step. {@code isRequested} overrides the interval, but not the delay after a
+   * failure.
+   */
+  boolean isDue(boolean isRequested) {
+    if (attempt != context.getAttemptNumber()) {
+      attempt = context.getAttemptNumber();
+      attemptStartNanos = context.getNowNanos();
+    }
+    ControlLoop loop = context.getLoop();
+    // Barriers slow a replay down, so only a catch-up that outlasts the interval is checkpointed.
+    boolean isReplayOver =
+        MetadataQueries.isServing(context.getMetadata())
+            || loop.hasElapsed(attemptStartNanos, interval);
+    return loop.hasReached(retryNanos)
+        && (isRequested
+            || (isReplayOver && (failureCount > 0 || loop.hasElapsed(lastTriggerNanos, interval))));
+  }
+
+  void recordTrigger() {
+    lastTriggerNanos = context.getNowNanos();
+  }
+
+  void recordCompletion() {
+    failureCount = 0;
+  }
+
+  void recordFailure() {
+    failureCount++;
+    retryNanos =
+        context.getNowNanos()
+            + new Backoff(INITIAL_RETRY_DELAY, interval).getDelay(failureCount).toNanos();
+  }
+}

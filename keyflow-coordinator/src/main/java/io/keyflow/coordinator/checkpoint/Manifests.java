@@ -1,0 +1,168 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.ProtocolVersions;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.SinkOutput;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.manifest.StageBlocks;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompleteCheckpoint;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Builds manifests and their summaries. All functions are pure. */
+final class Manifests {
+  private Manifests() {}
+
+  /**
+   * Returns a manifest without objects that has the current attempt, job and input of {@code
+   * metadata}.
+   */
+  static Manifest.Builder createHeader(
+      ClusterMetadata metadata, long checkpointId, long triggerTimeMillis) {
+    return Manifest.newBuilder()
+        .setFormatVersion(ProtocolVersions.MANIFEST_FORMAT)
+        .setClusterId(metadata.getClusterId())
+        .setCheckpointId(checkpointId)
+        .setAttempt(metadata.getAttempt().getNumber())
+        .setTriggerTimeMillis(triggerTimeMillis)
+        .setJob(metadata.getJob())
+        .setInput(metadata.getInput())
+        .addAllUnpublishedManifestNames(
+            MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
+                .map(CompletedCheckpoint::getManifestName)
+                .toList());
+  }
+
+  /**
+   * Returns {@code header} with the blocks of {@code base} that are still needed, and all that was
+   * acknowledged.
+   */
+  static Manifest mergeAcknowledgements(
+      Manifest header, Manifest base, List<CheckpointAcknowledgement> acknowledgements) {
+    List<CheckpointObject> newObjects =
+        acknowledgements.stream()
+            .filter(CheckpointAcknowledgement::hasObject)
+            .map(CheckpointAcknowledgement::getObject)
+            .toList();
+    Map<String, BitSet> supersededByStage = new HashMap<>();
+    JobSchema.fromBytes(header.getJob().getSchema().toByteArray())
+        .stages()
+        .forEach(stage -> supersededByStage.put(stage.name(), new BitSet()));
+    for (CheckpointObject object : newObjects) {
+      for (StageBlocks blocks : object.getStagesList()) {
+        supersededByStage
+            .computeIfAbsent(blocks.getStage(), _ -> new BitSet())
+            .or(KeyGroupSets.decode(blocks.getSelfContained()));
+      }
+    }
+    return header.toBuilder()
+        .addAllObjects(
+            base.getObjectsList().stream()
+                .map(object -> removeSupersededBlocks(object, supersededByStage))
+                .filter(object -> object.getStagesCount() > 0)
+                .toList())
+        .addAllObjects(newObjects)
+        .setInput(mergeInput(header.getInput(), acknowledgements))
+        .setStateBytes(
+            acknowledgements.stream().mapToLong(CheckpointAcknowledgement::getStateBytes).sum())
+        .setRejectedRecordCount(
+            base.getRejectedRecordCount()
+                + acknowledgements.stream()
+                    .mapToLong(CheckpointAcknowledgement::getRejectedRecordCount)
+                    .sum())
+        .build();
+  }
+
+  static String getName(Manifest manifest) {
+    return ObjectNames.getManifestName(
+        manifest.getClusterId(), manifest.getCheckpointId(), manifest.getAttempt());
+  }
+
+  /**
+   * Returns the command that commits {@code manifest}, which must be durable under {@code
+   * manifestName}.
+   */
+  static CompleteCheckpoint.Builder createCompletion(
+      Manifest manifest, String manifestName, long durationMillis) {
+    List<CheckpointObject> ownObjects =
+        manifest.getObjectsList().stream()
+            .filter(object -> object.getCheckpointId() == manifest.getCheckpointId())
+            .toList();
+    return CompleteCheckpoint.newBuilder()
+        .setInput(manifest.getInput())
+        .setCheckpoint(
+            CompletedCheckpoint.newBuilder()
+                .setCheckpointId(manifest.getCheckpointId())
+                .setAttempt(manifest.getAttempt())
+                .setManifestName(manifestName)
+                .setTriggerTimeMillis(manifest.getTriggerTimeMillis())
+                .setDurationMillis(durationMillis)
+                .setSizeBytes(ownObjects.stream().mapToLong(CheckpointObject::getSizeBytes).sum())
+                .setStateBytes(manifest.getStateBytes())
+                .setOutputRecordCount(
+                    ownObjects.stream()
+                        .flatMap(object -> object.getOutputsList().stream())
+                        .mapToLong(SinkOutput::getRecordCount)
+                        .sum())
+                .setRejectedRecordCount(manifest.getRejectedRecordCount()));
+  }
+
+  private static CheckpointObject removeSupersededBlocks(
+      CheckpointObject object, Map<String, BitSet> supersededByStage) {
+    CheckpointObject.Builder remaining = object.toBuilder().clearStages().clearOutputs();
+    for (StageBlocks blocks : object.getStagesList()) {
+      BitSet needed = KeyGroupSets.decode(blocks.getKeyGroups());
+      // A stage that an upgrade has removed needs none of its blocks.
+      needed.andNot(supersededByStage.getOrDefault(blocks.getStage(), needed));
+      if (!needed.isEmpty()) {
+        BitSet selfContained = KeyGroupSets.decode(blocks.getSelfContained());
+        selfContained.and(needed);
+        remaining.addStages(
+            blocks.toBuilder()
+                .setKeyGroups(KeyGroupSets.encode(needed))
+                .setSelfContained(KeyGroupSets.encode(selfContained)));
+      }
+    }
+    return remaining.build();
+  }
+
+  private static InputPosition mergeInput(
+      InputPosition previous, List<CheckpointAcknowledgement> acknowledgements) {
+    Map<SplitId, SplitPosition> positions = MetadataQueries.indexBySplit(previous);
+    Map<String, StageWatermark> watermarks = new TreeMap<>();
+    for (CheckpointAcknowledgement acknowledgement : acknowledgements) {
+      positions.putAll(MetadataQueries.indexBySplit(acknowledgement.getInput()));
+      acknowledgement
+          .getInput()
+          .getWatermarksList()
+          .forEach(
+              watermark ->
+                  watermarks.merge(watermark.getStage(), watermark, Manifests::getMaximum));
+    }
+    return InputPosition.newBuilder()
+        .addAllSplits(positions.values())
+        .addAllWatermarks(watermarks.values())
+        .build();
+  }
+
+  private static StageWatermark getMaximum(StageWatermark left, StageWatermark right) {
+    return left.toBuilder()
+        .setEventTimeMillis(Math.max(left.getEventTimeMillis(), right.getEventTimeMillis()))
+        .setSourceTimeMillis(Math.max(left.getSourceTimeMillis(), right.getSourceTimeMillis()))
+        .build();
+  }
+}

@@ -1,0 +1,129 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.CompleteCheckpoint;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The acknowledgements of a triggered checkpoint (C2). Confined to the control thread. */
+final class PendingCheckpoint {
+  private final Manifest header;
+  private final long triggerNanos;
+  private final CompletableFuture<CompletedCheckpoint> result;
+
+  /** The value is the worker's connection count when it was triggered. */
+  private final Map<WorkerSession, Integer> missingWorkers = new LinkedHashMap<>();
+
+  private final List<CheckpointAcknowledgement> acknowledgements = new ArrayList<>();
+  private CheckpointStatus.@Nullable SlowestWorker slowestWorker;
+  private Optional<CompleteCheckpoint> completion = Optional.empty();
+
+  PendingCheckpoint(
+      Manifest header,
+      long triggerNanos,
+      List<WorkerSession> members,
+      CompletableFuture<CompletedCheckpoint> result) {
+    this.header = header;
+    this.triggerNanos = triggerNanos;
+    this.result = result;
+    members.forEach(member -> missingWorkers.put(member, member.getConnectionCount()));
+  }
+
+  long getId() {
+    return header.getCheckpointId();
+  }
+
+  long getAttempt() {
+    return header.getAttempt();
+  }
+
+  Manifest getHeader() {
+    return header;
+  }
+
+  long getTriggerNanos() {
+    return triggerNanos;
+  }
+
+  CompletableFuture<CompletedCheckpoint> getResult() {
+    return result;
+  }
+
+  Set<WorkerSession> getMissingWorkers() {
+    return missingWorkers.keySet();
+  }
+
+  List<CheckpointAcknowledgement> getAcknowledgements() {
+    return List.copyOf(acknowledgements);
+  }
+
+  /**
+   * Returns the commit command once the manifest is durable. From then on only the log decides the
+   * outcome (C5).
+   */
+  Optional<CompleteCheckpoint> getCompletion() {
+    return completion;
+  }
+
+  void setCompletion(CompleteCheckpoint command) {
+    completion = Optional.of(command);
+  }
+
+  boolean isWaitingFor(WorkerSession worker, long attempt, long checkpointId) {
+    return attempt == getAttempt() && checkpointId == getId() && missingWorkers.containsKey(worker);
+  }
+
+  void addAcknowledgement(WorkerSession worker, CheckpointAcknowledgement acknowledgement) {
+    missingWorkers.remove(worker);
+    acknowledgements.add(acknowledgement);
+    slowestWorker =
+        new CheckpointStatus.SlowestWorker(
+            worker.getName(),
+            acknowledgement.getAlignmentMicros() / 1e3,
+            acknowledgement.getSnapshotMicros() / 1e3,
+            acknowledgement.getUploadMicros() / 1e3);
+  }
+
+  /** Returns a worker whose trigger or acknowledgement may have been lost with its connection. */
+  Optional<WorkerSession> findDisconnectedWorker() {
+    return missingWorkers.entrySet().stream()
+        .filter(
+            entry ->
+                !entry.getKey().isConnected()
+                    || entry.getKey().getConnectionCount() != entry.getValue())
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  CheckpointStatus createCompletedStatus(CompletedCheckpoint checkpoint) {
+    return CheckpointHistory.createStatus(checkpoint, slowestWorker);
+  }
+
+  /**
+   * Returns the status of this checkpoint as aborted by {@code failure}, or as in progress if that
+   * is null.
+   */
+  CheckpointStatus createIncompleteStatus(long durationMillis, @Nullable String failure) {
+    return new CheckpointStatus(
+        getId(),
+        getAttempt(),
+        failure == null ? CheckpointStatus.Outcome.IN_PROGRESS : CheckpointStatus.Outcome.ABORTED,
+        header.getTriggerTimeMillis(),
+        durationMillis,
+        0,
+        0,
+        null,
+        null,
+        failure);
+  }
+}

@@ -1,0 +1,67 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the objects that retention may delete (K4).
+ *
+ * <p>Thread ownership: calls block, and must not overlap.
+ */
+final class UnreferencedObjectFinder {
+  private final CheckpointStore store;
+  private final Map<String, List<String>> objectNamesByManifest = new HashMap<>();
+
+  UnreferencedObjectFinder(CheckpointStore store) {
+    this.store = store;
+  }
+
+  /**
+   * Returns the cluster's objects that are older than the latest of {@code retained} and that none
+   * of them references. No later checkpoint can reference these, so the result stays valid after
+   * the leader is deposed.
+   *
+   * @throws IOException if any retained manifest is unreadable, because its references are then
+   *     unknown
+   */
+  List<String> findUnreferencedObjects(String clusterId, List<CompletedCheckpoint> retained)
+      throws IOException {
+    Set<String> referenced = new HashSet<>();
+    for (CompletedCheckpoint checkpoint : retained) {
+      referenced.add(checkpoint.getManifestName());
+      referenced.addAll(getObjectNames(checkpoint.getManifestName()));
+    }
+    objectNamesByManifest.keySet().retainAll(referenced);
+    long latestId =
+        retained.stream().mapToLong(CompletedCheckpoint::getCheckpointId).max().orElse(0);
+    return store.listAllObjects(ObjectNames.getClusterPrefix(clusterId)).stream()
+        .map(CheckpointStore.ObjectInfo::name)
+        .filter(
+            name ->
+                !referenced.contains(name)
+                    && ObjectNames.parseCheckpointId(clusterId, name).orElse(latestId) < latestId)
+        .toList();
+  }
+
+  private List<String> getObjectNames(String manifestName) throws IOException {
+    List<String> names = objectNamesByManifest.get(manifestName);
+    if (names == null) {
+      // Consecutive manifests share most names, and a sink outage retains many of them.
+      names =
+          new ManifestStore(store)
+              .readManifest(manifestName).getObjectsList().stream()
+                  .map(object -> object.getName().intern())
+                  .toList();
+      objectNamesByManifest.put(manifestName, names);
+    }
+    return names;
+  }
+}

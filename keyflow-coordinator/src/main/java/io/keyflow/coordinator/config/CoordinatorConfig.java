@@ -1,0 +1,28 @@
+package io.keyflow.coordinator.config;
+
+import io.keyflow.protocol.config.CheckpointConfig;
+import io.keyflow.protocol.config.ConfigException;
+import io.keyflow.protocol.config.LeaseConfig;
+import io.keyflow.protocol.config.RecoveryConfig;
+
+/**
+ * The settings of one coordinator.
+ *
+ * @param controlPort the port on which workers connect
+ * @param keyGroupCount key groups from 0 up to this bound are assigned
+ */
+public record CoordinatorConfig(
+    String name,
+    int controlPort,
+    LeaseConfig lease,
+    CheckpointConfig checkpoint,
+    RecoveryConfig recovery,
+    int keyGroupCount) {
+  public CoordinatorConfig {
+    ConfigException.checkSetting(
+        recovery.suspicionTimeout().compareTo(lease.renewalInterval()) > 0,
+        "recovery.suspicion-timeout",
+        recovery.suspicionTimeout(),
+        "more than lease.renewal-interval, " + lease.renewalInterval());
+  }
+}

@@ -1,0 +1,5 @@
+/** The immutable inputs of a coordinator. */
+@NullMarked
+package io.keyflow.coordinator.config;
+
+import org.jspecify.annotations.NullMarked;

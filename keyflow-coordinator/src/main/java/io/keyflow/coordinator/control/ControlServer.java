@@ -1,0 +1,107 @@
+package io.keyflow.coordinator.control;
+
+import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.protocol.transport.Connection;
+import io.keyflow.protocol.transport.ConnectionHandler;
+import io.keyflow.protocol.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Accepts workers on every coordinator, so that a new leader reaches all of them without a
+ * reconnection.
+ *
+ * <p>Thread ownership: confined to the control thread. Invariant: at most one open connection per
+ * incarnation.
+ */
+public final class ControlServer {
+  private static final Duration HELLO_TIMEOUT = Duration.ofSeconds(30);
+
+  /** Receives the events of connections that have sent a {@link Hello}. */
+  public interface Listener {
+    void onConnected(WorkerConnection connection);
+
+    void onMessage(WorkerConnection connection, WorkerMessage message);
+
+    void onDisconnected();
+  }
+
+  private final Transport transport;
+  private final Map<Long, WorkerConnection> connections = new LinkedHashMap<>();
+  private Optional<Listener> listener = Optional.empty();
+
+  public ControlServer(Transport transport) {
+    this.transport = transport;
+  }
+
+  public void listen(int port) {
+    transport.listen(port, FrameHandler::new);
+  }
+
+  /** Reports the existing connections, and all later events, to {@code newListener}. */
+  public void setListener(Listener newListener) {
+    listener = Optional.of(newListener);
+    connections.values().forEach(newListener::onConnected);
+  }
+
+  /** Discards messages until the next {@link #setListener}. */
+  public void clearListener() {
+    listener = Optional.empty();
+  }
+
+  private final class FrameHandler implements ConnectionHandler {
+    private final Connection connection;
+    private final Scheduler.Cancellable helloTimer;
+    private @Nullable WorkerConnection worker;
+
+    FrameHandler(Connection connection) {
+      this.connection = connection;
+      this.helloTimer = transport.getScheduler().schedule(HELLO_TIMEOUT, connection::close);
+    }
+
+    @Override
+    public void onFrame(ByteBuf frame) throws IOException {
+      WorkerMessage message = WorkerMessage.parseFrom(ByteBufUtil.getBytes(frame));
+      WorkerConnection sender = worker;
+      if (message.hasHello() != (sender == null)) {
+        throw new IOException(
+            "Received %s, expected exactly one HELLO as the first message"
+                .formatted(message.getBodyCase()));
+      }
+      if (sender == null) {
+        acceptHello(message.getHello());
+      } else if (sender.isOpen()) {
+        listener.ifPresent(current -> current.onMessage(sender, message));
+      }
+    }
+
+    @Override
+    public void onClosed(String cause) {
+      helloTimer.cancel();
+      if (worker != null) {
+        worker.close();
+        connections.remove(worker.getIncarnation(), worker);
+        listener.ifPresent(Listener::onDisconnected);
+      }
+    }
+
+    private void acceptHello(Hello hello) {
+      helloTimer.cancel();
+      WorkerConnection accepted = new WorkerConnection(connection, hello);
+      worker = accepted;
+      WorkerConnection replaced = connections.put(accepted.getIncarnation(), accepted);
+      if (replaced != null) {
+        replaced.close();
+      }
+      listener.ifPresent(current -> current.onConnected(accepted));
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.keyflow.coordinator.control;
+
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.transport.Connection;
+
+/** A control connection whose worker has sent its {@link Hello}. Confined to the control thread. */
+public final class WorkerConnection {
+  /**
+   * A worker that reads nothing is disconnected; it receives the current state after reconnecting.
+   */
+  private static final long MAX_QUEUED_BYTES = 4 << 20;
+
+  private final Connection connection;
+  private final Hello hello;
+  private boolean isOpen = true;
+
+  WorkerConnection(Connection connection, Hello hello) {
+    this.connection = connection;
+    this.hello = hello;
+  }
+
+  public Hello getHello() {
+    return hello;
+  }
+
+  public long getIncarnation() {
+    return hello.getWorker().getIncarnation();
+  }
+
+  public boolean isOpen() {
+    return isOpen;
+  }
+
+  public void sendMessage(CoordinatorMessage message) {
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+      close();
+    } else {
+      connection.sendMessage(message);
+    }
+  }
+
+  public void close() {
+    isOpen = false;
+    connection.close();
+  }
+}

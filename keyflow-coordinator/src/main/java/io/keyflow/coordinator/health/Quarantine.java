@@ -1,0 +1,83 @@
+package io.keyflow.coordinator.health;
+
+import io.keyflow.coordinator.leader.Backoff;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.config.RecoveryConfig;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.metadata.Attempt;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Delays the return of removed workers, so that a faulty one cannot cause attempt after attempt. An
+ * unhealthy process is tracked by incarnation, because a restart may cure it; a worker that keeps
+ * getting lost is tracked by name.
+ */
+final class Quarantine {
+  private static final Duration MAX_DURATION = Duration.ofHours(1);
+
+  private record Entry(int removalCount, long endNanos) {
+    static final Entry NONE = new Entry(0, 0);
+  }
+
+  private final LeaderContext context;
+  private final RecoveryConfig config;
+  private final Map<Long, Entry> unhealthyByIncarnation = new HashMap<>();
+  private final Map<String, Entry> lostByName = new HashMap<>();
+  private Attempt observedAttempt;
+
+  Quarantine(LeaderContext context) {
+    this.context = context;
+    this.config = context.getConfig().recovery();
+    this.observedAttempt = context.getMetadata().getAttempt();
+  }
+
+  boolean isQuarantined(WorkerSession worker) {
+    long endNanos =
+        Math.max(
+            unhealthyByIncarnation.getOrDefault(worker.getIncarnation(), Entry.NONE).endNanos(),
+            lostByName.getOrDefault(worker.getName(), Entry.NONE).endNanos());
+    return context.getNowNanos() < endNanos
+        || worker.getStatistics().getTaskStallMillis() >= config.unhealthyTimeout().toMillis();
+  }
+
+  /** Records the workers that a new attempt has removed. Call it in every step. */
+  void recordRemovedWorkers() {
+    if (observedAttempt.getNumber() == context.getAttemptNumber()) {
+      return;
+    }
+    long nowNanos = context.getNowNanos();
+    unhealthyByIncarnation
+        .values()
+        .removeIf(entry -> nowNanos - entry.endNanos() > MAX_DURATION.toNanos());
+    lostByName
+        .values()
+        .removeIf(entry -> nowNanos - entry.endNanos() > config.maxRestartBackoff().toNanos());
+    Set<Long> members = AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet();
+    Backoff backoff = new Backoff(config.joinDelay(), config.maxRestartBackoff());
+    for (WorkerAssignment previous : observedAttempt.getAssignment().getWorkersList()) {
+      if (!members.isEmpty() && !members.contains(previous.getWorker().getIncarnation())) {
+        extendEntry(lostByName, previous.getWorker().getName(), backoff);
+      }
+    }
+    observedAttempt = context.getMetadata().getAttempt();
+  }
+
+  void recordUnhealthy(WorkerSession worker) {
+    extendEntry(
+        unhealthyByIncarnation,
+        worker.getIncarnation(),
+        new Backoff(config.quarantineDuration(), MAX_DURATION));
+  }
+
+  private <K> void extendEntry(Map<K, Entry> entries, K key, Backoff backoff) {
+    int removalCount = entries.getOrDefault(key, Entry.NONE).removalCount() + 1;
+    entries.put(
+        key,
+        new Entry(removalCount, context.getNowNanos() + backoff.getDelay(removalCount).toNanos()));
+  }
+}

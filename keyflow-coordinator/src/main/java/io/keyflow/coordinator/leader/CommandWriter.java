@@ -1,0 +1,62 @@
+package io.keyflow.coordinator.leader;
+
+import io.keyflow.protocol.metadata.MetadataCommand;
+import java.time.Duration;
+
+/**
+ * Keeps at most one log write of a component in flight. The component learns the outcome only from
+ * the replicated state, and proposes again while the state lacks the effect (C5).
+ *
+ * <p>Thread ownership: confined to the control thread.
+ */
+public final class CommandWriter {
+  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  private final LeaderContext context;
+  private boolean isWriting;
+  private long retryNanos;
+
+  public CommandWriter(LeaderContext context) {
+    this.context = context;
+  }
+
+  public boolean isWriting() {
+    return isWriting;
+  }
+
+  /** Returns whether a write may start. Call it only within a step. */
+  public boolean isIdle() {
+    return !isWriting && context.getLoop().hasReached(retryNanos);
+  }
+
+  /** Appends {@code command} if this writer is idle. */
+  public void proposeCommand(MetadataCommand.Builder command) {
+    proposeCommand(command, () -> {});
+  }
+
+  /**
+   * Appends {@code command} if this writer is idle, and runs {@code onCommitted} if it is known to
+   * have committed.
+   */
+  public void proposeCommand(MetadataCommand.Builder command, Runnable onCommitted) {
+    if (!isIdle()) {
+      return;
+    }
+    isWriting = true;
+    var _ =
+        context
+            .appendCommand(command)
+            .whenComplete(
+                (_, failure) ->
+                    context.getLoop().execute(() -> finishWrite(failure == null, onCommitted)));
+  }
+
+  private void finishWrite(boolean isCommitted, Runnable onCommitted) {
+    isWriting = false;
+    if (isCommitted) {
+      onCommitted.run();
+    } else {
+      retryNanos = context.getNowNanos() + RETRY_DELAY.toNanos();
+    }
+  }
+}

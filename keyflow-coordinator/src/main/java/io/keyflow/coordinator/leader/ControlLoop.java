@@ -1,0 +1,102 @@
+package io.keyflow.coordinator.leader;
+
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.protocol.runtime.Scheduler;
+import java.time.Duration;
+import java.util.concurrent.Executor;
+
+/**
+ * Runs a step after events, at the deadlines that the step asks about, and periodically.
+ *
+ * <p>Thread ownership: confined to the control thread, except for {@link #execute}.
+ */
+public final class ControlLoop implements Executor {
+  /** The longest time between two steps while the process is running. */
+  public static final Duration MAX_STEP_INTERVAL = Duration.ofMillis(100);
+
+  private final Scheduler scheduler;
+  private final Clock clock;
+  private Runnable step = () -> {};
+  private Scheduler.Cancellable timer = () -> {};
+  private long nextStepNanos;
+  private boolean isStepQueued;
+  private boolean isStopped;
+
+  public ControlLoop(Scheduler scheduler, Clock clock) {
+    this.scheduler = scheduler;
+    this.clock = clock;
+  }
+
+  /** Runs the first step before returning. */
+  public void start(Runnable step) {
+    this.step = step;
+    runStep();
+  }
+
+  /** Drops all later steps and tasks. */
+  public void stop() {
+    isStopped = true;
+    timer.cancel();
+  }
+
+  /** Runs {@code task} on the control thread, followed by a step, unless the loop has stopped. */
+  @Override
+  public void execute(Runnable task) {
+    scheduler.execute(
+        () -> {
+          if (!isStopped) {
+            task.run();
+            requestStep();
+          }
+        });
+  }
+
+  /** Queues a step. Requests that arrive before it starts share it. */
+  public void requestStep() {
+    if (!isStepQueued) {
+      isStepQueued = true;
+      scheduler.execute(this::runStep);
+    }
+  }
+
+  /** Ensures that a step starts no later than {@code deadlineNanos}. */
+  public void requestStepAt(long deadlineNanos) {
+    if (deadlineNanos < nextStepNanos) {
+      nextStepNanos = deadlineNanos;
+      restartTimer();
+    }
+  }
+
+  /**
+   * Returns whether the deadline has passed. If it has not, the calling step is repeated by then.
+   */
+  public boolean hasReached(long deadlineNanos) {
+    if (clock.getElapsedNanos() >= deadlineNanos) {
+      return true;
+    }
+    nextStepNanos = Math.min(nextStepNanos, deadlineNanos);
+    return false;
+  }
+
+  /** Like {@link #hasReached}, for the deadline {@code duration} after {@code startNanos}. */
+  public boolean hasElapsed(long startNanos, Duration duration) {
+    return hasReached(startNanos + duration.toNanos());
+  }
+
+  private void runStep() {
+    isStepQueued = false;
+    if (!isStopped) {
+      nextStepNanos = clock.getElapsedNanos() + MAX_STEP_INTERVAL.toNanos();
+      step.run();
+      restartTimer();
+    }
+  }
+
+  private void restartTimer() {
+    timer.cancel();
+    timer =
+        scheduler.schedule(
+            Duration.ofNanos(Math.max(0, nextStepNanos - clock.getElapsedNanos())),
+            this::requestStep);
+  }
+}

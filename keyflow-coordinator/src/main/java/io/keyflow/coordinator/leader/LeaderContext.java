@@ -1,0 +1,115 @@
+package io.keyflow.coordinator.leader;
+
+import io.keyflow.coordinator.config.CoordinatorConfig;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.log.ReplicatedLog;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.protocol.runtime.Scheduler;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * What all components of one leadership term share.
+ *
+ * <p>Thread ownership: confined to the control thread. Invariant: {@link #getMetadata} changes only
+ * between steps.
+ */
+public final class LeaderContext {
+  private final long term;
+  private final CoordinatorConfig config;
+  private final JobDeployment deployment;
+  private final NodeEnvironment environment;
+  private final ReplicatedLog log;
+  private final ControlLoop loop;
+  private ClusterMetadata metadata = ClusterMetadata.getDefaultInstance();
+
+  public LeaderContext(
+      long term,
+      CoordinatorConfig config,
+      JobDeployment deployment,
+      NodeEnvironment environment,
+      ReplicatedLog log,
+      Scheduler scheduler) {
+    this.term = term;
+    this.config = config;
+    this.deployment = deployment;
+    this.environment = environment;
+    this.log = log;
+    this.loop = new ControlLoop(scheduler, environment.getClock());
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  public CoordinatorConfig getConfig() {
+    return config;
+  }
+
+  public JobDeployment getDeployment() {
+    return deployment;
+  }
+
+  public NodeEnvironment getEnvironment() {
+    return environment;
+  }
+
+  public ControlLoop getLoop() {
+    return loop;
+  }
+
+  public ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  public void setMetadata(ClusterMetadata metadata) {
+    this.metadata = metadata;
+  }
+
+  public long getAttemptNumber() {
+    return metadata.getAttempt().getNumber();
+  }
+
+  public Assignment getAssignment() {
+    return metadata.getAttempt().getAssignment();
+  }
+
+  public long getNowNanos() {
+    return environment.getClock().getElapsedNanos();
+  }
+
+  public long getWallMillis() {
+    return environment.getClock().getWallMillis();
+  }
+
+  public long getMillisSince(long startNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(getNowNanos() - startNanos);
+  }
+
+  /** Appends an event, with this term added to {@code fields}, to the node's event log. */
+  public void recordEvent(String type, Map<String, ? extends Object> fields) {
+    Map<String, Object> allFields = new TreeMap<>(fields);
+    allFields.put("term", term);
+    environment.getEventLog().recordEvent(type, allFields);
+  }
+
+  /**
+   * Runs {@code call} on the blocking executor, then one callback on the control thread if the term
+   * continues.
+   */
+  public <T> void callBlocking(
+      Callable<T> call, Consumer<T> onResult, Consumer<Exception> onFailure) {
+    environment.callBlocking(call, loop, onResult, onFailure);
+  }
+
+  CompletableFuture<Void> appendCommand(MetadataCommand.Builder command) {
+    return log.appendCommand(command.setTerm(term).build().toByteArray());
+  }
+}

@@ -1,0 +1,44 @@
+package io.keyflow.coordinator.membership;
+
+import io.keyflow.protocol.ProtocolVersions;
+import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.routing.Endpoint;
+import java.util.Optional;
+
+/** Decides whether a worker may join the cluster. */
+final class Admission {
+  private Admission() {}
+
+  /**
+   * Returns why the worker is rejected, if it is. A worker that runs the leader's job instead of
+   * the cluster's is admitted, because it stands by for an upgrade.
+   */
+  static Optional<String> findRejectionCause(
+      Hello hello, ClusterMetadata metadata, String leaderFingerprint) {
+    if (hello.getProtocolVersion() != ProtocolVersions.WIRE_PROTOCOL) {
+      return Optional.of(
+          "The worker's protocol version is %d, expected %d. Run the same Keyflow version on every node."
+              .formatted(hello.getProtocolVersion(), ProtocolVersions.WIRE_PROTOCOL));
+    }
+    if (!hello.getClusterId().isEmpty() && !hello.getClusterId().equals(metadata.getClusterId())) {
+      return Optional.of(
+          "The worker belongs to cluster %s, expected %s. Check cluster.coordinators and restart the worker."
+              .formatted(hello.getClusterId(), metadata.getClusterId()));
+    }
+    String fingerprint = hello.getJobFingerprint();
+    if (!fingerprint.equals(metadata.getJob().getFingerprint())
+        && !fingerprint.equals(leaderFingerprint)) {
+      return Optional.of(
+          ("The worker's job fingerprint is %s, expected %s. Give it the coordinators' job jar and job class;"
+                  + " to upgrade the job, restart the coordinators first.")
+              .formatted(fingerprint, leaderFingerprint));
+    }
+    try {
+      var _ = new Endpoint(hello.getWorker().getHost(), hello.getWorker().getPort());
+      return Optional.empty();
+    } catch (IllegalArgumentException e) {
+      return Optional.of("The worker's advertised address is unusable: " + e.getMessage());
+    }
+  }
+}

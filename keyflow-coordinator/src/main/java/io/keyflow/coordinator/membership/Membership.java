@@ -1,0 +1,277 @@
+package io.keyflow.coordinator.membership;
+
+import io.keyflow.coordinator.control.WorkerConnection;
+import io.keyflow.coordinator.leader.ControlLoop;
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.Heartbeat;
+import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.control.LeaderAnnouncement;
+import io.keyflow.protocol.control.Rejection;
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.manifest.JobDescriptor;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Tracks the members of the current attempt and the workers that stand by.
+ *
+ * <p>Invariant: every member has a session, even if it has never connected to this leader. Silence
+ * counts from the election at the earliest, and not while the leader itself was paused.
+ */
+public final class Membership implements LeaderComponent {
+  private static final Duration STANDBY_EXPIRY = Duration.ofSeconds(60);
+  private static final Duration LEADER_PAUSE_THRESHOLD =
+      ControlLoop.MAX_STEP_INTERVAL.multipliedBy(2);
+
+  private final LeaderContext context;
+  private final Map<Long, WorkerSession> sessions = new LinkedHashMap<>();
+  private final List<WorkerConnection> unansweredConnections = new ArrayList<>();
+  private Map<Long, WorkerAssignment> assignments = Map.of();
+  private List<WorkerSession> members = List.of();
+  private List<WorkerSession> standbys = List.of();
+  private Set<WorkerSession> suspects = new LinkedHashSet<>();
+  private Set<Long> drainedIncarnations = Set.of();
+  private long attempt;
+  private long lastStepNanos;
+
+  public Membership(LeaderContext context) {
+    this.context = context;
+    this.lastStepNanos = context.getNowNanos();
+  }
+
+  /** Returns the members in assignment order. */
+  public List<WorkerSession> getMembers() {
+    return members;
+  }
+
+  /** Returns the connected, unsuspected workers that are not members. */
+  public List<WorkerSession> getStandbys() {
+    return standbys;
+  }
+
+  /** Returns the standbys that run {@code job} and are not draining. */
+  public List<WorkerSession> getAvailableStandbys(JobDescriptor job) {
+    return standbys.stream()
+        .filter(
+            worker ->
+                worker.getJobFingerprint().equals(job.getFingerprint()) && !isDraining(worker))
+        .toList();
+  }
+
+  /** Returns how far the slowest member's sources are behind their input. */
+  public long getJobLagMillis() {
+    return members.stream()
+        .mapToLong(member -> member.getAttemptReport().getLagMillis())
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns the members, followed by the standbys. */
+  public List<WorkerSession> getWorkers() {
+    return standbys.isEmpty()
+        ? members
+        : Stream.concat(members.stream(), standbys.stream()).toList();
+  }
+
+  /** Returns the members that were suspected at the start of this step. */
+  public Set<WorkerSession> getSuspects() {
+    return suspects;
+  }
+
+  public Optional<WorkerSession> findSession(long incarnation) {
+    return Optional.ofNullable(sessions.get(incarnation));
+  }
+
+  public boolean isMember(WorkerSession worker) {
+    return assignments.containsKey(worker.getIncarnation());
+  }
+
+  /** Returns what the worker owns in the current attempt, which is nothing for a standby. */
+  public WorkerAssignment getAssignment(WorkerSession worker) {
+    return assignments.getOrDefault(worker.getIncarnation(), WorkerAssignment.getDefaultInstance());
+  }
+
+  /** Returns whether the worker or an operator has asked that it own nothing. */
+  public boolean isDraining(WorkerSession worker) {
+    return worker.getHeartbeat().getDrainRequested()
+        || drainedIncarnations.contains(worker.getIncarnation());
+  }
+
+  /** Answers the connection's {@link Hello} in the next step in which the cluster has an ID. */
+  public void addConnection(WorkerConnection connection) {
+    unansweredConnections.add(connection);
+    findSession(connection.getIncarnation())
+        .ifPresent(worker -> worker.attachConnection(connection));
+  }
+
+  /** Records a heartbeat and returns whether it calls for an immediate step. */
+  public boolean recordHeartbeat(WorkerSession worker, Heartbeat heartbeat) {
+    boolean isUrgent =
+        !worker.isConnected()
+            || worker.isSuspected()
+            || !getControlFields(heartbeat).equals(getControlFields(worker.getHeartbeat()));
+    worker.recordHeartbeat(heartbeat);
+    for (long incarnation : heartbeat.getDeadIncarnationsList()) {
+      findSession(incarnation).ifPresent(dead -> dead.recordTermination("its process ended"));
+    }
+    return isUrgent;
+  }
+
+  @Override
+  public void advance() {
+    discountLeaderPause();
+    ClusterMetadata metadata = context.getMetadata();
+    drainedIncarnations = new HashSet<>(metadata.getDrainedIncarnationsList());
+    if (attempt != context.getAttemptNumber()) {
+      attempt = context.getAttemptNumber();
+      assignments = AssignmentUpdates.indexByIncarnation(context.getAssignment());
+      members =
+          assignments.values().stream()
+              .map(
+                  member ->
+                      getOrCreateSession(member.getWorker(), metadata.getJob().getFingerprint()))
+              .toList();
+    }
+    if (!metadata.getClusterId().isEmpty()) {
+      unansweredConnections.stream().filter(WorkerConnection::isOpen).forEach(this::answerHello);
+      unansweredConnections.clear();
+    }
+    updateStandbys();
+    updateSuspects();
+  }
+
+  @Override
+  public void collectWaitReasons(List<WaitReason> reasons) {
+    for (WorkerSession member : members) {
+      for (WaitCondition condition : member.getAttemptReport().getWaitConditionsList()) {
+        WaitReason.Code code =
+            switch (condition.getKind()) {
+              case KIND_SOURCE_LAG, UNRECOGNIZED -> WaitReason.Code.SOURCE_LAG;
+              case KIND_SOURCE_UNAVAILABLE -> WaitReason.Code.SOURCE_UNAVAILABLE;
+              case KIND_SOURCE_DATA_LOST -> WaitReason.Code.SOURCE_DATA_LOST;
+              case KIND_CHECKPOINT_UNREADABLE -> WaitReason.Code.CHECKPOINT_UNREADABLE;
+              case KIND_OUTPUT_BUFFER_FULL -> WaitReason.Code.OUTPUT_BUFFER_FULL;
+            };
+        reasons.add(new WaitReason(code, member.getName(), condition.getMessage()));
+      }
+    }
+  }
+
+  private static Heartbeat getControlFields(Heartbeat heartbeat) {
+    return heartbeat.toBuilder()
+        .clearSequence()
+        .clearLagMillis()
+        .clearStatistics()
+        .clearWaitConditions()
+        .build();
+  }
+
+  private void discountLeaderPause() {
+    long nowNanos = context.getNowNanos();
+    long gapNanos = nowNanos - lastStepNanos;
+    lastStepNanos = nowNanos;
+    if (gapNanos > LEADER_PAUSE_THRESHOLD.toNanos()) {
+      sessions
+          .values()
+          .forEach(
+              worker -> worker.discountSilence(gapNanos - ControlLoop.MAX_STEP_INTERVAL.toNanos()));
+    }
+  }
+
+  private WorkerSession getOrCreateSession(WorkerDescriptor descriptor, String jobFingerprint) {
+    return sessions.computeIfAbsent(
+        descriptor.getIncarnation(), _ -> new WorkerSession(context, descriptor, jobFingerprint));
+  }
+
+  private void answerHello(WorkerConnection connection) {
+    Hello hello = connection.getHello();
+    CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder().setTerm(context.getTerm());
+    Optional<String> rejection =
+        Admission.findRejectionCause(
+            hello, context.getMetadata(), context.getDeployment().fingerprint());
+    if (rejection.isPresent()) {
+      context.recordEvent(
+          "worker_rejected",
+          Map.of("worker", hello.getWorker().getName(), "cause", rejection.get()));
+      connection.sendMessage(
+          reply.setRejection(Rejection.newBuilder().setMessage(rejection.get())).build());
+      return;
+    }
+    WorkerSession worker = getOrCreateSession(hello.getWorker(), hello.getJobFingerprint());
+    if (worker.getConnectionCount() == 0) {
+      worker.attachConnection(connection);
+      context.recordEvent(
+          "worker_joined",
+          Map.of(
+              "worker",
+              worker.getName(),
+              "incarnation",
+              worker.formatIncarnation(),
+              "address",
+              worker.getAddress()));
+    }
+    connection.sendMessage(
+        reply
+            .setLeaderAnnouncement(
+                LeaderAnnouncement.newBuilder()
+                    .setClusterId(context.getMetadata().getClusterId())
+                    .setLeaderName(context.getConfig().name()))
+            .build());
+  }
+
+  private void updateStandbys() {
+    List<WorkerSession> responsive = new ArrayList<>();
+    for (Iterator<WorkerSession> iterator = sessions.values().iterator(); iterator.hasNext(); ) {
+      WorkerSession worker = iterator.next();
+      if (isMember(worker)) {
+        continue;
+      }
+      if (worker.isConnected() && !worker.isSuspected()) {
+        responsive.add(worker);
+      } else if (context.getLoop().hasElapsed(worker.getLastHeartbeatNanos(), STANDBY_EXPIRY)) {
+        worker.closeConnection();
+        iterator.remove();
+      }
+    }
+    standbys = responsive;
+  }
+
+  private void updateSuspects() {
+    Set<WorkerSession> previous = suspects;
+    suspects = new LinkedHashSet<>();
+    Set<String> standbyAddresses =
+        standbys.stream().map(WorkerSession::getAddress).collect(Collectors.toSet());
+    for (WorkerSession member : members) {
+      if (!member.isConnected()
+          && member.getTerminationEvidence().isEmpty()
+          && standbyAddresses.contains(member.getAddress())) {
+        member.recordTermination("another process has its address");
+      }
+      if (context.getLoop().hasReached(member.getSuspicionDeadlineNanos())
+          || member.isSuspected()) {
+        suspects.add(member);
+        if (!previous.contains(member)) {
+          context.recordEvent(
+              "worker_suspected", Map.of("worker", member.getName(), "attempt", attempt));
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package io.keyflow.coordinator.membership;
+
+import io.keyflow.protocol.control.WorkerStatistics;
+
+/**
+ * Rates between a worker's last two statistics samples.
+ *
+ * @param nanosPerRecord 0 if no record was processed
+ * @param busyTaskCount the mean number of keyed tasks that were processing records
+ */
+public record WorkerRates(
+    double sourceRecordsPerSecond,
+    double recordsPerSecond,
+    double queriesPerSecond,
+    double nanosPerRecord,
+    double busyTaskCount) {
+  static final WorkerRates ZERO = new WorkerRates(0, 0, 0, 0, 0);
+
+  static WorkerRates computeRates(WorkerStatistics previous, WorkerStatistics current) {
+    double elapsedNanos = (double) (current.getSampleTimeNanos() - previous.getSampleTimeNanos());
+    double elapsedSeconds = elapsedNanos / 1e9;
+    double recordCount =
+        (double) (current.getProcessedRecordCount() - previous.getProcessedRecordCount());
+    double processingNanos =
+        (double) (current.getProcessingNanos() - previous.getProcessingNanos());
+    return new WorkerRates(
+        (current.getSourceRecordCount() - previous.getSourceRecordCount()) / elapsedSeconds,
+        recordCount / elapsedSeconds,
+        (current.getQueryCount() - previous.getQueryCount()) / elapsedSeconds,
+        recordCount > 0 ? processingNanos / recordCount : 0,
+        processingNanos / elapsedNanos);
+  }
+}

@@ -1,0 +1,178 @@
+package io.keyflow.coordinator.membership;
+
+import io.keyflow.coordinator.control.WorkerConnection;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.Heartbeat;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.control.WorkerStatistics;
+import java.util.HexFormat;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leader of one term knows about one worker incarnation. Confined to the control thread.
+ */
+public final class WorkerSession {
+  private final LeaderContext context;
+  private final WorkerDescriptor descriptor;
+  private final String jobFingerprint;
+  private @Nullable WorkerConnection connection;
+  private int connectionCount;
+  private boolean hasHeartbeatOnConnection;
+  private long deliveredAttempt;
+  private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+  private WorkerStatistics statistics = WorkerStatistics.getDefaultInstance();
+  private WorkerRates rates = WorkerRates.ZERO;
+  private long lastHeartbeatNanos;
+  private long responsiveSinceNanos;
+  private Optional<String> terminationEvidence = Optional.empty();
+
+  WorkerSession(LeaderContext context, WorkerDescriptor descriptor, String jobFingerprint) {
+    this.context = context;
+    this.descriptor = descriptor;
+    this.jobFingerprint = jobFingerprint;
+    this.lastHeartbeatNanos = context.getNowNanos();
+    this.responsiveSinceNanos = lastHeartbeatNanos;
+  }
+
+  public WorkerDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  public long getIncarnation() {
+    return descriptor.getIncarnation();
+  }
+
+  public String formatIncarnation() {
+    return HexFormat.of().toHexDigits(getIncarnation());
+  }
+
+  public String getName() {
+    return descriptor.getName();
+  }
+
+  public String getAddress() {
+    return descriptor.getHost() + ":" + descriptor.getPort();
+  }
+
+  public String getJobFingerprint() {
+    return jobFingerprint;
+  }
+
+  /** Returns the latest heartbeat, which may belong to an earlier attempt. */
+  public Heartbeat getHeartbeat() {
+    return heartbeat;
+  }
+
+  /** Returns the latest heartbeat of the current attempt, or an empty one. */
+  public Heartbeat getAttemptReport() {
+    return heartbeat.getAttempt() == context.getAttemptNumber()
+        ? heartbeat
+        : Heartbeat.getDefaultInstance();
+  }
+
+  public WorkerStatistics getStatistics() {
+    return statistics;
+  }
+
+  public WorkerRates getRates() {
+    return rates;
+  }
+
+  public long getLastHeartbeatNanos() {
+    return lastHeartbeatNanos;
+  }
+
+  /** Returns the end of the latest period in which the worker was suspected or unknown. */
+  public long getResponsiveSinceNanos() {
+    return responsiveSinceNanos;
+  }
+
+  /** Returns a number that changes whenever messages to or from the worker may have been lost. */
+  public int getConnectionCount() {
+    return connectionCount;
+  }
+
+  /** Returns the attempt that the worker will have after reading the messages sent so far. */
+  public long getDeliveredAttempt() {
+    return deliveredAttempt;
+  }
+
+  /**
+   * Returns why the process is not expected back. This ends the wait for a heartbeat, never a
+   * lease.
+   */
+  public Optional<String> getTerminationEvidence() {
+    return terminationEvidence;
+  }
+
+  /** Returns whether the worker has answered this leader on a connection that is still open. */
+  public boolean isConnected() {
+    return connection != null && connection.isOpen() && hasHeartbeatOnConnection;
+  }
+
+  public boolean isSuspected() {
+    return terminationEvidence.isPresent()
+        || (connection != null && !connection.isOpen())
+        || context.getNowNanos() >= getSuspicionDeadlineNanos();
+  }
+
+  /** Returns whether the worker has restored the current attempt and has not failed in it. */
+  public boolean isProcessing() {
+    Heartbeat report = getAttemptReport();
+    return report.getPhaseValue() >= WorkerPhase.WORKER_PHASE_CATCHING_UP_VALUE
+        && !report.hasFailure();
+  }
+
+  /** Sends {@code message} with this leader's term, or drops it unless {@link #isConnected}. */
+  public void sendMessage(CoordinatorMessage.Builder message) {
+    if (connection != null && isConnected()) {
+      deliveredAttempt = Math.max(deliveredAttempt, message.getAttemptPlan().getAttempt());
+      connection.sendMessage(message.setTerm(context.getTerm()).build());
+    }
+  }
+
+  long getSuspicionDeadlineNanos() {
+    return lastHeartbeatNanos + context.getConfig().recovery().suspicionTimeout().toNanos();
+  }
+
+  void attachConnection(WorkerConnection newConnection) {
+    connection = newConnection;
+    connectionCount++;
+    hasHeartbeatOnConnection = false;
+    deliveredAttempt = 0;
+  }
+
+  void recordHeartbeat(Heartbeat received) {
+    if (isSuspected()) {
+      responsiveSinceNanos = context.getNowNanos();
+    }
+    heartbeat = received;
+    hasHeartbeatOnConnection = true;
+    terminationEvidence = Optional.empty();
+    lastHeartbeatNanos = context.getNowNanos();
+    deliveredAttempt = Math.max(deliveredAttempt, received.getAttempt());
+    if (received.getStatistics().getSampleTimeNanos() > statistics.getSampleTimeNanos()) {
+      if (statistics.getSampleTimeNanos() > 0) {
+        rates = WorkerRates.computeRates(statistics, received.getStatistics());
+      }
+      statistics = received.getStatistics();
+    }
+  }
+
+  void closeConnection() {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  void recordTermination(String evidence) {
+    terminationEvidence = Optional.of(evidence);
+  }
+
+  void discountSilence(long durationNanos) {
+    lastHeartbeatNanos = Math.min(context.getNowNanos(), lastHeartbeatNanos + durationNanos);
+  }
+}

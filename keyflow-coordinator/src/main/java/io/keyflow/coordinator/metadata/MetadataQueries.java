@@ -1,0 +1,71 @@
+package io.keyflow.coordinator.metadata;
+
+import io.keyflow.protocol.control.CheckpointReference;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Values derived from {@link ClusterMetadata}. */
+public final class MetadataQueries {
+  /** The result of {@link #getLatestCheckpointId} before checkpoint 0 has committed. */
+  public static final long NO_CHECKPOINT = -1;
+
+  private MetadataQueries() {}
+
+  /** Returns the latest completed checkpoint. Checkpoint 0 must have committed. */
+  public static CompletedCheckpoint getLatestCheckpoint(ClusterMetadata metadata) {
+    return metadata.getCheckpoints(metadata.getCheckpointsCount() - 1);
+  }
+
+  public static long getLatestCheckpointId(ClusterMetadata metadata) {
+    return metadata.getCheckpointsCount() == 0
+        ? NO_CHECKPOINT
+        : getLatestCheckpoint(metadata).getCheckpointId();
+  }
+
+  public static CheckpointReference getLatestCheckpointReference(ClusterMetadata metadata) {
+    CompletedCheckpoint latest = getLatestCheckpoint(metadata);
+    return CheckpointReference.newBuilder()
+        .setCheckpointId(latest.getCheckpointId())
+        .setManifestName(latest.getManifestName())
+        .build();
+  }
+
+  public static boolean hasUnpublishedOutput(
+      ClusterMetadata metadata, CompletedCheckpoint checkpoint) {
+    return checkpoint.getOutputRecordCount() > 0
+        && checkpoint.getCheckpointId() > metadata.getPublishedCheckpointId();
+  }
+
+  /** Returns the checkpoints whose output has not reached its sinks, oldest first. */
+  public static List<CompletedCheckpoint> getUnpublishedCheckpoints(ClusterMetadata metadata) {
+    return metadata.getCheckpointsList().stream()
+        .filter(checkpoint -> hasUnpublishedOutput(metadata, checkpoint))
+        .toList();
+  }
+
+  /** Returns the indexes, in the current assignment, of the workers that have not registered. */
+  public static BitSet getUnregisteredWorkers(ClusterMetadata metadata) {
+    return BitSet.valueOf(metadata.getRegistry().getUnregisteredWorkers().toByteArray());
+  }
+
+  /** Returns whether the current attempt is activated and every key group is registered. */
+  public static boolean isServing(ClusterMetadata metadata) {
+    return metadata.getAttempt().getActivated()
+        && metadata.getAttempt().getAssignment().getWorkersCount() > 0
+        && metadata.getRegistry().getUnregisteredWorkers().isEmpty();
+  }
+
+  /** Returns a new map that iterates in the order of {@code input}. */
+  public static Map<SplitId, SplitPosition> indexBySplit(InputPosition input) {
+    Map<SplitId, SplitPosition> positions = new LinkedHashMap<>();
+    input.getSplitsList().forEach(position -> positions.put(position.getId(), position));
+    return positions;
+  }
+}

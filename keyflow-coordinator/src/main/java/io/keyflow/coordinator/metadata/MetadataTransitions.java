@@ -1,0 +1,209 @@
+package io.keyflow.coordinator.metadata;
+
+import com.google.protobuf.ByteString;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.Registry;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.metadata.ActivateAttempt;
+import io.keyflow.protocol.metadata.AddSplits;
+import io.keyflow.protocol.metadata.AllocateCheckpoint;
+import io.keyflow.protocol.metadata.Attempt;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompleteCheckpoint;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.DiscardCheckpoints;
+import io.keyflow.protocol.metadata.InitializeCluster;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.protocol.metadata.RegisterWorkers;
+import io.keyflow.protocol.metadata.StartAttempt;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** Applies commands under the conditions that metadata.proto states. Enforces C1 to C4. */
+final class MetadataTransitions {
+  private static final int MAX_DRAINED_WORKER_COUNT = 4096;
+
+  private final ClusterMetadata current;
+  private final ClusterMetadata.Builder next;
+
+  private MetadataTransitions(ClusterMetadata current) {
+    this.current = current;
+    this.next = current.toBuilder();
+  }
+
+  /** Returns the next state, or empty if the command has no effect. */
+  static Optional<ClusterMetadata> applyCommand(ClusterMetadata current, MetadataCommand command) {
+    MetadataTransitions transition = new MetadataTransitions(current);
+    return transition.applyBody(command) ? Optional.of(transition.next.build()) : Optional.empty();
+  }
+
+  private boolean applyBody(MetadataCommand command) {
+    return switch (command.getBodyCase()) {
+      case INITIALIZE_CLUSTER -> initializeCluster(command.getInitializeCluster());
+      case ALLOCATE_CHECKPOINT -> allocateCheckpoint(command.getAllocateCheckpoint());
+      case COMPLETE_CHECKPOINT -> completeCheckpoint(command.getCompleteCheckpoint());
+      case START_ATTEMPT -> startAttempt(command.getStartAttempt());
+      case ACTIVATE_ATTEMPT -> activateAttempt(command.getActivateAttempt());
+      case REGISTER_WORKERS -> registerWorkers(command.getRegisterWorkers());
+      case ADD_SPLITS -> addSplits(command.getAddSplits());
+      case DISCARD_CHECKPOINTS -> discardCheckpoints(command.getDiscardCheckpoints());
+      case DRAIN_INCARNATION -> drainWorker(command.getDrainIncarnation());
+      case PUBLISHED_CHECKPOINT_ID -> markPublished(command.getPublishedCheckpointId());
+      case SUSPENDED -> setSuspended(command.getSuspended());
+      case BODY_NOT_SET -> false;
+    };
+  }
+
+  private boolean initializeCluster(InitializeCluster command) {
+    if (!current.getClusterId().isEmpty()) {
+      return false;
+    }
+    next.setClusterId(command.getClusterId()).setJob(command.getJob());
+    return true;
+  }
+
+  private boolean allocateCheckpoint(AllocateCheckpoint command) {
+    if (!isCurrentAttempt(command.getAttempt())
+        || command.getCheckpointId() <= current.getLastCheckpointId()) {
+      return false;
+    }
+    next.setLastCheckpointId(command.getCheckpointId())
+        .setPendingCheckpointId(command.getCheckpointId());
+    return true;
+  }
+
+  private boolean completeCheckpoint(CompleteCheckpoint command) {
+    CompletedCheckpoint checkpoint = command.getCheckpoint();
+    boolean isPending =
+        checkpoint.getCheckpointId() == 0
+            ? current.getCheckpointsCount() == 0 && current.getLastCheckpointId() == 0
+            : checkpoint.getCheckpointId() == current.getPendingCheckpointId();
+    if (!isPending || !isCurrentAttempt(checkpoint.getAttempt())) {
+      return false;
+    }
+    next.addCheckpoints(checkpoint).clearPendingCheckpointId();
+    if (command.hasImportedJob()) {
+      next.setInput(command.getInput()).setJob(command.getImportedJob()).setSuspended(false);
+    } else {
+      // A split that was discovered while the manifest was being written keeps its start offset.
+      Map<SplitId, SplitPosition> positions = MetadataQueries.indexBySplit(current.getInput());
+      positions.putAll(MetadataQueries.indexBySplit(command.getInput()));
+      next.setInput(command.getInput().toBuilder().clearSplits().addAllSplits(positions.values()));
+    }
+    return true;
+  }
+
+  private boolean startAttempt(StartAttempt command) {
+    if (!isCurrentAttempt(command.getAttempt() - 1) || current.getCheckpointsCount() == 0) {
+      return false;
+    }
+    Attempt previous = current.getAttempt();
+    Assignment assignment =
+        AssignmentUpdates.applyUpdate(
+                previous.getNumber(), previous.getAssignment(), command.getAssignment())
+            .orElseThrow();
+    if (current.getSuspended() && assignment.getWorkersCount() > 0) {
+      return false;
+    }
+    next.clearPendingCheckpointId()
+        .setAttempt(
+            Attempt.newBuilder()
+                .setNumber(command.getAttempt())
+                .setAssignment(assignment)
+                .setRestoreCheckpoint(MetadataQueries.getLatestCheckpointReference(current))
+                .setCause(command.getCause())
+                .setStartTimeMillis(command.getStartTimeMillis()));
+    if (command.hasJob()) {
+      next.setJob(command.getJob());
+    }
+    BitSet unregistered = new BitSet();
+    unregistered.set(0, assignment.getWorkersCount());
+    updateRegistry(unregistered);
+    return true;
+  }
+
+  private boolean activateAttempt(ActivateAttempt command) {
+    if (!isCurrentAttempt(command.getAttempt()) || current.getAttempt().getActivated()) {
+      return false;
+    }
+    next.setAttempt(current.getAttempt().toBuilder().setActivated(true))
+        .setLeaseDurationNanos(command.getLeaseDurationNanos())
+        .clearLeaseHolders()
+        .addAllLeaseHolders(
+            AssignmentUpdates.indexByIncarnation(current.getAttempt().getAssignment()).keySet());
+    return true;
+  }
+
+  private boolean registerWorkers(RegisterWorkers command) {
+    if (!isCurrentAttempt(command.getAttempt())) {
+      return false;
+    }
+    BitSet unregistered = MetadataQueries.getUnregisteredWorkers(current);
+    command.getWorkerIndexesList().forEach(unregistered::clear);
+    updateRegistry(unregistered);
+    return true;
+  }
+
+  private boolean addSplits(AddSplits command) {
+    Map<SplitId, SplitPosition> positions = MetadataQueries.indexBySplit(current.getInput());
+    command.getSplitsList().forEach(split -> positions.putIfAbsent(split.getId(), split));
+    next.setInput(current.getInput().toBuilder().clearSplits().addAllSplits(positions.values()));
+    return true;
+  }
+
+  private boolean discardCheckpoints(DiscardCheckpoints command) {
+    Set<Long> discardedIds = new HashSet<>(command.getCheckpointIdsList());
+    discardedIds.remove(MetadataQueries.getLatestCheckpointId(current));
+    next.clearCheckpoints();
+    for (CompletedCheckpoint checkpoint : current.getCheckpointsList()) {
+      if (!discardedIds.contains(checkpoint.getCheckpointId())
+          || MetadataQueries.hasUnpublishedOutput(current, checkpoint)) {
+        next.addCheckpoints(checkpoint);
+      }
+    }
+    return true;
+  }
+
+  private boolean drainWorker(long incarnation) {
+    List<Long> drained = current.getDrainedIncarnationsList();
+    if (drained.contains(incarnation)) {
+      return false;
+    }
+    int firstKeptIndex = Math.max(0, drained.size() + 1 - MAX_DRAINED_WORKER_COUNT);
+    next.clearDrainedIncarnations()
+        .addAllDrainedIncarnations(drained.subList(firstKeptIndex, drained.size()))
+        .addDrainedIncarnations(incarnation);
+    return true;
+  }
+
+  private boolean markPublished(long checkpointId) {
+    if (checkpointId <= current.getPublishedCheckpointId()
+        || checkpointId > MetadataQueries.getLatestCheckpointId(current)) {
+      return false;
+    }
+    next.setPublishedCheckpointId(checkpointId);
+    return true;
+  }
+
+  private boolean setSuspended(boolean suspended) {
+    next.setSuspended(suspended);
+    return suspended != current.getSuspended();
+  }
+
+  private boolean isCurrentAttempt(long attempt) {
+    return attempt == current.getAttempt().getNumber();
+  }
+
+  private void updateRegistry(BitSet unregistered) {
+    next.setRegistry(
+        Registry.newBuilder()
+            .setVersion(current.getRegistry().getVersion() + 1)
+            .setUnregisteredWorkers(ByteString.copyFrom(unregistered.toByteArray())));
+  }
+}

@@ -1,0 +1,131 @@
+package io.keyflow.coordinator.ownership;
+
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.control.AssignmentUpdate;
+import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.ClusterState;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.DrainState;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.metadata.Attempt;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/** Sends each worker the current attempt's plan, followed by the cluster state and its lease. */
+public final class WorkerNotifier implements LeaderComponent {
+  private final LeaderContext context;
+  private final Membership membership;
+  private final LeaseManager leases;
+  private final BooleanSupplier isDrainBlocked;
+  private ClusterMetadata notified;
+  private AssignmentUpdate latestUpdate;
+
+  /**
+   * {@code isDrainBlocked} tells whether the remaining workers cannot take the draining members'
+   * key groups.
+   */
+  public WorkerNotifier(
+      LeaderContext context,
+      Membership membership,
+      LeaseManager leases,
+      BooleanSupplier isDrainBlocked) {
+    this.context = context;
+    this.membership = membership;
+    this.leases = leases;
+    this.isDrainBlocked = isDrainBlocked;
+    this.notified = context.getMetadata();
+    this.latestUpdate = AssignmentUpdates.createFullUpdate(context.getAssignment());
+  }
+
+  @Override
+  public void advance() {
+    ClusterMetadata metadata = context.getMetadata();
+    Attempt previous = notified.getAttempt();
+    boolean isNewAttempt = previous.getNumber() != context.getAttemptNumber();
+    if (isNewAttempt) {
+      latestUpdate =
+          AssignmentUpdates.createUpdate(
+              previous.getNumber(), previous.getAssignment(), context.getAssignment());
+    }
+    for (WorkerSession worker : membership.getWorkers()) {
+      sendPlanIfMissing(worker);
+    }
+    boolean concernsAllWorkers =
+        (metadata.getAttempt().getActivated() && (isNewAttempt || !previous.getActivated()))
+            || MetadataQueries.getLatestCheckpointId(metadata)
+                != MetadataQueries.getLatestCheckpointId(notified);
+    notified = metadata;
+    List<WorkerSession> awaitingReply = leases.takeWorkersAwaitingReply();
+    sendClusterState(concernsAllWorkers ? membership.getWorkers() : awaitingReply);
+  }
+
+  private void sendPlanIfMissing(WorkerSession worker) {
+    if (!worker.isConnected() || worker.getDeliveredAttempt() >= context.getAttemptNumber()) {
+      return;
+    }
+    // No checkpoint completes before every member has its plan, so the input is that of the restore
+    // checkpoint.
+    InputPosition input = context.getMetadata().getInput();
+    Set<SplitId> ownedSplits = new HashSet<>(membership.getAssignment(worker).getSplitsList());
+    worker.sendMessage(
+        CoordinatorMessage.newBuilder()
+            .setAttemptPlan(
+                AttemptPlan.newBuilder()
+                    .setAttempt(context.getAttemptNumber())
+                    .setAssignment(
+                        worker.getDeliveredAttempt() == latestUpdate.getBaseAttempt()
+                            ? latestUpdate
+                            : AssignmentUpdates.createFullUpdate(context.getAssignment()))
+                    .setRestoreCheckpoint(context.getMetadata().getAttempt().getRestoreCheckpoint())
+                    .setInput(
+                        input.toBuilder()
+                            .clearSplits()
+                            .addAllSplits(
+                                input.getSplitsList().stream()
+                                    .filter(split -> ownedSplits.contains(split.getId()))
+                                    .toList()))));
+  }
+
+  private void sendClusterState(List<WorkerSession> recipients) {
+    if (recipients.isEmpty()) {
+      return;
+    }
+    ClusterMetadata metadata = context.getMetadata();
+    ClusterState shared =
+        ClusterState.newBuilder()
+            .setAttempt(context.getAttemptNumber())
+            .setActivated(metadata.getAttempt().getActivated())
+            .setCompletedCheckpointId(Math.max(0, MetadataQueries.getLatestCheckpointId(metadata)))
+            .setRegistry(metadata.getRegistry())
+            .setJobLagMillis(membership.getJobLagMillis())
+            .build();
+    for (WorkerSession worker : recipients) {
+      sendPlanIfMissing(worker);
+      ClusterState.Builder state = shared.toBuilder().setDrainState(getDrainState(worker));
+      leases.grantLease(worker).ifPresent(state::setLeaseGrant);
+      worker.sendMessage(CoordinatorMessage.newBuilder().setClusterState(state));
+    }
+  }
+
+  private DrainState getDrainState(WorkerSession worker) {
+    if (!membership.isDraining(worker)) {
+      return DrainState.DRAIN_STATE_NONE;
+    }
+    if (membership.isMember(worker)) {
+      return isDrainBlocked.getAsBoolean()
+          ? DrainState.DRAIN_STATE_BLOCKED
+          : DrainState.DRAIN_STATE_IN_PROGRESS;
+    }
+    boolean hasReleasedLease = worker.getHeartbeat().getAttempt() == context.getAttemptNumber();
+    return hasReleasedLease ? DrainState.DRAIN_STATE_COMPLETED : DrainState.DRAIN_STATE_IN_PROGRESS;
+  }
+}

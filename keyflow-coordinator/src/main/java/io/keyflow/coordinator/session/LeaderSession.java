@@ -1,0 +1,193 @@
+package io.keyflow.coordinator.session;
+
+import io.keyflow.coordinator.attempt.AttemptController;
+import io.keyflow.coordinator.attempt.RecoveryTracker;
+import io.keyflow.coordinator.checkpoint.CheckpointController;
+import io.keyflow.coordinator.checkpoint.CheckpointRetention;
+import io.keyflow.coordinator.checkpoint.ClusterBootstrap;
+import io.keyflow.coordinator.control.ControlServer;
+import io.keyflow.coordinator.control.WorkerConnection;
+import io.keyflow.coordinator.health.HealthMonitor;
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.operation.LeaderService;
+import io.keyflow.coordinator.ownership.LeaseManager;
+import io.keyflow.coordinator.ownership.LocationRegistrar;
+import io.keyflow.coordinator.ownership.WorkerNotifier;
+import io.keyflow.coordinator.source.SplitDiscovery;
+import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.control.Heartbeat;
+import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * All leader memory of one term. A later term starts from the replicated state and the workers'
+ * heartbeats alone.
+ *
+ * <p>Thread ownership: confined to the control thread.
+ */
+public final class LeaderSession implements ControlServer.Listener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderSession.class);
+  private static final Duration WAIT_REPORT_INTERVAL = Duration.ofSeconds(2);
+
+  private final LeaderContext context;
+  private final LeaderService service;
+  private final Membership membership;
+  private final LeaseManager leases;
+  private final CheckpointController checkpoints;
+  private final OperatorCommands commands;
+  private final StatusReporter statusReporter;
+  private final List<LeaderComponent> components = new ArrayList<>();
+  private Set<WaitReason.Code> reportedWaitCodes = Set.of();
+  private long lastWaitReportNanos;
+
+  /** {@code context} must hold the state after every entry of earlier terms. */
+  public LeaderSession(LeaderContext context, LeaderService service) {
+    this.context = context;
+    this.service = service;
+    membership = new Membership(context);
+    leases = new LeaseManager(context, membership);
+    checkpoints = new CheckpointController(context, membership);
+    CheckpointRetention retention = new CheckpointRetention(context);
+    commands = new OperatorCommands(context, membership, checkpoints, retention);
+    HealthMonitor health = new HealthMonitor(context, membership);
+    RecoveryTracker tracker = new RecoveryTracker(context, membership);
+    AttemptController attempts =
+        new AttemptController(
+            context, membership, health, checkpoints, tracker, commands::isImporting);
+    statusReporter = new StatusReporter(context, membership, health, tracker);
+    List<SplitDiscovery> discoveries =
+        new TreeMap<>(context.getDeployment().sources())
+            .entrySet().stream()
+                .map(source -> new SplitDiscovery(context, source.getKey(), source.getValue()))
+                .toList();
+    // Each component reads the results of earlier ones, and a worker gets its plan before any
+    // trigger or prefetch.
+    components.addAll(
+        List.of(
+            membership,
+            tracker,
+            leases,
+            new WorkerNotifier(context, membership, leases, attempts::isDrainBlocked),
+            new LocationRegistrar(context, membership),
+            checkpoints,
+            commands,
+            health,
+            attempts,
+            retention,
+            new ClusterBootstrap(context, discoveries)));
+    components.addAll(discoveries);
+    context.recordEvent(
+        "leader_elected",
+        Map.of(
+            "cluster_id",
+            context.getMetadata().getClusterId(),
+            "attempt",
+            context.getAttemptNumber(),
+            "completed_checkpoint_id",
+            MetadataQueries.getLatestCheckpointId(context.getMetadata())));
+  }
+
+  public LeaderContext getContext() {
+    return context;
+  }
+
+  public OperatorCommands getCommands() {
+    return commands;
+  }
+
+  public ClusterStatus getStatus() {
+    return statusReporter.createStatus(getWaitReasons());
+  }
+
+  public List<CheckpointStatus> getCheckpoints() {
+    return checkpoints.getHistory();
+  }
+
+  /** Runs one step of every component on {@code metadata}. */
+  public void advance(ClusterMetadata metadata) {
+    context.setMetadata(metadata);
+    components.forEach(LeaderComponent::advance);
+    if (!metadata.getClusterId().isEmpty()) {
+      service.advance(metadata);
+    }
+    if (context.getLoop().hasElapsed(lastWaitReportNanos, WAIT_REPORT_INTERVAL)) {
+      logNewWaitReasons();
+    }
+  }
+
+  public void close() {
+    context.getLoop().stop();
+    components.forEach(LeaderComponent::close);
+    service.close();
+    context.recordEvent("leader_deposed", Map.of());
+  }
+
+  @Override
+  public void onConnected(WorkerConnection connection) {
+    membership.addConnection(connection);
+    context.getLoop().requestStep();
+  }
+
+  @Override
+  public void onMessage(WorkerConnection connection, WorkerMessage message) {
+    membership
+        .findSession(connection.getIncarnation())
+        .ifPresent(
+            worker -> {
+              switch (message.getBodyCase()) {
+                case HEARTBEAT -> recordHeartbeat(worker, message.getHeartbeat());
+                case CHECKPOINT_ACKNOWLEDGEMENT ->
+                    checkpoints.recordAcknowledgement(
+                        worker, message.getCheckpointAcknowledgement());
+                case CHECKPOINT_DECLINE ->
+                    checkpoints.recordDecline(worker, message.getCheckpointDecline());
+                case HELLO, BODY_NOT_SET -> connection.close();
+              }
+            });
+  }
+
+  @Override
+  public void onDisconnected() {
+    context.getLoop().requestStep();
+  }
+
+  private void recordHeartbeat(WorkerSession worker, Heartbeat heartbeat) {
+    if (membership.recordHeartbeat(worker, heartbeat)) {
+      context.getLoop().requestStep();
+    }
+    leases.recordHeartbeat(worker, heartbeat);
+  }
+
+  private List<WaitReason> getWaitReasons() {
+    List<WaitReason> reasons = new ArrayList<>();
+    components.forEach(component -> component.collectWaitReasons(reasons));
+    reasons.addAll(service.getWaitReasons());
+    return reasons;
+  }
+
+  private void logNewWaitReasons() {
+    lastWaitReportNanos = context.getNowNanos();
+    Set<WaitReason.Code> codes = EnumSet.noneOf(WaitReason.Code.class);
+    for (WaitReason reason : getWaitReasons()) {
+      if (codes.add(reason.code()) && !reportedWaitCodes.contains(reason.code())) {
+        LOGGER.info("{}: {}", reason.code(), reason.message());
+      }
+    }
+    reportedWaitCodes = codes;
+  }
+}

@@ -1,0 +1,211 @@
+package io.keyflow.coordinator.session;
+
+import io.keyflow.coordinator.assignment.AssignmentPlanner;
+import io.keyflow.coordinator.checkpoint.CheckpointController;
+import io.keyflow.coordinator.checkpoint.CheckpointImport;
+import io.keyflow.coordinator.checkpoint.CheckpointRetention;
+import io.keyflow.coordinator.leader.CommandWriter;
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.operation.CheckpointImporter;
+import io.keyflow.coordinator.operation.OperationException;
+import io.keyflow.coordinator.operation.PinnedCheckpoint;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Carries out the {@link CoordinatorOperations} that take several steps. */
+public final class OperatorCommands implements LeaderComponent {
+  private record Waiter(BooleanSupplier condition, CompletableFuture<Void> future) {}
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final CheckpointController checkpoints;
+  private final CheckpointRetention retention;
+  private final List<Waiter> waiters = new ArrayList<>();
+  private @Nullable CheckpointImport currentImport;
+
+  OperatorCommands(
+      LeaderContext context,
+      Membership membership,
+      CheckpointController checkpoints,
+      CheckpointRetention retention) {
+    this.context = context;
+    this.membership = membership;
+    this.checkpoints = checkpoints;
+    this.retention = retention;
+  }
+
+  public CompletableFuture<Void> drainWorker(String nameOrAddress) {
+    WorkerSession worker = findWorker(nameOrAddress);
+    List<WorkerSession> others =
+        membership.getWorkers().stream()
+            .filter(
+                other ->
+                    !other.equals(worker) && !other.isSuspected() && !membership.isDraining(other))
+            .toList();
+    if (membership.isMember(worker) && !canHoldState(others)) {
+      throw new OperationException(
+          OperationException.Reason.REJECTED,
+          "Cannot drain %s: the %d other workers cannot hold the job's state. Add a worker first."
+              .formatted(worker.getName(), others.size()));
+    }
+    return commitCommand(
+            MetadataCommand.newBuilder().setDrainIncarnation(worker.getIncarnation()),
+            metadata -> metadata.getDrainedIncarnationsList().contains(worker.getIncarnation()))
+        .thenCompose(
+            _ ->
+                waitUntil(
+                    () ->
+                        !membership.isMember(worker)
+                            && (membership.getMembers().isEmpty()
+                                || MetadataQueries.isServing(context.getMetadata()))));
+  }
+
+  public CompletableFuture<PinnedCheckpoint> takeCheckpoint() {
+    if (context.getMetadata().getSuspended()) {
+      return pinFinalCheckpoint();
+    }
+    return checkpoints
+        .requestCheckpoint()
+        .thenCompose(checkpoint -> pinCheckpoint(checkpoint.getCheckpointId()));
+  }
+
+  public CompletableFuture<PinnedCheckpoint> pinCheckpoint(long checkpointId) {
+    return CompletableFuture.completedFuture(retention.pinCheckpoint(checkpointId));
+  }
+
+  /**
+   * A job that cannot take a checkpoint stops at its latest one, from which its input is replayed.
+   */
+  public CompletableFuture<PinnedCheckpoint> suspendJob() {
+    if (context.getMetadata().getCheckpointsCount() == 0) {
+      throw new OperationException(
+          OperationException.Reason.REJECTED, "Cannot stop the job: it has not started");
+    }
+    CompletableFuture<?> finalCheckpoint =
+        checkpoints.canTrigger() && !context.getMetadata().getSuspended()
+            ? checkpoints.requestCheckpoint()
+            : CompletableFuture.allOf();
+    return finalCheckpoint
+        .thenCompose(_ -> setSuspended(true))
+        .thenCompose(_ -> pinFinalCheckpoint());
+  }
+
+  public CompletableFuture<Void> resumeJob() {
+    return setSuspended(false);
+  }
+
+  public CompletableFuture<CompletedCheckpoint> importCheckpoint(
+      long minimumCheckpointId, CheckpointImporter importer) {
+    if (isImporting()) {
+      throw new OperationException(
+          OperationException.Reason.REJECTED, "Another restore is in progress");
+    }
+    currentImport = new CheckpointImport(context, minimumCheckpointId, importer);
+    return currentImport.getResult();
+  }
+
+  public CompletableFuture<Void> markPublished(long checkpointId) {
+    if (checkpointId > MetadataQueries.getLatestCheckpointId(context.getMetadata())) {
+      throw new OperationException(
+          OperationException.Reason.NOT_FOUND,
+          "Checkpoint %d has not completed".formatted(checkpointId));
+    }
+    return commitCommand(
+        MetadataCommand.newBuilder().setPublishedCheckpointId(checkpointId),
+        metadata -> metadata.getPublishedCheckpointId() >= checkpointId);
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // Null is the only value of a CompletableFuture<Void>.
+  public void advance() {
+    if (currentImport != null && isImporting()) {
+      currentImport.advance();
+    }
+    // Completing a future can add a waiter.
+    for (Waiter waiter : List.copyOf(waiters)) {
+      if (waiter.condition().getAsBoolean()) {
+        waiters.remove(waiter);
+        waiter.future().complete(null);
+      }
+    }
+  }
+
+  boolean isImporting() {
+    return currentImport != null && !currentImport.getResult().isDone();
+  }
+
+  private WorkerSession findWorker(String nameOrAddress) {
+    List<WorkerSession> matches =
+        membership.getWorkers().stream()
+            .filter(
+                worker ->
+                    worker.getTerminationEvidence().isEmpty()
+                        && (worker.getName().equals(nameOrAddress)
+                            || worker.getAddress().equals(nameOrAddress)))
+            .toList();
+    if (matches.size() != 1) {
+      throw new OperationException(
+          matches.isEmpty()
+              ? OperationException.Reason.NOT_FOUND
+              : OperationException.Reason.REJECTED,
+          "%d workers have the name or address '%s', expected 1. `keyflow status` lists the workers."
+              .formatted(matches.size(), nameOrAddress));
+    }
+    return matches.getFirst();
+  }
+
+  private boolean canHoldState(List<WorkerSession> workers) {
+    return new AssignmentPlanner(
+            context.getConfig().keyGroupCount(),
+            context.getAssignment(),
+            MetadataQueries.getLatestCheckpoint(context.getMetadata()).getStateBytes(),
+            Map.of())
+        .planAssignment(workers.stream().map(WorkerSession::getDescriptor).toList(), List.of())
+        .isPresent();
+  }
+
+  private CompletableFuture<PinnedCheckpoint> pinFinalCheckpoint() {
+    return waitUntil(() -> membership.getMembers().isEmpty())
+        .thenCompose(
+            _ -> pinCheckpoint(MetadataQueries.getLatestCheckpointId(context.getMetadata())));
+  }
+
+  private CompletableFuture<Void> setSuspended(boolean suspended) {
+    return commitCommand(
+        MetadataCommand.newBuilder().setSuspended(suspended),
+        metadata -> metadata.getSuspended() == suspended);
+  }
+
+  /** Proposes {@code command} until the replicated state shows its effect. */
+  private CompletableFuture<Void> commitCommand(
+      MetadataCommand.Builder command, Predicate<ClusterMetadata> hasEffect) {
+    CommandWriter writer = new CommandWriter(context);
+    return waitUntil(
+        () -> {
+          if (hasEffect.test(context.getMetadata())) {
+            return true;
+          }
+          writer.proposeCommand(command);
+          return false;
+        });
+  }
+
+  private CompletableFuture<Void> waitUntil(BooleanSupplier condition) {
+    Waiter waiter = new Waiter(condition, new CompletableFuture<>());
+    waiters.add(waiter);
+    context.getLoop().requestStep();
+    return waiter.future();
+  }
+}

@@ -1,0 +1,169 @@
+package io.keyflow.coordinator.session;
+
+import io.keyflow.coordinator.attempt.RecoveryTracker;
+import io.keyflow.coordinator.health.HealthMonitor;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerRates;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.status.WorkerStatus;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.control.WorkerStatistics;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.routing.KeyGroupRange;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
+
+/** Builds {@link ClusterStatus} from the leader's components. Confined to the control thread. */
+final class StatusReporter {
+  /** Conditions that do not stop a recovery in progress. */
+  private static final Set<WaitReason.Code> NON_BLOCKING_CODES =
+      EnumSet.of(
+          WaitReason.Code.LEASE_EXPIRY,
+          WaitReason.Code.SOURCE_LAG,
+          WaitReason.Code.PLANNED_MOVE,
+          WaitReason.Code.CHECKPOINT_FAILING,
+          WaitReason.Code.CHECKPOINT_DELAYED,
+          WaitReason.Code.SINK_UNAVAILABLE);
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final HealthMonitor health;
+  private final RecoveryTracker tracker;
+
+  StatusReporter(
+      LeaderContext context, Membership membership, HealthMonitor health, RecoveryTracker tracker) {
+    this.context = context;
+    this.membership = membership;
+    this.health = health;
+    this.tracker = tracker;
+  }
+
+  ClusterStatus createStatus(List<WaitReason> waitReasons) {
+    ClusterMetadata metadata = context.getMetadata();
+    boolean hasCheckpoint = metadata.getCheckpointsCount() > 0;
+    CompletedCheckpoint latest =
+        hasCheckpoint
+            ? MetadataQueries.getLatestCheckpoint(metadata)
+            : CompletedCheckpoint.getDefaultInstance();
+    return new ClusterStatus(
+        getClusterState(waitReasons),
+        context.getConfig().name(),
+        context.getTerm(),
+        metadata.getClusterId(),
+        metadata.getJob().getName(),
+        metadata.getJob().getFingerprint(),
+        context.getAttemptNumber(),
+        metadata.getAttempt().getRestoreCheckpoint().getCheckpointId(),
+        latest.getCheckpointId(),
+        hasCheckpoint ? Math.max(0, context.getWallMillis() - latest.getTriggerTimeMillis()) : 0,
+        MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
+            .mapToLong(CompletedCheckpoint::getOutputRecordCount)
+            .sum(),
+        sumStatistic(WorkerStatistics::getSourceLagRecords),
+        membership.getJobLagMillis(),
+        latest.getRejectedRecordCount()
+            + sumStatistic(WorkerStatistics::getUncommittedRejectedRecordCount),
+        sumRate(WorkerRates::sourceRecordsPerSecond),
+        sumRate(WorkerRates::queriesPerSecond),
+        sumStatistic(WorkerStatistics::getStateBytes),
+        sumStatistic(WorkerStatistics::getKeyCount),
+        waitReasons,
+        membership.getWorkers().stream().map(this::createWorkerStatus).toList(),
+        tracker.getTimelines());
+  }
+
+  private long sumStatistic(ToLongFunction<WorkerStatistics> statistic) {
+    return membership.getMembers().stream()
+        .map(WorkerSession::getStatistics)
+        .mapToLong(statistic)
+        .sum();
+  }
+
+  private double sumRate(ToDoubleFunction<WorkerRates> rate) {
+    return membership.getMembers().stream().map(WorkerSession::getRates).mapToDouble(rate).sum();
+  }
+
+  private ClusterStatus.State getClusterState(List<WaitReason> waitReasons) {
+    if (context.getMetadata().getSuspended()) {
+      return ClusterStatus.State.SUSPENDED;
+    }
+    if (MetadataQueries.isServing(context.getMetadata())
+        && membership.getMembers().stream()
+            .allMatch(member -> member.isProcessing() && !member.isSuspected())) {
+      return ClusterStatus.State.RUNNING;
+    }
+    boolean isFirstStart = context.getAttemptNumber() == 0;
+    if (waitReasons.stream()
+        .map(WaitReason::code)
+        .anyMatch(
+            code ->
+                !NON_BLOCKING_CODES.contains(code)
+                    && !(isFirstStart && code == WaitReason.Code.WORKERS_JOINING))) {
+      return ClusterStatus.State.WAITING;
+    }
+    return isFirstStart ? ClusterStatus.State.STARTING : ClusterStatus.State.RECOVERING;
+  }
+
+  private WorkerStatus createWorkerStatus(WorkerSession worker) {
+    WorkerAssignment owned = membership.getAssignment(worker);
+    WorkerStatistics statistics = worker.getStatistics();
+    BitSet keyGroups = KeyGroupSets.decode(owned.getKeyGroups());
+    return new WorkerStatus(
+        worker.getName(),
+        worker.formatIncarnation(),
+        worker.getAddress(),
+        worker.getDescriptor().getMachine(),
+        getWorkerState(worker),
+        keyGroups.cardinality(),
+        KeyGroupRange.fromBitSet(keyGroups).stream()
+            .map(range -> new WorkerStatus.KeyGroupRange(range.start(), range.end() - 1))
+            .toList(),
+        owned.getSplitsCount(),
+        context.getMillisSince(worker.getLastHeartbeatNanos()),
+        worker.getRates().recordsPerSecond(),
+        worker.getRates().queriesPerSecond(),
+        worker.getRates().nanosPerRecord(),
+        statistics.getStateBytes(),
+        worker.getDescriptor().getStateCapacityBytes(),
+        statistics.getKeyCount(),
+        statistics.getBufferedBytes(),
+        statistics.getSourceLagRecords(),
+        statistics.getHotKeysList().stream()
+            .map(
+                key ->
+                    new WorkerStatus.HotKey(key.getStage(), key.getKey(), key.getRecordFraction()))
+            .toList());
+  }
+
+  private WorkerStatus.State getWorkerState(WorkerSession worker) {
+    if (worker.isSuspected()) {
+      return WorkerStatus.State.SUSPECTED;
+    }
+    if (membership.isDraining(worker)) {
+      return membership.isMember(worker) ? WorkerStatus.State.DRAINING : WorkerStatus.State.DRAINED;
+    }
+    if (!membership.isMember(worker)) {
+      return health.isQuarantined(worker)
+          ? WorkerStatus.State.QUARANTINED
+          : WorkerStatus.State.STANDBY;
+    }
+    if (!worker.isProcessing()) {
+      return WorkerStatus.State.RESTORING;
+    }
+    boolean isServing =
+        worker.getAttemptReport().getPhase() == WorkerPhase.WORKER_PHASE_CAUGHT_UP
+            && context.getMetadata().getAttempt().getActivated();
+    return isServing ? WorkerStatus.State.SERVING : WorkerStatus.State.CATCHING_UP;
+  }
+}
