@@ -130,9 +130,12 @@ public final class ByteReader {
   public String readString() {
     int header = readVarInt();
     int byteCount = header >>> 1;
-    return (header & ByteWriter.UTF16_FLAG) == 0
-        ? readUtf8(byteCount)
-        : ByteBuffer.wrap(array, skipBytes(byteCount), byteCount).asCharBuffer().toString();
+    if ((header & ByteWriter.UNICODE_FLAG) == 0) {
+      return ByteScanner.createAsciiString(array, skipBytes(byteCount), byteCount);
+    }
+    return readBoolean()
+        ? ByteBuffer.wrap(array, skipBytes(byteCount), byteCount).asCharBuffer().toString()
+        : readUtf8(byteCount);
   }
 
   private DecodeException createTruncationError(int byteCount) {

@@ -4,12 +4,12 @@ import java.util.Arrays;
 
 /** Scans short byte ranges eight bytes at a time. */
 final class ByteScanner {
-  static final long HIGH_BITS = 0x8080808080808080L;
+  private static final long HIGH_BITS = 0x8080808080808080L;
   private static final long LOW_BITS = 0x0101010101010101L;
 
   private ByteScanner() {}
 
-  static long getWord(byte[] array, int offset) {
+  private static long getWord(byte[] array, int offset) {
     return (long) ByteWriter.INT64.get(array, offset);
   }
 

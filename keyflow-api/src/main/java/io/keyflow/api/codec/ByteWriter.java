@@ -20,8 +20,11 @@ public final class ByteWriter {
   static final VarHandle INT64 =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  /** Set in a string's header if its content is UTF-16 code units instead of UTF-8. */
-  static final int UTF16_FLAG = 1;
+  /**
+   * Set in a string's header if a boolean follows that selects UTF-16 (true) or UTF-8. Clear for
+   * short ASCII strings.
+   */
+  static final int UNICODE_FLAG = 1;
 
   private static final int MAX_VAR_LONG_BYTES = 10;
   private static final int MAX_SHORT_STRING_LENGTH = 63;
@@ -180,12 +183,14 @@ public final class ByteWriter {
   private void writeGeneralString(String value) {
     if (hasUnpairedSurrogate(value)) {
       int byteCount = Math.multiplyExact(value.length(), Character.BYTES);
-      writeVarInt((byteCount << 1) | UTF16_FLAG);
+      writeVarInt((byteCount << 1) | UNICODE_FLAG);
+      writeBoolean(true);
       int offset = reserve(byteCount);
       ByteBuffer.wrap(array, offset, byteCount).asCharBuffer().put(value);
     } else {
       byte[] utf8 = value.getBytes(UTF_8);
-      writeVarInt(utf8.length << 1);
+      writeVarInt((utf8.length << 1) | UNICODE_FLAG);
+      writeBoolean(false);
       writeBytes(utf8);
     }
   }

@@ -151,7 +151,7 @@ class JobMigrationTest {
 
     assertThat(new String(schema, UTF_8))
         .isEqualTo("\1\1\12stage\1\2s\12VALUE\0\14RECORD\1\12count\1\10LONG\0\0\0");
-    assertThat(HexFormat.of().formatHex(value)).isEqualTo("01d704000000000000f03f04c3a942010261");
+    assertThat(HexFormat.of().formatHex(value)).isEqualTo("01d704000000000000f03f0500c3a942010261");
   }
 
   private static void assertTypeRejected(
