@@ -60,6 +60,10 @@ public final class CheckpointObjectReader {
    */
   public void readStateBlocks(String stage, BitSet keyGroups, BlockConsumer consumer)
       throws IOException {
+    readBlocks(findStateBlocks(stage, keyGroups), consumer);
+  }
+
+  List<BlockEntry> findStateBlocks(String stage, BitSet keyGroups) throws IOException {
     List<BlockEntry> selected = new ArrayList<>();
     var found = new BitSet();
     for (BlockEntry entry : readIndex()) {
@@ -77,7 +81,7 @@ public final class CheckpointObjectReader {
         keyGroups.cardinality());
     checkField(
         object.getName(), "the number of their blocks", selected.size(), keyGroups.cardinality());
-    readBlocks(selected, consumer);
+    return selected;
   }
 
   /** Reads the output blocks of {@code sink} in the order in which they were written. */
@@ -93,6 +97,21 @@ public final class CheckpointObjectReader {
   public void readBlocks(List<BlockEntry> selected, BlockConsumer consumer) throws IOException {
     var storedBuffer = new ByteWriter();
     var rawBuffer = new ByteWriter();
+    streamStoredBlocks(
+        selected,
+        (entry, input) ->
+            consumer.acceptBlock(
+                object.getCheckpointId(), entry, readBlock(input, entry, storedBuffer, rawBuffer)));
+  }
+
+  /** Reads exactly the stored bytes of one block. */
+  @FunctionalInterface
+  interface StoredBlockReader {
+    void readStoredBlock(BlockEntry entry, InputStream input) throws IOException;
+  }
+
+  /** Positions a stream at each of {@code selected}. {@code reader} must verify the checksum. */
+  void streamStoredBlocks(List<BlockEntry> selected, StoredBlockReader reader) throws IOException {
     for (int start = 0; start < selected.size(); ) {
       List<BlockEntry> run = selected.subList(start, findRunEnd(selected, start));
       long offset = run.getFirst().offset();
@@ -100,8 +119,7 @@ public final class CheckpointObjectReader {
           store.openRange(object.getName(), offset, run.getLast().getEndOffset() - offset)) {
         for (BlockEntry entry : run) {
           input.skipNBytes(entry.offset() - offset);
-          consumer.acceptBlock(
-              object.getCheckpointId(), entry, readBlock(input, entry, storedBuffer, rawBuffer));
+          reader.readStoredBlock(entry, input);
           offset = entry.getEndOffset();
         }
       }

@@ -5,25 +5,29 @@ import static io.keyflow.checkpoint.CorruptCheckpointException.checkField;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 
-/** The framing of a manifest and of an object's index: magic number, version, payload, CRC-32C. */
-record Envelope(int magic, int version) {
+/**
+ * The framing of a manifest, an object's index and a coordinator's snapshot: magic number, version,
+ * payload, CRC-32C.
+ */
+public record Envelope(int magic, int version) {
   private static final int OVERHEAD_BYTES = 3 * Integer.BYTES;
 
   /** Returns a writer to which the caller appends the payload. */
-  ByteWriter startEnvelope() {
+  public ByteWriter startEnvelope() {
     var writer = new ByteWriter();
     writer.writeInt(magic);
     writer.writeInt(version);
     return writer;
   }
 
-  byte[] finishEnvelope(ByteWriter writer) {
+  public byte[] finishEnvelope(ByteWriter writer) {
     writer.writeInt(Checksums.computeCrc32c(writer.getArray(), writer.getPosition()));
     return writer.toByteArray();
   }
 
   /** Verifies {@code bytes} and returns a reader of the payload. */
-  ByteReader openEnvelope(String objectName, byte[] bytes) throws CorruptCheckpointException {
+  public ByteReader openEnvelope(String objectName, byte[] bytes)
+      throws CorruptCheckpointException {
     if (bytes.length < OVERHEAD_BYTES) {
       throw new CorruptCheckpointException(
           objectName,

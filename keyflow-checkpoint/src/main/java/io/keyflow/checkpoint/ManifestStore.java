@@ -9,6 +9,8 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.manifest.Manifest;
 import java.io.IOException;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Writes and reads checksummed manifests. Thread-safe. */
 public final class ManifestStore {
@@ -27,6 +29,25 @@ public final class ManifestStore {
     ByteWriter writer = ENVELOPE.startEnvelope();
     writer.writeBytes(manifest.toByteArray());
     store.writeObject(name, ENVELOPE.finishEnvelope(writer));
+  }
+
+  /**
+   * Lists the store for the manifest of {@code checkpointId}, or for the highest if that is null.
+   */
+  public String findManifestName(@Nullable Long checkpointId) throws IOException {
+    TreeMap<Long, String> names = new TreeMap<>();
+    for (CheckpointStore.ObjectInfo object : store.listAllObjects(ObjectNames.ROOT_PREFIX)) {
+      ObjectNames.parseManifestId(object.name()).ifPresent(id -> names.put(id, object.name()));
+    }
+    if (names.isEmpty()) {
+      throw new IOException(store + " contains no checkpoint");
+    }
+    String name = names.get(checkpointId == null ? names.lastKey() : checkpointId);
+    if (name == null) {
+      throw new IOException(
+          "%s has no checkpoint %d, only %s".formatted(store, checkpointId, names.keySet()));
+    }
+    return name;
   }
 
   public Manifest readManifest(String name) throws IOException {

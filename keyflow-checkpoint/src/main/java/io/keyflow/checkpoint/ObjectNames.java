@@ -37,6 +37,14 @@ public final class ObjectNames {
         + String.format(Locale.ROOT, "%012d-%d-%016x.data", checkpointId, attempt, incarnation);
   }
 
+  /** Returns the checkpoint ID in {@code name}, or empty unless it is a manifest of any cluster. */
+  static OptionalLong parseManifestId(String name) {
+    String[] segments = name.split("/", -1);
+    return segments.length == 3 && name.endsWith(".manifest")
+        ? parseCheckpointId(segments[1], name)
+        : OptionalLong.empty();
+  }
+
   /**
    * Returns the checkpoint ID in {@code name}, or empty unless it is an object or manifest of
    * {@code clusterId}.

@@ -8,6 +8,10 @@ import io.keyflow.cli.admin.StatusCommand;
 import io.keyflow.cli.data.ProduceCommand;
 import io.keyflow.cli.init.InitCommand;
 import io.keyflow.cli.local.LocalCommand;
+import io.keyflow.cli.savepoint.InspectCommand;
+import io.keyflow.cli.savepoint.RestoreCommand;
+import io.keyflow.cli.savepoint.ResumeCommand;
+import io.keyflow.cli.savepoint.SavepointCommand;
 import io.keyflow.protocol.config.ConfigException;
 import io.keyflow.protocol.config.SettingValues;
 import io.keyflow.protocol.transport.NodeAddress;
@@ -36,6 +40,10 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CheckpointsCommand.class,
       DrainCommand.class,
+      SavepointCommand.class,
+      RestoreCommand.class,
+      ResumeCommand.class,
+      InspectCommand.class,
       CommandLine.HelpCommand.class
     })
 public final class KeyflowCommand {

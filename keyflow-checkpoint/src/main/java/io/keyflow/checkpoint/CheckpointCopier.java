@@ -1,0 +1,119 @@
+package io.keyflow.checkpoint;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.ObjectUpload;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.StageBlocks;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import java.util.zip.CRC32C;
+
+/**
+ * Copies or verifies the state blocks of a checkpoint, without superseded blocks and output. Blocks
+ * stay compressed and are checked while they stream, so memory does not depend on their size.
+ *
+ * <p>Thread ownership: one thread at a time.
+ */
+public final class CheckpointCopier {
+  private static final int BUFFER_SIZE_BYTES = 256 * 1024;
+
+  @FunctionalInterface
+  private interface ChunkConsumer {
+    void acceptChunk(byte[] array, int offset, int length) throws IOException;
+  }
+
+  private final CheckpointStore source;
+  private final Manifest manifest;
+  private final LongConsumer progressListener;
+  private final byte[] buffer = new byte[BUFFER_SIZE_BYTES];
+
+  /** {@code progressListener} receives the stored size of each processed block. */
+  public CheckpointCopier(
+      CheckpointStore source, Manifest manifest, LongConsumer progressListener) {
+    this.source = source;
+    this.manifest = manifest;
+    this.progressListener = progressListener;
+  }
+
+  /** Reads every state block and verifies its checksum. */
+  public void verifyObjects() throws IOException {
+    for (CheckpointObject object : manifest.getObjectsList()) {
+      streamBlocks(object, (_, _, _) -> {});
+    }
+  }
+
+  /**
+   * Writes durable copies of the objects and returns their manifest, which it does not write.
+   *
+   * @param objectNames the name of each copy, by its index in the manifest
+   */
+  public Manifest copyObjects(CheckpointStore target, IntFunction<String> objectNames)
+      throws IOException {
+    Manifest.Builder copy = manifest.toBuilder().clearObjects().clearUnpublishedManifestNames();
+    for (CheckpointObject object : manifest.getObjectsList()) {
+      copy.addObjects(copyObject(object, target, objectNames.apply(copy.getObjectsCount())));
+    }
+    return copy.build();
+  }
+
+  private CheckpointObject copyObject(CheckpointObject object, CheckpointStore target, String name)
+      throws IOException {
+    try (ObjectUpload upload = target.createObject(name)) {
+      List<BlockEntry> entries = streamBlocks(object, upload::write);
+      long indexOffset = entries.stream().mapToLong(BlockEntry::storedSizeBytes).sum();
+      byte[] index = ObjectIndex.encodeIndex(object.getCheckpointId(), entries, indexOffset);
+      upload.write(index, 0, index.length);
+      upload.commit();
+      return object.toBuilder()
+          .setName(name)
+          .setIndexOffset(indexOffset)
+          .setSizeBytes(indexOffset + index.length)
+          .clearOutputs()
+          .build();
+    }
+  }
+
+  /** Streams the state blocks that the manifest lists for {@code object}, and returns them. */
+  private List<BlockEntry> streamBlocks(CheckpointObject object, ChunkConsumer consumer)
+      throws IOException {
+    var reader = new CheckpointObjectReader(source, object);
+    List<BlockEntry> entries = new ArrayList<>();
+    for (StageBlocks stage : object.getStagesList()) {
+      BitSet keyGroups = KeyGroupSets.decode(stage.getKeyGroups());
+      entries.addAll(reader.findStateBlocks(stage.getStage(), keyGroups));
+    }
+    entries.sort(Comparator.comparingLong(BlockEntry::offset));
+    reader.streamStoredBlocks(
+        entries, (entry, input) -> streamBlock(object, entry, input, consumer));
+    return entries;
+  }
+
+  private void streamBlock(
+      CheckpointObject object, BlockEntry entry, InputStream input, ChunkConsumer consumer)
+      throws IOException {
+    var checksum = new CRC32C();
+    for (int remainingBytes = entry.storedSizeBytes(); remainingBytes > 0; ) {
+      int length = input.readNBytes(buffer, 0, Math.min(remainingBytes, buffer.length));
+      if (length == 0) {
+        throw new CorruptCheckpointException(
+            object.getName(), entry.describeBlock() + " is truncated");
+      }
+      checksum.update(buffer, 0, length);
+      consumer.acceptChunk(buffer, 0, length);
+      remainingBytes -= length;
+    }
+    if ((int) checksum.getValue() != entry.checksum()) {
+      throw new CorruptCheckpointException(
+          object.getName(), entry.describeBlock() + " fails its checksum");
+    }
+    progressListener.accept(entry.storedSizeBytes());
+  }
+}

@@ -1,0 +1,156 @@
+package io.keyflow.cli.savepoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.CheckpointReader;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Progress;
+import io.keyflow.cli.TerminalText;
+import io.keyflow.cli.config.ConfigFile;
+import io.keyflow.cli.config.KeyflowConfig;
+import io.keyflow.cli.config.SetOption;
+import io.keyflow.connectors.Connectors;
+import io.keyflow.protocol.config.ConfigException;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.runtime.Failures;
+import io.keyflow.state.CorruptBlockException;
+import java.io.BufferedOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code keyflow inspect}. */
+@Command(
+    name = "inspect",
+    description =
+        "Verifies and describes a savepoint or checkpoint. Needs neither a cluster nor the job's jar.")
+public final class InspectCommand implements Runnable {
+  @Parameters(paramLabel = "URI", description = "A savepoint, or a cluster's checkpoint.uri.")
+  private String uri = "";
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "ID",
+      description = "The checkpoint in a checkpoint.uri. Default: the highest.")
+  private Optional<Long> checkpointId = Optional.empty();
+
+  @Option(
+      names = "--export",
+      paramLabel = "FILE",
+      description =
+          "Writes every key and timer as JSON Lines to a new FILE, or to standard output for -.")
+  private Optional<String> exportFile = Optional.empty();
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      description = "A node's configuration file, for its s3 section.")
+  private Optional<Path> configFile = Optional.empty();
+
+  @Mixin private SetOption setOption = new SetOption();
+
+  @Override
+  public void run() {
+    try (CheckpointStore store = openStore()) {
+      var manifests = new ManifestStore(store);
+      Manifest manifest =
+          manifests.readManifest(
+              checkpointId.isEmpty() && Savepoints.isSavepoint(store)
+                  ? Savepoints.MANIFEST_NAME
+                  : manifests.findManifestName(checkpointId.orElse(null)));
+      long storedBytes =
+          Progress.runWithProgress(
+              "Verifying checkpoint " + manifest.getCheckpointId(),
+              () -> scanState(new CheckpointReader(store, manifest)));
+      (isExportingToStandardOutput() ? System.err : System.out)
+          .println(TerminalText.escapeControls(describeCheckpoint(manifest, storedBytes)));
+    } catch (IOException | UncheckedIOException | DecodeException | CorruptBlockException e) {
+      Throwable cause = e instanceof UncheckedIOException ? requireNonNull(e.getCause()) : e;
+      throw new CommandException(
+          "Cannot inspect %s: %s".formatted(uri, Failures.describeFailure(cause)), e);
+    }
+  }
+
+  private CheckpointStore openStore() {
+    Map<String, String> settings =
+        new HashMap<>(configFile.map(ConfigFile::readSettings).orElse(Map.of()));
+    settings.put("checkpoint.uri", uri);
+    try {
+      return Connectors.createCheckpointStore(
+          uri, KeyflowConfig.load(settings, setOption.getSettings()).s3());
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
+    }
+  }
+
+  private long scanState(CheckpointReader reader) {
+    try (OutputStream export = openExport()) {
+      return new StateScanner(reader, export).scanStages();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private @Nullable OutputStream openExport() throws IOException {
+    if (exportFile.isEmpty()) {
+      return null;
+    }
+    return new BufferedOutputStream(
+        isExportingToStandardOutput()
+            ? new FileOutputStream(FileDescriptor.out)
+            : Files.newOutputStream(Path.of(exportFile.get()), StandardOpenOption.CREATE_NEW));
+  }
+
+  private boolean isExportingToStandardOutput() {
+    return exportFile.equals(Optional.of("-"));
+  }
+
+  private static String describeCheckpoint(Manifest manifest, long storedBytes) {
+    List<List<String>> rows = new ArrayList<>();
+    rows.add(List.of("SOURCE", "SPLIT", "NEXT OFFSET"));
+    for (var split : manifest.getInput().getSplitsList()) {
+      rows.add(
+          List.of(
+              split.getId().getSource(),
+              split.getId().getSplit(),
+              Long.toString(split.getNextOffset())));
+    }
+    return """
+        Checkpoint %d of cluster %s is valid.
+        Triggered: %s
+        Job:       %s (fingerprint %s)
+        State:     %d bytes, stored as %d bytes in %d objects
+
+        %s"""
+        .formatted(
+            manifest.getCheckpointId(),
+            manifest.getClusterId(),
+            Instant.ofEpochMilli(manifest.getTriggerTimeMillis()),
+            manifest.getJob().getName(),
+            manifest.getJob().getFingerprint(),
+            manifest.getStateBytes(),
+            storedBytes,
+            manifest.getObjectsCount(),
+            TerminalText.formatTable(rows).stripTrailing());
+  }
+}

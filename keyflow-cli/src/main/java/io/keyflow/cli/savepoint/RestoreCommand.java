@@ -1,0 +1,73 @@
+package io.keyflow.cli.savepoint;
+
+import io.keyflow.cli.TerminalText;
+import io.keyflow.cli.admin.ClusterOptions;
+import io.keyflow.coordinator.savepoint.RestoreRequest;
+import io.keyflow.protocol.config.ConfigException;
+import java.util.Optional;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
+
+/** {@code keyflow restore}. */
+@Command(
+    name = "restore",
+    description = {
+      "Replaces the job's state and input positions, and runs the job from there.",
+      "By default it restores the latest checkpoint in checkpoint.uri."
+    })
+public final class RestoreCommand implements Runnable {
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Parameters(arity = "0..1", paramLabel = "URI", description = "The savepoint to restore.")
+  private Optional<String> uri = Optional.empty();
+
+  @Option(
+      names = "--checkpoint",
+      paramLabel = "ID",
+      description = "Restores this checkpoint. Output after it is published again.")
+  private Optional<Long> checkpointId = Optional.empty();
+
+  @Option(
+      names = "--empty",
+      description = "Discards all state and reads the input again from its earliest offsets.")
+  private boolean empty;
+
+  @Option(
+      names = "--skip-missing-input",
+      description =
+          "Continues although the source has lost unread input, and prints each lost range.")
+  private boolean skipMissingInput;
+
+  @Option(
+      names = "--discard-unpublished-output",
+      description = "Drops the output and rejected records that have not reached their sinks.")
+  private boolean discardUnpublishedOutput;
+
+  @Override
+  public void run() {
+    JsonNode result = RemoteOperation.runOperation(clusterOptions, "/v1/restore", createRequest());
+    for (JsonNode range : result.path("skipped_input")) {
+      System.out.println("Skipped input of " + TerminalText.escapeControls(range.asString()));
+    }
+    System.out.printf(
+        "Restored %s as checkpoint %d. `keyflow status` shows when the job serves it.%n",
+        empty ? "an empty state" : "checkpoint " + result.path("source_checkpoint_id").asLong(),
+        result.path("checkpoint_id").asLong());
+  }
+
+  private RestoreRequest createRequest() {
+    try {
+      return new RestoreRequest(
+          uri.map(RemoteOperation::resolveUri).orElse(null),
+          checkpointId.orElse(null),
+          empty,
+          skipMissingInput,
+          discardUnpublishedOutput);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(String.valueOf(e.getMessage()), e);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The commands that write, inspect and restore savepoints and checkpoints. */
+@NullMarked
+package io.keyflow.cli.savepoint;
+
+import org.jspecify.annotations.NullMarked;

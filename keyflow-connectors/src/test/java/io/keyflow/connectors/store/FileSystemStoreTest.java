@@ -1,0 +1,80 @@
+package io.keyflow.connectors.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.ObjectUpload;
+import io.keyflow.connectors.Connectors;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FileSystemStoreTest extends CheckpointStoreContract {
+  @TempDir Path rootDirectory;
+
+  @Override
+  CheckpointStore getStore() {
+    return Connectors.createCheckpointStore(rootDirectory.toUri().toString(), Map.of());
+  }
+
+  @Test
+  void commitForcesTheFileAndThenEveryDirectoryAboveIt(@TempDir Path recordingDirectory)
+      throws IOException {
+    getStore().writeObject("first", new byte[1]);
+    Path recordingFile = recordingDirectory.resolve("force.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      getStore().writeObject("a/b/object", new byte[1]);
+      recording.dump(recordingFile);
+    }
+
+    List<String> forcedPaths =
+        RecordingFile.readAllEvents(recordingFile).stream()
+            .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+            .map(event -> rootDirectory.relativize(Path.of(event.getString("path"))).toString())
+            .toList();
+    assertThat(forcedPaths).hasSize(4).endsWith("a/b", "a", "");
+    assertThat(forcedPaths.getFirst()).startsWith(".uploads/");
+  }
+
+  @Test
+  void listingDeletesOnlyAbandonedUploads() throws IOException {
+    try (ObjectUpload activeUpload = getStore().createObject("active")) {
+      Path abandoned = Files.createFile(rootDirectory.resolve(".uploads/abandoned"));
+      Files.setLastModifiedTime(abandoned, FileTime.from(Instant.EPOCH));
+
+      assertThat(listNames("")).isEmpty();
+
+      assertThat(abandoned).doesNotExist();
+      activeUpload.commit();
+    }
+    assertThat(listNames("")).containsExactly("active");
+  }
+
+  @Test
+  void rejectsANameOutsideItsDirectory() {
+    assertThatThrownBy(() -> getStore().readObject("../outside"))
+        .hasMessageContaining("expected a relative path below");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "hdfs://host/path", "file://relative/path", "s3:/bucket"})
+  void rejectsAnUnsupportedUri(String uri) {
+    assertThatThrownBy(() -> Connectors.createCheckpointStore(uri, Map.of()))
+        .hasMessageContaining("expected s3://BUCKET/PREFIX");
+  }
+}

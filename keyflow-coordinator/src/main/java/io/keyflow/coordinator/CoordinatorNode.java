@@ -1,0 +1,133 @@
+package io.keyflow.coordinator;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.Sink;
+import io.keyflow.coordinator.admin.AdminApi;
+import io.keyflow.coordinator.admin.BackgroundOperations;
+import io.keyflow.coordinator.admin.LeaderLocator;
+import io.keyflow.coordinator.admin.LeaderRoutes;
+import io.keyflow.coordinator.admin.RegistryBackend;
+import io.keyflow.coordinator.config.CoordinatorConfig;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.metadata.MetadataStateMachine;
+import io.keyflow.coordinator.output.OutputPublisher;
+import io.keyflow.coordinator.output.RejectedRecordReader;
+import io.keyflow.coordinator.raft.RatisLog;
+import io.keyflow.coordinator.savepoint.RestoreProcedure;
+import io.keyflow.coordinator.savepoint.SavepointProcedure;
+import io.keyflow.protocol.process.FatalErrors;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.protocol.security.NodeSecurity;
+import io.keyflow.query.QueryServer;
+import io.keyflow.query.http.HttpRoute;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A coordinator process: connects the {@link Coordinator} logic to the Raft log, the sinks, the
+ * admin API and the query server.
+ */
+public final class CoordinatorNode implements Closeable {
+  private static final Duration READINESS_CHECK_INTERVAL = Duration.ofMillis(100);
+
+  private final CoordinatorNodeConfig config;
+  private final NodeEnvironment environment;
+  private final MetadataStateMachine stateMachine = new MetadataStateMachine();
+  private final RatisLog log;
+  private @Nullable QueryServer queryServer;
+
+  private CoordinatorNode(CoordinatorNodeConfig config, NodeEnvironment environment)
+      throws IOException {
+    this.config = config;
+    this.environment = environment;
+    this.log = new RatisLog(config.createRaftConfig(), stateMachine, FatalErrors::haltProcess);
+  }
+
+  /**
+   * Binds the node's four ports and returns, without waiting for the other coordinators.
+   *
+   * @param sinks by name; the optional entry {@code OutputRecords.REJECTED_SINK} is the dead-letter
+   *     sink
+   * @param storeFactory opens the URI of a savepoint
+   * @param extraRoutes HTTP routes in addition to the admin API
+   */
+  public static CoordinatorNode start(
+      CoordinatorNodeConfig config,
+      NodeEnvironment environment,
+      JobDeployment deployment,
+      Map<String, Sink> sinks,
+      Function<String, CheckpointStore> storeFactory,
+      List<HttpRoute> extraRoutes)
+      throws IOException {
+    NodeSecurity security = NodeSecurity.load(config.security());
+    CoordinatorConfig coordinatorConfig = config.createCoordinatorConfig();
+    var node = new CoordinatorNode(config, environment);
+    try {
+      var coordinator =
+          new Coordinator(
+              coordinatorConfig,
+              environment,
+              deployment,
+              node.stateMachine,
+              node.log,
+              OutputPublisher.createFactory(environment, deployment.store(), sinks));
+      coordinator.start();
+      node.log.setLeadershipListener(coordinator);
+      var adminApi =
+          new AdminApi(
+              coordinator,
+              new SavepointProcedure(coordinator, deployment.store(), storeFactory, environment),
+              new RestoreProcedure(
+                  coordinator, deployment, sinks, storeFactory, environment.getEventLog()),
+              new BackgroundOperations(environment.getBlockingExecutor()),
+              new RejectedRecordReader(deployment.store(), environment.getBlockingExecutor()));
+      var locator = new LeaderLocator(node.log, config.cluster(), config.getMemberIndex());
+      List<HttpRoute> routes = new ArrayList<>(extraRoutes);
+      routes.addAll(
+          adminApi.createRoutes(new LeaderRoutes(locator, environment.getBlockingExecutor())));
+      node.startQueryServer(security, deployment.graph().getViewNames(), routes);
+      return node;
+    } catch (IOException | RuntimeException e) {
+      node.close();
+      throw e;
+    }
+  }
+
+  /** Stops the Raft member and the query server. The environment's owner stops its threads. */
+  @Override
+  public void close() throws IOException {
+    try (var _ = queryServer) {
+      log.close();
+    }
+  }
+
+  private void startQueryServer(
+      NodeSecurity security, List<String> viewNames, List<HttpRoute> routes) throws IOException {
+    var backend = new RegistryBackend(viewNames, environment.getClock(), config.lease().timeout());
+    QueryServer server =
+        QueryServer.start(
+            config.query(),
+            config.node(),
+            security,
+            environment.getMeterRegistry(),
+            backend,
+            routes);
+    queryServer = server;
+    Runnable refresh =
+        () -> {
+          if (backend.refreshStatus(log.isCaughtUp(), stateMachine.getMetadata())) {
+            server.notifyStatusChanged();
+          }
+        };
+    Scheduler scheduler = environment.createScheduler("location-table");
+    stateMachine.addListener(_ -> scheduler.execute(refresh));
+    scheduler.scheduleRepeatedly(READINESS_CHECK_INTERVAL, refresh);
+  }
+}

@@ -1,0 +1,83 @@
+package io.keyflow.coordinator.admin;
+
+import io.keyflow.protocol.assignment.LocationTables;
+import io.keyflow.protocol.metadata.Attempt;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.runtime.Clock;
+import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.routing.LocationTable;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a coordinator's query server the location table of its copy of the replicated state. It has
+ * no values.
+ *
+ * <p>Thread ownership: one thread calls {@link #refreshStatus}; any thread may read.
+ */
+public final class RegistryBackend implements QueryBackend {
+  private final List<String> viewNames;
+  private final Clock clock;
+  private final Duration validity;
+  private ClusterMetadata tableMetadata = ClusterMetadata.getDefaultInstance();
+  private boolean wasCurrent;
+  private volatile @Nullable LocationTable table;
+  private volatile long validUntilNanos;
+
+  /** The table stays current for {@code validity} without a leader, which covers a failover. */
+  public RegistryBackend(List<String> viewNames, Clock clock, Duration validity) {
+    this.viewNames = viewNames;
+    this.clock = clock;
+    this.validity = validity;
+  }
+
+  /**
+   * Updates the table, and returns whether clients must be notified.
+   *
+   * @param caughtUp whether the log had caught up (C6) before {@code metadata} was read
+   */
+  public boolean refreshStatus(boolean caughtUp, ClusterMetadata metadata) {
+    Attempt attempt = metadata.getAttempt();
+    boolean tableChanged =
+        attempt.getNumber() != tableMetadata.getAttempt().getNumber()
+            || !metadata.getRegistry().equals(tableMetadata.getRegistry());
+    if (tableChanged) {
+      tableMetadata = metadata;
+      table =
+          attempt.getAssignment().getWorkersCount() == 0
+              ? null
+              : LocationTables.createTable(
+                  metadata.getClusterId(),
+                  attempt.getNumber(),
+                  attempt.getAssignment(),
+                  metadata.getRegistry());
+    }
+    if (caughtUp) {
+      validUntilNanos = clock.getElapsedNanos() + validity.toNanos();
+    }
+    boolean previouslyCurrent = wasCurrent;
+    wasCurrent = isTableCurrent();
+    return tableChanged || wasCurrent != previouslyCurrent;
+  }
+
+  @Override
+  public @Nullable LocationTable getLocationTable() {
+    return table;
+  }
+
+  @Override
+  public boolean isTableCurrent() {
+    return clock.getElapsedNanos() < validUntilNanos;
+  }
+
+  @Override
+  public boolean isReady() {
+    return isTableCurrent();
+  }
+
+  @Override
+  public List<String> getViewNames() {
+    return viewNames;
+  }
+}

@@ -1,0 +1,20 @@
+package io.keyflow.coordinator.raft;
+
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/** A member's current term and the last entry of its log, or of its snapshot if that is later. */
+record MemberPosition(long term, TermIndex lastEntry) {
+  static MemberPosition readPosition(RaftServer.Division division) {
+    TermIndex lastLogEntry = division.getRaftLog().getLastEntryTermIndex();
+    var snapshot = division.getStateMachine().getLatestSnapshot();
+    TermIndex lastEntry = snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex();
+    if (lastLogEntry != null && lastLogEntry.compareTo(lastEntry) > 0) {
+      lastEntry = lastLogEntry;
+    }
+    // Ratis does not force the directory after it renames the term file, so after a power loss the
+    // stored term can be lower than the log's.
+    return new MemberPosition(
+        Math.max(division.getInfo().getCurrentTerm(), lastEntry.getTerm()), lastEntry);
+  }
+}

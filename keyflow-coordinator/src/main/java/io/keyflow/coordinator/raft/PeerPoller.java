@@ -1,0 +1,101 @@
+package io.keyflow.coordinator.raft;
+
+import io.keyflow.routing.Endpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Polls the other members for the {@link StartupGate} until it opens.
+ *
+ * <p>Thread ownership: {@link #run} has its own thread and ends when that is interrupted. Any
+ * thread may call {@link #getFailure}.
+ */
+final class PeerPoller implements Runnable {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerPoller.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int ROUNDS_PER_WARNING = 200;
+
+  private final RaftMemberConfig config;
+  private final StartupGate gate;
+  private final Supplier<MemberPosition> localPosition;
+  private final Map<Integer, ManagedChannel> channels = new HashMap<>();
+  private volatile @Nullable String failure;
+
+  PeerPoller(RaftMemberConfig config, StartupGate gate, Supplier<MemberPosition> localPosition) {
+    this.config = config;
+    this.gate = gate;
+    this.localPosition = localPosition;
+  }
+
+  /** Returns why the last round was incomplete, if the gate still depends on it. */
+  Optional<String> getFailure() {
+    return gate.isOpen() ? Optional.empty() : Optional.ofNullable(failure);
+  }
+
+  @Override
+  public void run() {
+    try {
+      for (long roundCount = 1; !gate.isOpen(); roundCount++) {
+        pollPeers();
+        if (roundCount % ROUNDS_PER_WARNING == 0) {
+          getFailure().ifPresent(LOG::warn);
+        }
+        Thread.sleep(POLL_INTERVAL);
+        gate.applyLocalEntry(localPosition.get().lastEntry());
+      }
+    } catch (InterruptedException _) {
+      // The log is closing.
+    } finally {
+      channels.values().forEach(ManagedChannel::shutdownNow);
+    }
+  }
+
+  private void pollPeers() {
+    List<MemberPosition> positions = new ArrayList<>();
+    for (int index = 0; index < config.members().size(); index++) {
+      if (index == config.memberIndex()) {
+        continue;
+      }
+      ManagedChannel channel = channels.computeIfAbsent(index, this::createChannel);
+      try {
+        channel.resetConnectBackoff();
+        positions.add(PositionService.fetchPosition(channel, index));
+      } catch (StatusRuntimeException e) {
+        failure =
+            "A starting coordinator needs a reply from both others, and %s at %s gave none (%s)"
+                .formatted(
+                    RaftMemberConfig.getPeerId(index),
+                    config.members().get(index),
+                    Objects.requireNonNullElse(e.getCause(), e).getMessage());
+        return;
+      }
+    }
+    failure = null;
+    gate.applyPoll(localPosition.get(), positions);
+  }
+
+  private ManagedChannel createChannel(int memberIndex) {
+    Endpoint endpoint = config.members().get(memberIndex);
+    var builder =
+        NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port()).proxyDetector(_ -> null);
+    config
+        .createTlsConfig()
+        .ifPresentOrElse(
+            tls -> builder.sslContext(GrpcUtil.buildSslContextForClient(tls)),
+            builder::usePlaintext);
+    return builder.build();
+  }
+}

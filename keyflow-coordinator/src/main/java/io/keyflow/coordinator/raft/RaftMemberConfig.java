@@ -1,0 +1,123 @@
+package io.keyflow.coordinator.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.protocol.config.ClusterConfig;
+import io.keyflow.protocol.config.SecurityConfig;
+import io.keyflow.routing.Endpoint;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.grpc.GrpcTlsConfig;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/**
+ * One member's configuration, and its translation to Ratis settings. The reason for each setting
+ * that differs from the Ratis default is in journal/consensus.md.
+ *
+ * @param members the advertised Raft endpoints, in the order of {@code cluster.coordinators}
+ * @param snapshotEntryCount the number of log entries between two snapshots
+ */
+public record RaftMemberConfig(
+    List<Endpoint> members,
+    int memberIndex,
+    String listenHost,
+    Path storageDirectory,
+    SecurityConfig security,
+    int snapshotEntryCount) {
+  /** About three minutes of lease renewals. */
+  public static final int DEFAULT_SNAPSHOT_ENTRY_COUNT = 4096;
+
+  static final RaftGroupId GROUP_ID =
+      RaftGroupId.valueOf(UUID.nameUUIDFromBytes("keyflow".getBytes(UTF_8)));
+
+  private static final int SEGMENT_BYTES_PER_SNAPSHOT_ENTRY = 256;
+
+  boolean isReplicated() {
+    return members.size() > 1;
+  }
+
+  int getPort() {
+    return members.get(memberIndex).port();
+  }
+
+  static RaftPeerId getPeerId(int index) {
+    return RaftPeerId.valueOf(ClusterConfig.getCoordinatorName(index));
+  }
+
+  RaftGroup createGroup() {
+    return RaftGroup.valueOf(
+        GROUP_ID,
+        IntStream.range(0, members.size())
+            .mapToObj(
+                index ->
+                    RaftPeer.newBuilder()
+                        .setId(getPeerId(index))
+                        .setAddress(members.get(index).toString())
+                        .build())
+            .toList());
+  }
+
+  Optional<GrpcTlsConfig> createTlsConfig() {
+    return security
+        .caFile()
+        .map(
+            caFile ->
+                new GrpcTlsConfig(
+                    security.privateKeyFile().orElseThrow().toFile(),
+                    security.certificateFile().orElseThrow().toFile(),
+                    caFile.toFile(),
+                    true));
+  }
+
+  RaftProperties createProperties() {
+    var properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
+    GrpcConfigKeys.Server.setHost(properties, listenHost);
+    GrpcConfigKeys.Server.setPort(properties, getPort());
+
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertMillis(150));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, convertMillis(300));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, convertMillis(500));
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
+    RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,10, 100ms,2000000000");
+
+    RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
+    RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);
+    RaftServerConfigKeys.Log.setAsyncFlushEnabled(properties, false);
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, true);
+    if (isReplicated()) {
+      // Keeps the entries before a torn write, which a power loss can leave on every member. To the
+      // start-up gate, a shortened log is an old disk.
+      RaftServerConfigKeys.Log.setCorruptionPolicy(
+          properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+    }
+    var segmentSize =
+        SizeInBytes.valueOf((long) snapshotEntryCount * SEGMENT_BYTES_PER_SNAPSHOT_ENTRY);
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, segmentSize);
+    RaftServerConfigKeys.Log.setPreallocatedSize(properties, segmentSize);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, snapshotEntryCount);
+    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotEntryCount);
+    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 3);
+    return properties;
+  }
+
+  private static TimeDuration convertMillis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

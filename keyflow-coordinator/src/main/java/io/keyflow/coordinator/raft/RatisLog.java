@@ -1,0 +1,212 @@
+package io.keyflow.coordinator.raft;
+
+import io.keyflow.coordinator.log.LeadershipListener;
+import io.keyflow.coordinator.log.ReplicatedLog;
+import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.TransferLeadershipRequest;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link ReplicatedLog} of one coordinator, on an embedded Ratis server.
+ *
+ * <p>Thread ownership: thread-safe. One monitor thread reports role changes, so they are ordered,
+ * and makes the leader step down.
+ */
+public final class RatisLog implements ReplicatedLog, Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
+
+  /** A leader whose disk stalls still sends heartbeats, so no follower would replace it. */
+  private static final long STEP_DOWN_TIMEOUT_MILLIS = 500;
+
+  private static final long APPEND_TIMEOUT_MILLIS = 2_000;
+  private static final long ROLE_CHECK_INTERVAL_MILLIS = 100;
+
+  private final RaftMemberConfig config;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final ScheduledExecutorService monitor =
+      new ScheduledThreadPoolExecutor(
+          1,
+          Thread.ofPlatform().daemon().name("raft-monitor").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong lastCallId = new AtomicLong();
+  private final RaftMember member;
+  private final RaftServer.Division division;
+  private volatile @Nullable LeadershipListener listener;
+
+  /** The term last reported to the listener as acquired, or 0. Written by the monitor thread. */
+  private volatile long leaderTerm;
+
+  /**
+   * Loads the latest snapshot into {@code stateMachine} and joins the group, without waiting for
+   * the other members.
+   *
+   * @param fatalErrorHandler must stop the process: the log has failed and cannot continue
+   */
+  public RatisLog(
+      RaftMemberConfig config,
+      ReplicatedStateMachine stateMachine,
+      Consumer<Throwable> fatalErrorHandler)
+      throws IOException {
+    this.config = config;
+    this.fatalErrorHandler = fatalErrorHandler;
+    byte[] initialState = stateMachine.createSnapshot();
+    this.member =
+        new RaftMember(
+            config,
+            () ->
+                new RatisStateMachine(
+                    stateMachine,
+                    initialState,
+                    () -> monitor.execute(this::reportRole),
+                    cause -> monitor.execute(() -> fatalErrorHandler.accept(cause))));
+    this.division = member.getDivision();
+  }
+
+  /** Reports the current role and every later change to {@code newListener}. Call it once. */
+  public void setLeadershipListener(LeadershipListener newListener) {
+    listener = newListener;
+    var _ =
+        monitor.scheduleWithFixedDelay(
+            this::reportRole, 0, ROLE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  @SuppressWarnings("NullAway") // A Void future can only complete with null.
+  public CompletableFuture<Void> appendCommand(byte[] command) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(clientId)
+            .setServerId(division.getId())
+            .setGroupId(RaftMemberConfig.GROUP_ID)
+            .setCallId(lastCallId.incrementAndGet())
+            .setMessage(Message.valueOf(ByteString.copyFrom(command)))
+            .setType(RaftClientRequest.writeRequestType())
+            .build();
+    CompletableFuture<Void> commit;
+    try {
+      commit =
+          division
+              .getRaftServer()
+              .submitClientRequestAsync(request)
+              .thenAccept(RatisLog::checkReply);
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+    if (config.isReplicated()) {
+      long term = leaderTerm;
+      var _ =
+          monitor.schedule(
+              () -> stepDownIfPending(commit, term),
+              STEP_DOWN_TIMEOUT_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
+    return commit.orTimeout(APPEND_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the index of the member that this member takes for the leader. */
+  public OptionalInt findLeaderIndex() {
+    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    return IntStream.range(0, config.members().size())
+        .filter(index -> RaftMemberConfig.getPeerId(index).equals(leaderId))
+        .findFirst();
+  }
+
+  /**
+   * Returns whether this member has a leader and has applied every entry that was committed before
+   * it started (C6).
+   */
+  public boolean isCaughtUp() {
+    return division.getInfo().getLeaderId() != null && member.hasAppliedStartupPosition();
+  }
+
+  /** Explains to an operator why this member has no leader. */
+  public String describeMissingLeader() {
+    return member
+        .getPollFailure()
+        .orElse("No coordinator is the leader. An election needs a majority of the coordinators");
+  }
+
+  @Override
+  public void close() throws IOException {
+    monitor.shutdownNow();
+    member.close();
+  }
+
+  private static void checkReply(RaftClientReply reply) {
+    if (!reply.isSuccess()) {
+      throw new CompletionException(reply.getException());
+    }
+  }
+
+  private void reportRole() {
+    LeadershipListener currentListener = listener;
+    if (currentListener == null) {
+      return;
+    }
+    DivisionInfo info = division.getInfo();
+    long currentLeaderTerm;
+    // Ratis changes the term and the role in two steps, under this lock.
+    synchronized (division) {
+      currentLeaderTerm = info.isAlive() && info.isLeaderReady() ? info.getCurrentTerm() : 0;
+    }
+    if (currentLeaderTerm != leaderTerm) {
+      if (leaderTerm != 0) {
+        currentListener.onLeadershipLost();
+      }
+      leaderTerm = currentLeaderTerm;
+      if (currentLeaderTerm != 0) {
+        currentListener.onLeadershipAcquired(currentLeaderTerm);
+      }
+    }
+    if (!info.isAlive() && !monitor.isShutdown()) {
+      fatalErrorHandler.accept(new IOException("The Raft server has stopped after an error"));
+    }
+  }
+
+  private void stepDownIfPending(CompletableFuture<?> commit, long term) {
+    if (commit.isDone() || term == 0 || term != leaderTerm) {
+      return;
+    }
+    LOG.warn(
+        "A log write has not committed within {} ms; stepping down in term {}",
+        STEP_DOWN_TIMEOUT_MILLIS,
+        term);
+    var request =
+        new TransferLeadershipRequest(
+            clientId,
+            division.getId(),
+            RaftMemberConfig.GROUP_ID,
+            lastCallId.incrementAndGet(),
+            null,
+            APPEND_TIMEOUT_MILLIS);
+    try {
+      // If this request fails, the next write that stalls repeats it.
+      var _ = division.getRaftServer().transferLeadershipAsync(request);
+    } catch (IOException e) {
+      LOG.warn("Cannot step down in term {}", term, e);
+    }
+  }
+}

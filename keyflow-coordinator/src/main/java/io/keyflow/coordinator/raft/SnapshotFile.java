@@ -1,0 +1,58 @@
+package io.keyflow.coordinator.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.checkpoint.Envelope;
+import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.jspecify.annotations.Nullable;
+
+/** The versioned, checksummed file of a log snapshot. See docs/formats/coordinator.md. */
+final class SnapshotFile {
+  /** The magic number is "KFRS". The payload has a format version of its own. */
+  private static final Envelope ENVELOPE = new Envelope(0x5352464B, 1);
+
+  /** An intact snapshot that this release cannot read. It must not be treated as corruption. */
+  static final class UnsupportedFormatException extends IOException {
+    UnsupportedFormatException(Path file, @Nullable String cause) {
+      super(
+          "Cannot load the Raft snapshot %s: %s. Run the Keyflow release that wrote it."
+              .formatted(file, cause));
+    }
+  }
+
+  private SnapshotFile() {}
+
+  /** Creates {@code file} atomically and durably. */
+  static void writeSnapshot(Path file, byte[] state) throws IOException {
+    ByteWriter writer = ENVELOPE.startEnvelope();
+    writer.writeBytes(state);
+    byte[] content = ENVELOPE.finishEnvelope(writer);
+    Path temporaryFile = Files.write(file.resolveSibling("snapshot.tmp"), content);
+    forcePath(temporaryFile);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    forcePath(requireNonNull(file.getParent()));
+  }
+
+  static void loadSnapshot(Path file, ReplicatedStateMachine stateMachine) throws IOException {
+    ByteReader payload = ENVELOPE.openEnvelope(file.toString(), Files.readAllBytes(file));
+    try {
+      stateMachine.restoreSnapshot(payload.readBytes(payload.getRemaining()));
+    } catch (IOException e) {
+      throw new UnsupportedFormatException(file, e.getMessage());
+    }
+  }
+
+  /** Forces a file or a directory to disk. */
+  static void forcePath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

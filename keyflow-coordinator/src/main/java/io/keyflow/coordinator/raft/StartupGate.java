@@ -1,0 +1,80 @@
+package io.keyflow.coordinator.raft;
+
+import java.util.Comparator;
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Decides which Raft messages a member may send and accept, on the assumption that it has started
+ * with an old or empty disk (invariant C6).
+ *
+ * <p>Every quorum that included this member also included one of the other two. So their highest
+ * term bounds the votes that this member has lost, and their highest log position bounds its lost
+ * acknowledgements.
+ *
+ * <p>Transitions: closed, then restricted after the first poll of both peers, then open when the
+ * local log has reached their position. The term checks stay in force when it is open.
+ *
+ * <p>Thread ownership: thread-safe. No method blocks.
+ */
+final class StartupGate {
+  private enum State {
+    CLOSED,
+    RESTRICTED,
+    OPEN
+  }
+
+  private State state = State.CLOSED;
+  private long minimumTerm;
+  private TermIndex minimumLastEntry = TermIndex.INITIAL_VALUE;
+
+  /** Applies one round of polls, started after this process, in which every peer replied. */
+  synchronized void applyPoll(MemberPosition local, List<MemberPosition> peers) {
+    if (state == State.OPEN) {
+      return;
+    }
+    if (state == State.CLOSED) {
+      minimumTerm = peers.stream().mapToLong(MemberPosition::term).reduce(local.term(), Math::max);
+      state = State.RESTRICTED;
+    }
+    // Replaced and not maximized, because a new leader can truncate an uncommitted entry.
+    minimumLastEntry =
+        peers.stream()
+            .map(MemberPosition::lastEntry)
+            .max(Comparator.naturalOrder())
+            .orElse(TermIndex.INITIAL_VALUE);
+    applyLocalEntry(local.lastEntry());
+  }
+
+  synchronized void applyLocalEntry(TermIndex lastEntry) {
+    if (state == State.RESTRICTED && lastEntry.compareTo(minimumLastEntry) >= 0) {
+      state = State.OPEN;
+    }
+  }
+
+  synchronized boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  /** Returns whether the applied state includes every entry committed before this start. */
+  synchronized boolean allowsAnswers(TermIndex lastAppliedEntry) {
+    return state == State.OPEN
+        && lastAppliedEntry.getTerm() >= minimumTerm
+        && lastAppliedEntry.compareTo(minimumLastEntry) >= 0;
+  }
+
+  /** Returns whether to accept AppendEntries or InstallSnapshot. */
+  synchronized boolean allowsReplication(long leaderTerm) {
+    return state != State.CLOSED && leaderTerm >= minimumTerm;
+  }
+
+  /**
+   * Returns whether to pass RequestVote, in either direction. A pre-vote skips the term check, so
+   * that terms can advance past the minimum.
+   */
+  synchronized boolean allowsVote(long candidateTerm, TermIndex candidateEntry, boolean preVote) {
+    return state != State.CLOSED
+        && (preVote || candidateTerm > minimumTerm)
+        && (state == State.OPEN || candidateEntry.compareTo(minimumLastEntry) >= 0);
+  }
+}

@@ -1,0 +1,204 @@
+package io.keyflow.coordinator.savepoint;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.Sink;
+import io.keyflow.checkpoint.CheckpointCopier;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.operation.CheckpointImporter;
+import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.operation.PinnedCheckpoint;
+import io.keyflow.coordinator.output.SinkWriter;
+import io.keyflow.protocol.events.EventLog;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Replaces the job's state with a savepoint, a checkpoint or nothing. The result always gets a new
+ * checkpoint ID (C1). State that is incompatible or corrupt, or whose input is gone, is rejected
+ * before the running job is stopped.
+ */
+public final class RestoreProcedure {
+  /**
+   * A committed restore.
+   *
+   * @param skippedInput every position that was moved, with the input that is lost
+   */
+  public record Result(long checkpointId, long sourceCheckpointId, List<String> skippedInput) {}
+
+  private final CoordinatorOperations operations;
+  private final JobDeployment deployment;
+  private final Map<String, Sink> sinks;
+  private final Function<String, CheckpointStore> storeFactory;
+  private final EventLog eventLog;
+  private final ManifestStore manifests;
+
+  public RestoreProcedure(
+      CoordinatorOperations operations,
+      JobDeployment deployment,
+      Map<String, Sink> sinks,
+      Function<String, CheckpointStore> storeFactory,
+      EventLog eventLog) {
+    this.operations = operations;
+    this.deployment = deployment;
+    this.sinks = sinks;
+    this.storeFactory = storeFactory;
+    this.eventLog = eventLog;
+    this.manifests = new ManifestStore(deployment.store());
+  }
+
+  /** Blocks until the restored state is the latest completed checkpoint. */
+  public Result restoreState(RestoreRequest request, OperationProgress progress)
+      throws IOException {
+    Result result = selectAndRestore(request, progress);
+    if (request.discardUnpublishedOutput()) {
+      operations.markPublished(result.checkpointId()).join();
+    }
+    eventLog.recordEvent(
+        "state_restored",
+        Map.of(
+            "checkpoint_id", result.checkpointId(),
+            "source_checkpoint_id", result.sourceCheckpointId(),
+            "skipped_input", result.skippedInput(),
+            "discarded_unpublished_output", request.discardUnpublishedOutput()));
+    return result;
+  }
+
+  private Result selectAndRestore(RestoreRequest request, OperationProgress progress)
+      throws IOException {
+    if (request.empty()) {
+      Manifest empty = Manifest.newBuilder().setJob(deployment.describeJob()).build();
+      long checkpointId =
+          operations.importCheckpoint(1, (_, _, _) -> empty).join().getCheckpointId();
+      return new Result(checkpointId, 0, List.of());
+    }
+    if (request.uri() != null) {
+      return restoreSavepoint(request.uri(), request, progress);
+    }
+    return operations.getMetadata().getCheckpointsCount() == 0
+        ? restoreWithoutLog(request, progress)
+        : restoreRetainedCheckpoint(request, progress);
+  }
+
+  private Result restoreSavepoint(String uri, RestoreRequest request, OperationProgress progress)
+      throws IOException {
+    try (CheckpointStore source = storeFactory.apply(uri)) {
+      if (!Savepoints.isSavepoint(source)) {
+        throw new IOException(
+            "%s is not a complete savepoint: the coordinator finds no %s there"
+                .formatted(uri, Savepoints.MANIFEST_NAME));
+      }
+      Manifest manifest = new ManifestStore(source).readManifest(Savepoints.MANIFEST_NAME);
+      InputRepair repair = checkRestorable(source, manifest, request, progress);
+      return importState(manifest, repair, createCopyingImporter(source, manifest, progress));
+    }
+  }
+
+  /**
+   * Continues from the store of coordinators that lost their log (C7). The highest manifest may not
+   * have committed, but it is consistent, durable and at least as recent as any that did.
+   */
+  private Result restoreWithoutLog(RestoreRequest request, OperationProgress progress)
+      throws IOException {
+    Manifest manifest = manifests.readManifest(manifests.findManifestName(request.checkpointId()));
+    InputRepair repair = checkRestorable(deployment.store(), manifest, request, progress);
+    if (!request.discardUnpublishedOutput()) {
+      progress.startPhase("publishing output");
+      publishRemainingOutput(manifest);
+    }
+    return importState(
+        manifest, repair, createCopyingImporter(deployment.store(), manifest, progress));
+  }
+
+  private Result restoreRetainedCheckpoint(RestoreRequest request, OperationProgress progress)
+      throws IOException {
+    long checkpointId = Objects.requireNonNullElse(request.checkpointId(), getLatestCheckpointId());
+    try (PinnedCheckpoint pin = operations.pinCheckpoint(checkpointId).join()) {
+      Manifest manifest = manifests.readManifest(pin.checkpoint().getManifestName());
+      InputRepair repair = checkRestorable(deployment.store(), manifest, request, progress);
+      return importState(
+          manifest,
+          repair,
+          (_, _, _) -> {
+            // Returning to an earlier checkpoint repeats output, so it must be requested by ID.
+            if (request.checkpointId() == null && getLatestCheckpointId() != checkpointId) {
+              throw new IOException(
+                  "the job is running and has completed a checkpoint after " + checkpointId);
+            }
+            return manifest;
+          });
+    }
+  }
+
+  private InputRepair checkRestorable(
+      CheckpointStore source, Manifest manifest, RestoreRequest request, OperationProgress progress)
+      throws IOException {
+    Optional<String> incompatibility = deployment.findIncompatibility(manifest.getJob());
+    if (incompatibility.isPresent()) {
+      throw new IOException(incompatibility.get());
+    }
+    progress.startPhase("verifying state");
+    new CheckpointCopier(source, manifest, progress::addBytes).verifyObjects();
+    progress.startPhase("checking input");
+    InputRepair repair = InputRepair.planRepair(manifest.getInput(), deployment.sources());
+    if (!repair.skippedInput().isEmpty() && !request.skipMissingInput()) {
+      throw new IOException(
+          "Input after checkpoint %d is missing. Add --skip-missing-input to continue without it:\n  %s"
+              .formatted(manifest.getCheckpointId(), String.join("\n  ", repair.skippedInput())));
+    }
+    return repair;
+  }
+
+  private Result importState(Manifest manifest, InputRepair repair, CheckpointImporter importer) {
+    CheckpointImporter repairingImporter =
+        (clusterId, attempt, checkpointId) ->
+            importer.importObjects(clusterId, attempt, checkpointId).toBuilder()
+                .setInput(repair.input())
+                .build();
+    CompletedCheckpoint imported =
+        operations.importCheckpoint(manifest.getCheckpointId() + 1, repairingImporter).join();
+    return new Result(
+        imported.getCheckpointId(), manifest.getCheckpointId(), repair.skippedInput());
+  }
+
+  private CheckpointImporter createCopyingImporter(
+      CheckpointStore source, Manifest manifest, OperationProgress progress) {
+    return (clusterId, attempt, checkpointId) -> {
+      progress.startPhase("copying state");
+      return new CheckpointCopier(source, manifest, progress::addBytes)
+          .copyObjects(
+              deployment.store(),
+              index -> ObjectNames.getObjectName(clusterId, checkpointId, attempt, index));
+    };
+  }
+
+  /** Publishes under the former cluster ID, by which sinks recognize what they already have. */
+  private void publishRemainingOutput(Manifest manifest) throws IOException {
+    try (var writer = new SinkWriter(deployment.store(), sinks)) {
+      for (String name : manifest.getUnpublishedManifestNamesList()) {
+        Manifest earlier;
+        try {
+          earlier = manifests.readManifest(name);
+        } catch (NoSuchFileException _) {
+          continue; // Retention deletes a checkpoint only after its output is published.
+        }
+        writer.publishCheckpoint(earlier);
+      }
+      writer.publishCheckpoint(manifest);
+    }
+  }
+
+  private long getLatestCheckpointId() {
+    return MetadataQueries.getLatestCheckpointId(operations.getMetadata());
+  }
+}

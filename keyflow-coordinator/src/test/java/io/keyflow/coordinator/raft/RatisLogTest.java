@@ -1,0 +1,313 @@
+package io.keyflow.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.protocol.config.SecurityConfig;
+import io.keyflow.protocol.config.Settings;
+import io.keyflow.routing.Endpoint;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RatisLogTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+  /** Many election timeouts: without the gate, a leader is elected within this time. */
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(3);
+
+  private static final int SNAPSHOT_ENTRY_COUNT = 32;
+
+  enum DiskFault {
+    OLD,
+    EMPTY,
+    CORRUPT_LOG,
+    CORRUPT_SNAPSHOT
+  }
+
+  @TempDir Path directory;
+  private final List<TestMember> members = new ArrayList<>();
+  private final Set<String> committedValues = new HashSet<>();
+
+  @AfterEach
+  void stopMembers() throws IOException {
+    for (TestMember member : members) {
+      member.stopMember();
+    }
+  }
+
+  @Test
+  void singleMemberRecoversItsSnapshotAndLog() throws IOException {
+    startGroup(1);
+    appendValues(100);
+
+    stopMembers();
+    members.getFirst().startMember();
+
+    awaitAllCommittedValues();
+  }
+
+  @Test
+  void singleMemberRefusesToStartWithACorruptLog() throws IOException {
+    startGroup(1);
+    appendValues(5);
+    stopMembers();
+    corruptFiles(members.getFirst(), "log_.*");
+
+    assertThatThrownBy(members.getFirst()::startMember).hasMessageContaining("keyflow restore");
+  }
+
+  @Test
+  void formerLeaderCatchesUpAfterTheLogWasPurged() throws IOException {
+    startGroup(3);
+    appendValues(5);
+    awaitAllCommittedValues();
+    TestMember formerLeader = awaitLeader();
+
+    formerLeader.stopMember();
+    appendValues(150);
+    formerLeader.startMember();
+
+    awaitAllCommittedValues();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void keepsCommittedEntriesWhenOneOfTheirTwoCopiesIsLost(DiskFault fault) throws IOException {
+    startGroup(3);
+    TestMember intact = members.get(0);
+    TestMember damaged = members.get(1);
+    TestMember lagging = members.get(2);
+    appendValues(5);
+    awaitAllCommittedValues();
+    damaged.stopMember();
+    copyDirectory(damaged.getDirectory(), directory.resolve("backup"));
+    damaged.startMember();
+    awaitAllCommittedValues();
+    lagging.stopMember();
+    appendValues(100);
+    stopMembers();
+
+    switch (fault) {
+      case OLD -> {
+        FileUtils.deleteFully(damaged.getDirectory());
+        Files.move(directory.resolve("backup"), damaged.getDirectory());
+      }
+      case EMPTY -> FileUtils.deleteFully(damaged.getDirectory());
+      case CORRUPT_LOG -> corruptFiles(damaged, "log_.*");
+      case CORRUPT_SNAPSHOT -> corruptFiles(damaged, "snapshot\\.[0-9_]+");
+    }
+    damaged.startMember();
+    lagging.startMember();
+
+    await()
+        .during(OBSERVATION_PERIOD)
+        .atMost(TIMEOUT)
+        .failFast(() -> damaged.getLeaderTerm() + lagging.getLeaderTerm() > 0)
+        .until(() -> !damaged.getLog().isCaughtUp());
+    assertThat(damaged.getLog().describeMissingLeader()).contains("coordinator-0");
+    intact.startMember();
+    awaitAllCommittedValues();
+  }
+
+  @Test
+  void runningLeaderRepairsAFollowerThatLostItsDisk() throws IOException {
+    startGroup(3);
+    appendValues(150);
+    awaitAllCommittedValues();
+    TestMember follower = members.get((members.indexOf(awaitLeader()) + 1) % 3);
+
+    follower.stopMember();
+    FileUtils.deleteFully(follower.getDirectory());
+    follower.startMember();
+
+    awaitAllCommittedValues();
+  }
+
+  @Test
+  void keepsCommittedEntriesWhenEveryLogEndsInATornWrite() throws IOException {
+    startGroup(3);
+    appendValues(5);
+    awaitAllCommittedValues();
+    stopMembers();
+
+    for (TestMember member : members) {
+      for (Path segment : findFiles(member, "log_inprogress.*")) {
+        Files.write(segment, new byte[] {2, 8, 1, 9, 9, 9, 9, 0, 0}, StandardOpenOption.APPEND);
+      }
+      member.startMember();
+    }
+
+    awaitAllCommittedValues();
+  }
+
+  @Test
+  void leaderStepsDownWhenAWriteDoesNotComplete() throws IOException {
+    startGroup(3);
+    awaitAllCommittedValues();
+    TestMember leader = awaitLeader();
+    CompletableFuture<Boolean> applyPermit = leader.stallCommands();
+
+    assertThat(leader.tryAppend("")).isFalse();
+
+    await().atMost(TIMEOUT).until(() -> leader.getLeaderTerm() == 0);
+    applyPermit.complete(true);
+    awaitAllCommittedValues();
+  }
+
+  @Test
+  void membersCanRestartAtOtherAddresses() throws IOException {
+    startGroup(3);
+    appendValues(5);
+    awaitAllCommittedValues();
+    stopMembers();
+
+    List<Endpoint> endpoints = findFreeEndpoints(3);
+    for (int index = 0; index < 3; index++) {
+      members.get(index).startMember(createConfig(endpoints, index));
+    }
+
+    awaitAllCommittedValues();
+  }
+
+  @Test
+  void rejectsAChangedMemberCount() throws IOException {
+    startGroup(1);
+    appendValues(1);
+    stopMembers();
+
+    assertThatThrownBy(() -> members.getFirst().startMember(createConfig(findFreeEndpoints(3), 0)))
+        .hasMessageContaining("cluster.coordinators has 3 addresses");
+  }
+
+  @Test
+  void namesAPortThatIsInUse() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      var endpoint = new Endpoint("127.0.0.1", socket.getLocalPort());
+
+      assertThatThrownBy(new TestMember(createConfig(List.of(endpoint), 0))::startMember)
+          .hasMessageContaining("Cannot listen for Raft on " + endpoint);
+    }
+  }
+
+  private void startGroup(int memberCount) throws IOException {
+    List<Endpoint> endpoints = findFreeEndpoints(memberCount);
+    for (int index = 0; index < memberCount; index++) {
+      members.add(new TestMember(createConfig(endpoints, index)));
+      members.getLast().startMember();
+    }
+  }
+
+  private RaftMemberConfig createConfig(List<Endpoint> endpoints, int index) {
+    return new RaftMemberConfig(
+        endpoints,
+        index,
+        "127.0.0.1",
+        directory.resolve("raft-" + index),
+        Settings.bind(SecurityConfig.class, Map.of()),
+        SNAPSHOT_ENTRY_COUNT);
+  }
+
+  /** The values are long, so that log segments fill and are purged. */
+  private void appendValues(int valueCount) {
+    for (int index = 0; index < valueCount; index++) {
+      String value = committedValues.size() + ".".repeat(500);
+      await()
+          .pollInterval(Duration.ofMillis(1))
+          .atMost(TIMEOUT)
+          .until(() -> tryAppendOnLeader(value));
+      committedValues.add(value);
+    }
+  }
+
+  private boolean tryAppendOnLeader(String value) {
+    return members.stream().anyMatch(member -> member.tryAppend(value));
+  }
+
+  private TestMember awaitLeader() {
+    return await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> members.stream().filter(member -> member.tryAppend("")).findFirst(),
+            Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /** Keeps writing, as a coordinator does, because an idle leader does not repair a follower. */
+  private void awaitAllCommittedValues() {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () -> {
+              assertThat(tryAppendOnLeader("")).as("a leader commits").isTrue();
+              for (TestMember member : members) {
+                assertThat(member.getLog().isCaughtUp()).as("caught up").isTrue();
+                assertThat(member.getValues()).isEqualTo(committedValues);
+              }
+            });
+  }
+
+  private static void corruptFiles(TestMember member, String namePattern) throws IOException {
+    for (Path file : findFiles(member, namePattern)) {
+      byte[] content = Files.readAllBytes(file);
+      content[content.length / 2] ^= 1;
+      Files.write(file, content);
+    }
+  }
+
+  private static List<Path> findFiles(TestMember member, String namePattern) throws IOException {
+    try (Stream<Path> paths = Files.walk(member.getDirectory())) {
+      List<Path> files =
+          paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
+      assertThat(files).as("files named " + namePattern).isNotEmpty();
+      return files;
+    }
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  /** Stays below the ephemeral range, where a connection could take a stopped member's port. */
+  private static List<Endpoint> findFreeEndpoints(int count) {
+    return new Random()
+        .ints(2_000, 7_000)
+        .distinct()
+        .filter(RatisLogTest::isPortFree)
+        .limit(count)
+        .mapToObj(port -> new Endpoint("127.0.0.1", port))
+        .toList();
+  }
+
+  private static boolean isPortFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package io.keyflow.coordinator.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.coordinator.log.LeadershipListener;
+import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A member of a Raft group on loopback, whose replicated state is a set of strings. */
+final class TestMember implements ReplicatedStateMachine, LeadershipListener {
+  private final Set<String> values = ConcurrentHashMap.newKeySet();
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private RaftMemberConfig config;
+  private volatile RatisLog log;
+  private volatile long leaderTerm;
+  private volatile CompletableFuture<Boolean> applyPermit = CompletableFuture.completedFuture(true);
+
+  TestMember(RaftMemberConfig config) {
+    this.config = config;
+  }
+
+  void startMember() throws IOException {
+    startMember(config);
+  }
+
+  void startMember(RaftMemberConfig newConfig) throws IOException {
+    config = newConfig;
+    values.clear();
+    leaderTerm = 0;
+    log = new RatisLog(config, this, fatalErrors::add);
+    log.setLeadershipListener(this);
+  }
+
+  void stopMember() throws IOException {
+    RatisLog stoppedLog = log;
+    log = null;
+    applyPermit.complete(true);
+    if (stoppedLog != null) {
+      stoppedLog.close();
+    }
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  /** Returns whether this member leads and has committed {@code value}. */
+  boolean tryAppend(String value) {
+    RatisLog currentLog = log;
+    return currentLog != null
+        && leaderTerm != 0
+        && currentLog.appendCommand(value.getBytes(UTF_8)).handle((_, e) -> e == null).join();
+  }
+
+  /** Blocks the state machine until the returned future is completed. */
+  CompletableFuture<Boolean> stallCommands() {
+    applyPermit = new CompletableFuture<>();
+    return applyPermit;
+  }
+
+  long getLeaderTerm() {
+    return log == null ? 0 : leaderTerm;
+  }
+
+  RatisLog getLog() {
+    return log;
+  }
+
+  Path getDirectory() {
+    return config.storageDirectory();
+  }
+
+  Set<String> getValues() {
+    return Set.copyOf(values);
+  }
+
+  @Override
+  public void applyCommand(long entryTerm, byte[] command) {
+    applyPermit.join();
+    if (command.length > 0) {
+      values.add(new String(command, UTF_8));
+    }
+  }
+
+  @Override
+  public byte[] createSnapshot() {
+    return String.join("\n", values).getBytes(UTF_8);
+  }
+
+  @Override
+  public void restoreSnapshot(byte[] snapshot) {
+    values.clear();
+    new String(snapshot, UTF_8).lines().forEach(values::add);
+  }
+
+  @Override
+  public void onLeadershipAcquired(long term) {
+    leaderTerm = term;
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    leaderTerm = 0;
+  }
+}
