@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /** The tasks of one worker, by source index and by stage index. */
@@ -34,7 +35,14 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       Source connector =
           requireNonNull(connectors.get(node.name()), "no connector for source " + node.name());
       var definition =
-          new SourceTask.Definition<>(node, connector, settings.source(), environment.getClock());
+          new SourceTask.Definition<>(
+              node,
+              connector,
+              settings.source(),
+              environment.getClock(),
+              environment.getBlockingExecutor(),
+              settings.sourceTaskCount(),
+              new AtomicInteger());
       tasks.sources.add(
           startThreads(
               environment,

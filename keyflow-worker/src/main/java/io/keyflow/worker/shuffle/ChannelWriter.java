@@ -70,6 +70,20 @@ public final class ChannelWriter {
     }
   }
 
+  /** Returns a writer for another thread, whose records wait for {@link #appendStagedRecords}. */
+  public ChannelWriter createStagedWriter() {
+    return new ChannelWriter(new Channel(() -> {}, () -> {}), pool);
+  }
+
+  public void appendStagedRecords(ChannelWriter staged) {
+    flush();
+    staged.flush();
+    StreamElement batch;
+    while ((batch = staged.channel.pollElement()) != null) {
+      sendElement(batch);
+    }
+  }
+
   /** Returns whether {@link #flush} would send anything. */
   boolean hasPendingElements() {
     return buffer.getPosition() > 0 || (isProgressPending && hasCredit());

@@ -35,7 +35,7 @@ final class CatchUpTracker {
     return isCaughtUp;
   }
 
-  /** Compares the reader's positions with the end offsets, which it samples when necessary. */
+  /** Compares the splits' positions with the end offsets, which it samples when necessary. */
   void checkPositions() throws IOException {
     if (isCaughtUp) {
       return;
@@ -47,7 +47,7 @@ final class CatchUpTracker {
       blockingSplitIndex = 0;
     }
     for (; blockingSplitIndex < splits.size(); blockingSplitIndex++) {
-      if (reader.getPosition(blockingSplitIndex) < endOffsets[blockingSplitIndex]) {
+      if (splits.get(blockingSplitIndex).getNextOffset() < endOffsets[blockingSplitIndex]) {
         return;
       }
     }
@@ -63,7 +63,7 @@ final class CatchUpTracker {
     }
     return new SourceLag(
         splits.get(blockingSplitIndex).getName(),
-        reader.getPosition(blockingSplitIndex),
+        splits.get(blockingSplitIndex).getNextOffset(),
         endOffsets[blockingSplitIndex]);
   }
 

@@ -35,7 +35,7 @@ public abstract class MailboxTask implements Tasklet {
   }
 
   /** Returns how long the job's code has been running without returning. */
-  public final long getStallNanos(long nowNanos) {
+  public long getStallNanos(long nowNanos) {
     return Math.max(0, nowNanos - busySinceNanos);
   }
 

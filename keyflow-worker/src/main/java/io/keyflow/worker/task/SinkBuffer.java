@@ -51,15 +51,21 @@ final class SinkBuffer {
     recordCount = committedRecordCount;
   }
 
+  void appendStagedRecords(SinkBuffer staged) {
+    endBlock();
+    staged.drainBlocksTo(blocks);
+  }
+
   void drainBlocksTo(List<OutputBlock> destination) {
-    if (recordCount > 0) {
-      endBlock();
-    }
+    endBlock();
     destination.addAll(blocks);
     blocks.clear();
   }
 
   private void endBlock() {
+    if (recordCount == 0) {
+      return;
+    }
     blocks.add(new OutputBlock(sinkIndex, recordCount, records.toByteArray()));
     records = new ByteWriter();
     recordCount = 0;

@@ -35,9 +35,9 @@ final class SourceAttempt<T> {
   private final TaskAttempt attempt;
   private final List<SplitState> splits = new ArrayList<>();
   private final TaskOutput<T> output;
-  private final SourceRecordHandler<T> handler;
+  private final SourcePoller<T> poller;
   private final long startNanos;
-  private @Nullable SourceReader positionedReader;
+
   private @Nullable CatchUpTracker catchUp;
   private boolean isCaughtUp;
   private boolean wasLastPollEmpty;
@@ -59,28 +59,19 @@ final class SourceAttempt<T> {
           new SplitState(position, attempt.splits().getNumber(position.getId()), startNanos));
     }
     output = new TaskOutput<>(definition.node().outputs(), channelsByStage, attempt.outputQuota());
-    handler =
-        new SourceRecordHandler<>(
-            definition.node(),
-            definition.config(),
-            attempt,
-            splits,
-            output,
-            () -> {
-              task.markBusy(clock.getElapsedNanos());
-              return clock.getWallMillis();
-            });
+    poller = new SourcePoller<>(task, attempt, splits, output);
     publishLag(0, startNanos, 0);
   }
 
   /** Reads one batch, and returns the result of {@link Tasklet#runStep}. */
   long readRecords(SourceReader reader) throws IOException {
-    if (handler.hasFailed()) {
+    poller.commitFinishedJobs();
+    if (poller.hasFailed()) {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
     if (catchUp == null) {
       reader.assignSplits(splits.stream().map(SplitState::getStartPosition).toList());
-      positionedReader = reader;
+
       status.setReadFailure(null);
       catchUp = new CatchUpTracker(reader, splits, clock, definition.config().catchUpLag());
       attempt.listener().onPositioned();
@@ -89,7 +80,7 @@ final class SourceAttempt<T> {
       checkCatchUp(catchUp);
     }
     output.flush();
-    if (splits.isEmpty() || !output.hasCredit()) {
+    if (splits.isEmpty() || !output.hasCredit() || !poller.canPoll()) {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
     return output.isQuotaExhausted() ? OutputQuota.RETRY_NANOS : pollReader(reader);
@@ -99,19 +90,14 @@ final class SourceAttempt<T> {
    * Records the positions and sends the barrier. It needs neither credit nor a reachable source.
    */
   void takeSnapshot(long checkpointId, long baseCheckpointId) {
-    if (handler.hasFailed()) {
+    if (poller.hasFailed()) {
       return;
     }
     long nowNanos = clock.getElapsedNanos();
     List<SplitPosition> positions = new ArrayList<>();
     Watermark sourceTime = Watermark.NONE;
-    for (int index = 0; index < splits.size(); index++) {
-      SplitState split = splits.get(index);
-      long offset =
-          positionedReader == null
-              ? split.getStartPosition().offset()
-              : positionedReader.getPosition(index);
-      positions.add(split.createPosition(offset));
+    for (SplitState split : splits) {
+      positions.add(split.createPosition());
       sourceTime = sourceTime.mergeWith(split.getSourceTime(nowNanos));
     }
     writeProgress(nowNanos);
@@ -123,9 +109,8 @@ final class SourceAttempt<T> {
 
   private long pollReader(SourceReader reader) throws IOException {
     long pollStartNanos = clock.getElapsedNanos();
-    int recordCount = reader.poll(POLL_TIMEOUT, handler);
-    handler.endBatch();
-    if (handler.hasFailed()) {
+    int recordCount = poller.pollRecords(reader, POLL_TIMEOUT);
+    if (poller.hasFailed()) {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
     status.addRecords(recordCount);
@@ -172,7 +157,9 @@ final class SourceAttempt<T> {
     long totalLagRecords = 0;
     for (int index = 0; index < splits.size(); index++) {
       long lagRecords = reader.estimateLagRecords(index);
-      splits.get(index).addLagSample(lagRecords, nowNanos);
+      SplitState split = splits.get(index);
+      split.addLagSample(
+          lagRecords == 0 && reader.getPosition(index) == split.getNextOffset(), nowNanos);
       totalLagRecords += Math.max(0, lagRecords);
     }
     publishLag(totalLagRecords, nowNanos, expectedWaitNanos);

@@ -2,6 +2,7 @@ package io.keyflow.worker.task;
 
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.connector.RecordHandler;
+import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.format.RecordDecoder;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.time.EventTime;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * either emitted entirely or rejected. After an exception in the job's code all records are
  * ignored, and the task must take no snapshot.
  *
- * <p>Thread ownership: the source task's thread.
+ * <p>Thread ownership: the source task's thread, or that of a running {@link DecodeJob}.
  */
 final class SourceRecordHandler<T> implements RecordHandler {
   private final RecordDecoder<T> decoder;
@@ -27,6 +28,9 @@ final class SourceRecordHandler<T> implements RecordHandler {
   private final TaskOutput<T> output;
   private final LongSupplier batchStart;
   private final RecordMetadata metadata = new RecordMetadata();
+  private final long[] positions;
+  private final long[] sourceTimes;
+  private final long[] eventTimes;
   private boolean isInBatch;
   private long wallMillis;
   private boolean hasFailed;
@@ -50,15 +54,31 @@ final class SourceRecordHandler<T> implements RecordHandler {
     this.splits = splits.toArray(SplitState[]::new);
     this.output = output;
     this.batchStart = batchStart;
+    positions = new long[splits.size()];
+    sourceTimes = new long[splits.size()];
+    Arrays.fill(sourceTimes, Long.MIN_VALUE);
+    eventTimes = sourceTimes.clone();
   }
 
   boolean hasFailed() {
     return hasFailed;
   }
 
-  /** Must be called after each poll. */
-  void endBatch() {
+  TaskOutput<T> getOutput() {
+    return output;
+  }
+
+  /** Records the reader's positions. Must be called after each poll. */
+  void endPoll(SourceReader reader) {
     isInBatch = false;
+    Arrays.setAll(positions, reader::getPosition);
+  }
+
+  /** Advances the splits past the last poll, once its records are in the task's output. */
+  void advanceSplits() {
+    for (int index = 0; index < splits.length; index++) {
+      splits[index].advanceTo(positions[index], sourceTimes[index], eventTimes[index]);
+    }
   }
 
   @Override
@@ -76,15 +96,15 @@ final class SourceRecordHandler<T> implements RecordHandler {
       isInBatch = true;
       wallMillis = batchStart.getAsLong();
     }
-    SplitState split = splits[splitIndex];
+
     long sourceTimestamp = timestampMillis < 0 ? wallMillis : Math.min(timestampMillis, wallMillis);
-    split.advanceSourceTime(sourceTimestamp);
+    sourceTimes[splitIndex] = Math.max(sourceTimes[splitIndex], sourceTimestamp);
     if (array == null) {
       output.rejectRecord(createRejection(splitIndex, recordOffset, "The record has no value"));
       return;
     }
-    metadata.set(sourceTimestamp, sourceTimestamp, split.getNumber(), recordOffset);
-    String rejectionCause = emitRecord(split, array, arrayOffset, length);
+    metadata.set(sourceTimestamp, sourceTimestamp, splits[splitIndex].getNumber(), recordOffset);
+    String rejectionCause = emitRecord(splitIndex, array, arrayOffset, length);
     if (rejectionCause != null) {
       onInvalidRecord(
           splitIndex,
@@ -100,7 +120,7 @@ final class SourceRecordHandler<T> implements RecordHandler {
   }
 
   /** Returns the cause if the record must be rejected, and otherwise null. */
-  private @Nullable String emitRecord(SplitState split, byte[] array, int arrayOffset, int length) {
+  private @Nullable String emitRecord(int splitIndex, byte[] array, int arrayOffset, int length) {
     if (length > maxRecordBytes) {
       return "The record has %d bytes; source.max-record-size is %d"
           .formatted(length, maxRecordBytes);
@@ -112,7 +132,7 @@ final class SourceRecordHandler<T> implements RecordHandler {
       return e instanceof DecodeException ? String.valueOf(e.getMessage()) : e.toString();
     }
     try {
-      emitEvent(split, event);
+      emitEvent(splitIndex, event);
     } catch (UnroutableEventException e) {
       return e.getMessage();
     } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError e) {
@@ -120,23 +140,24 @@ final class SourceRecordHandler<T> implements RecordHandler {
       TaskFailures.reportFailure(
           attempt,
           "A stateless function failed: " + e,
-          split.getNumber(),
+          metadata.getSplit(),
           metadata.getSourceOffset(),
           e);
     }
     return null;
   }
 
-  private void emitEvent(SplitState split, T event) {
+  private void emitEvent(int splitIndex, T event) {
     if (eventTime == null) {
       output.emitEvent(event, metadata);
       return;
     }
     long timestamp = eventTime.timestampExtractor().applyAsLong(event);
     metadata.set(
-        timestamp, metadata.getSourceTimestamp(), split.getNumber(), metadata.getSourceOffset());
+        timestamp, metadata.getSourceTimestamp(), metadata.getSplit(), metadata.getSourceOffset());
     output.emitEvent(event, metadata);
-    split.advanceEventTime(eventTime.advanceWatermark(Long.MIN_VALUE, timestamp, wallMillis));
+    eventTimes[splitIndex] =
+        eventTime.advanceWatermark(eventTimes[splitIndex], timestamp, wallMillis);
   }
 
   private RejectedRecord createRejection(int splitIndex, long recordOffset, String cause) {

@@ -10,6 +10,8 @@ import io.keyflow.worker.shuffle.ChannelWriter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,13 +26,21 @@ public final class SourceTask<T> extends MailboxTask {
 
   /** What the tasks of one source share. */
   public record Definition<T>(
-      SourceNode<T> node, Source connector, SourceConfig config, Clock clock) {}
+      SourceNode<T> node,
+      Source connector,
+      SourceConfig config,
+      Clock clock,
+      Executor decodeExecutor,
+      int taskCount,
+      AtomicInteger backloggedTaskCount) {}
 
   private final Definition<T> definition;
   private final SourceStatus status;
   private volatile @Nullable SourceReader reader;
   private @Nullable SourceAttempt<T> current;
   private @Nullable TaskListener listener;
+  private boolean isBacklogged;
+  private volatile @Nullable DecodeJob<T> oldestJob;
 
   public SourceTask(Definition<T> definition) {
     this.definition = definition;
@@ -70,6 +80,30 @@ public final class SourceTask<T> extends MailboxTask {
             current.takeSnapshot(checkpointId, baseCheckpointId);
           }
         });
+  }
+
+  @Override
+  public long getStallNanos(long nowNanos) {
+    DecodeJob<T> job = oldestJob;
+    return job == null || job.isDone()
+        ? super.getStallNanos(nowNanos)
+        : Math.max(0, nowNanos - job.getStartNanos());
+  }
+
+  void setOldestJob(@Nullable DecodeJob<T> job) {
+    oldestJob = job;
+  }
+
+  void setBacklogged(boolean hasBacklog) {
+    if (hasBacklog != isBacklogged) {
+      isBacklogged = hasBacklog;
+      definition.backloggedTaskCount().addAndGet(hasBacklog ? 1 : -1);
+    }
+  }
+
+  /** Returns this task's share of the threads, which the tasks with a backlog divide evenly. */
+  int getDecodeThreadCount() {
+    return isBacklogged ? definition.taskCount() / definition.backloggedTaskCount().get() : 1;
   }
 
   @Override
@@ -117,6 +151,8 @@ public final class SourceTask<T> extends MailboxTask {
   private void clearAttempt() {
     current = null;
     listener = null;
+    setBacklogged(false);
+    oldestJob = null;
     status.setLag(0, Long.MAX_VALUE);
     status.setBlockingSplit(null);
     status.setReadFailure(null);

@@ -18,6 +18,7 @@ final class SplitState {
 
   private final SplitPosition start;
   private final int number;
+  private long nextOffset;
   private long eventTimeMillis;
   private long sourceTimeMillis;
   private boolean hasNewRecords;
@@ -28,6 +29,7 @@ final class SplitState {
   SplitState(SplitPosition start, int number, long nowNanos) {
     this.start = start;
     this.number = number;
+    nextOffset = start.getNextOffset();
     eventTimeMillis = start.hasEventTimeMillis() ? start.getEventTimeMillis() : Long.MIN_VALUE;
     sourceTimeMillis = start.hasSourceTimeMillis() ? start.getSourceTimeMillis() : Long.MIN_VALUE;
     lastSampleNanos = nowNanos;
@@ -47,20 +49,23 @@ final class SplitState {
         getName(), start.getIdentity(), start.getNextOffset());
   }
 
-  void advanceSourceTime(long timestampMillis) {
-    sourceTimeMillis = Math.max(sourceTimeMillis, timestampMillis);
-    hasNewRecords = true;
+  /** Returns the offset of the first record that is not in the task's output yet. */
+  long getNextOffset() {
+    return nextOffset;
   }
 
-  void advanceEventTime(long watermarkMillis) {
-    eventTimeMillis = Math.max(eventTimeMillis, watermarkMillis);
+  void advanceTo(long offset, long newSourceTimeMillis, long newEventTimeMillis) {
+    hasNewRecords |= offset != nextOffset;
+    nextOffset = offset;
+    sourceTimeMillis = Math.max(sourceTimeMillis, newSourceTimeMillis);
+    eventTimeMillis = Math.max(eventTimeMillis, newEventTimeMillis);
   }
 
   /** Records the reader's estimate after a poll. Only time spent polling counts as idle time. */
-  void addLagSample(long lagRecords, long nowNanos) {
-    boolean isIdle = lagRecords == 0 && !hasNewRecords && isSampleRecent(nowNanos);
+  void addLagSample(boolean isAtEnd, long nowNanos) {
+    boolean isIdle = isAtEnd && !hasNewRecords && isSampleRecent(nowNanos);
     idleNanos = isIdle ? idleNanos + nowNanos - lastSampleNanos : 0;
-    if (lagRecords == 0) {
+    if (isAtEnd) {
       lastAtEndNanos = nowNanos;
     }
     hasNewRecords = false;
@@ -86,7 +91,7 @@ final class SplitState {
     return new Watermark(sourceTimeMillis, isIdleFor(SOURCE_TIME_IDLE_TIMEOUT_NANOS, nowNanos));
   }
 
-  SplitPosition createPosition(long nextOffset) {
+  SplitPosition createPosition() {
     SplitPosition.Builder position = start.toBuilder().setNextOffset(nextOffset);
     if (eventTimeMillis != Long.MIN_VALUE) {
       position.setEventTimeMillis(eventTimeMillis);

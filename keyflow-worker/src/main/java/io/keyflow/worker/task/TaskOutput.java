@@ -22,6 +22,8 @@ import java.util.function.Consumer;
  * <p>Thread ownership: the task's thread.
  */
 final class TaskOutput<T> {
+  private final List<Edge<T, ?>> edges;
+  private final Map<Integer, ChannelWriter> channelsByStage;
   private final List<Consumer<T>> edgeWriters = new ArrayList<>();
   private final ChannelWriter[] channels;
   private final SinkBuffer[] sinks;
@@ -32,6 +34,8 @@ final class TaskOutput<T> {
 
   TaskOutput(
       List<Edge<T, ?>> edges, Map<Integer, ChannelWriter> channelsByStage, OutputQuota quota) {
+    this.edges = edges;
+    this.channelsByStage = new TreeMap<>(channelsByStage);
     this.quota = quota;
     Map<Integer, SinkBuffer> sinksByIndex = new TreeMap<>();
     for (Edge<T, ?> edge : edges) {
@@ -46,7 +50,7 @@ final class TaskOutput<T> {
                         sink.sinkIndex(), index -> new SinkBuffer(index, quota)));
           });
     }
-    channels = channelsByStage.values().toArray(ChannelWriter[]::new);
+    channels = this.channelsByStage.values().toArray(ChannelWriter[]::new);
     sinks = sinksByIndex.values().toArray(SinkBuffer[]::new);
     rejectedRecords = new SinkBuffer(OutputBlock.REJECTED_RECORDS, quota);
     batchPositions = new int[channels.length];
@@ -74,6 +78,26 @@ final class TaskOutput<T> {
     for (SinkBuffer sink : sinks) {
       sink.commitRecords();
     }
+  }
+
+  /**
+   * Returns an output with the same edges, which holds its records until they are appended here.
+   */
+  TaskOutput<T> createStagedOutput() {
+    Map<Integer, ChannelWriter> stagedChannels = new TreeMap<>();
+    channelsByStage.forEach(
+        (stageIndex, channel) -> stagedChannels.put(stageIndex, channel.createStagedWriter()));
+    return new TaskOutput<>(edges, stagedChannels, quota);
+  }
+
+  void appendStagedOutput(TaskOutput<T> staged) {
+    for (int i = 0; i < channels.length; i++) {
+      channels[i].appendStagedRecords(staged.channels[i]);
+    }
+    for (int i = 0; i < sinks.length; i++) {
+      sinks[i].appendStagedRecords(staged.sinks[i]);
+    }
+    rejectedRecords.appendStagedRecords(staged.rejectedRecords);
   }
 
   void rejectRecord(RejectedRecord record) {

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,31 @@ record DataflowCheckpointTest(String exchange) {
       assertThat(cluster.sumCounts(0)).isEqualTo(savedEventCount);
       assertThat(cluster.sumCounts(1)).isEqualTo(2 * savedEventCount);
       assertThat(cluster.saved.getOutput(0)).hasSize((int) savedEventCount);
+    }
+  }
+
+  @Test
+  void keepsOrderAndOffsetsWhileDecodingOnePartitionInParallel() {
+    try (var cluster =
+        new TestCluster(1, 1)
+            .startJob(new CountingJob(), 3, Map.of("shuffle.exchange", exchange))) {
+      String key = TestCluster.KEYS.getFirst();
+      List<String> events =
+          IntStream.range(0, 30_000)
+              .mapToObj(time -> new CountingJob.Event(key, key, time).toJson())
+              .toList();
+      events.forEach(event -> cluster.source.appendRecord(0, event));
+      for (int round = 0; round < 3; round++) {
+        cluster.advanceMillis(40);
+        cluster.takeCheckpoint();
+        cluster.startAttempt(cluster.workers);
+      }
+      cluster.waitUntilCaughtUp();
+      cluster.takeCheckpoint();
+
+      assertThat(cluster.workers.getFirst().environment.getBlockingTaskCount()).isGreaterThan(100);
+      assertThat(cluster.saved.getOutput(0)).isEqualTo(events);
+      assertThat(cluster.readCount(1, key)).isEqualTo(2L * events.size());
     }
   }
 

@@ -26,6 +26,7 @@ final class VirtualEnvironment implements NodeEnvironment {
   private final List<TaskletRunner> runners = new ArrayList<>();
   private boolean areKeyedTasksPaused;
   private long stepCount;
+  private long blockingTaskCount;
 
   VirtualEnvironment(ManualEnvironment time, Transport network, RandomGenerator random) {
     this.time = time;
@@ -40,6 +41,10 @@ final class VirtualEnvironment implements NodeEnvironment {
 
   long getStepCount() {
     return stepCount;
+  }
+
+  long getBlockingTaskCount() {
+    return blockingTaskCount;
   }
 
   int getTaskletCount() {
@@ -71,7 +76,10 @@ final class VirtualEnvironment implements NodeEnvironment {
 
   @Override
   public Executor getBlockingExecutor() {
-    return time;
+    return task -> {
+      blockingTaskCount++;
+      time.schedule(Duration.ofNanos(random.nextInt(4 * MAX_STEP_DELAY_NANOS)), task);
+    };
   }
 
   @Override
