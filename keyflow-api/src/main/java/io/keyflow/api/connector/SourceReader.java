@@ -42,7 +42,9 @@ public interface SourceReader extends Closeable {
   long[] fetchEndOffsets() throws IOException;
 
   /**
-   * Returns the last known number of unread records in a split, or -1 if unknown. Does not block.
+   * Returns the last known number of unread records in a split, or -1 if unknown. Zero must be
+   * confirmed within the last few seconds, because it makes the split idle and lets watermarks pass
+   * it. Does not block.
    */
   long estimateLagRecords(int splitIndex);
 
