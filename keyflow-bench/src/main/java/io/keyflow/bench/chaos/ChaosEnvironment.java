@@ -1,0 +1,114 @@
+package io.keyflow.bench.chaos;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.cli.local.LocalNode;
+import io.keyflow.cli.local.NodeCustomizer;
+import io.keyflow.cli.local.NodeRole;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What some faults need around the nodes: a virtual network, adjustable clocks and an S3 proxy. */
+public final class ChaosEnvironment implements NodeCustomizer, Closeable {
+  /** A precondition of a fault. */
+  public enum Requirement {
+    NONE("nothing"),
+    NAMESPACES("Linux user namespaces, iproute2 and the default checkpoint store"),
+    FILE_STORE("the default checkpoint store"),
+    FAKETIME("--faketime-library"),
+    S3("--set s3.endpoint=http://...");
+
+    private final String description;
+
+    Requirement(String description) {
+      this.description = description;
+    }
+
+    @Override
+    public String toString() {
+      return description;
+    }
+  }
+
+  private final boolean usesFileStore;
+  private final @Nullable VirtualNetwork network;
+  private final @Nullable WallClocks clocks;
+  private final @Nullable S3FaultProxy s3Proxy;
+
+  public ChaosEnvironment(
+      Path directory, Map<String, String> settings, @Nullable Path faketimeLibrary)
+      throws IOException {
+    usesFileStore = !settings.containsKey("checkpoint.uri");
+    network = NetworkNamespaces.isInside() ? new VirtualNetwork() : null;
+    clocks =
+        faketimeLibrary == null ? null : new WallClocks(faketimeLibrary.toRealPath(), directory);
+    String s3Endpoint = settings.getOrDefault("s3.endpoint", "");
+    s3Proxy = s3Endpoint.startsWith("http://") ? new S3FaultProxy(URI.create(s3Endpoint)) : null;
+  }
+
+  public boolean satisfiesRequirement(Requirement requirement) {
+    return switch (requirement) {
+      case NONE -> true;
+      case NAMESPACES -> network != null;
+      case FILE_STORE -> usesFileStore;
+      case FAKETIME -> clocks != null;
+      case S3 -> s3Proxy != null;
+    };
+  }
+
+  VirtualNetwork getNetwork() {
+    return requireNonNull(network);
+  }
+
+  WallClocks getClocks() {
+    return requireNonNull(clocks);
+  }
+
+  S3FaultProxy getS3Proxy() {
+    return requireNonNull(s3Proxy);
+  }
+
+  @Override
+  public String getHost(String nodeName) {
+    return network == null ? NodeCustomizer.super.getHost(nodeName) : network.getAddress(nodeName);
+  }
+
+  @Override
+  public List<String> getCommandPrefix(LocalNode node) {
+    List<String> prefix = new ArrayList<>();
+    if (network != null) {
+      prefix.addAll(network.getCommandPrefix(node.name()));
+    }
+    if (clocks != null && node.role() != NodeRole.KAFKA) {
+      prefix.addAll(clocks.getCommandPrefix(node.name()));
+    }
+    return prefix;
+  }
+
+  @Override
+  public List<String> getJvmOptions(LocalNode node) {
+    return network != null && node.role() == NodeRole.WORKER
+        ? List.of(ThreadSuspender.getJvmOption(node))
+        : List.of();
+  }
+
+  @Override
+  public Map<String, String> getSettings(LocalNode node) {
+    return s3Proxy != null && node.role() != NodeRole.KAFKA
+        ? Map.of("s3.endpoint", s3Proxy.getEndpoint())
+        : Map.of();
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (s3Proxy != null) {
+      s3Proxy.close();
+    }
+  }
+}

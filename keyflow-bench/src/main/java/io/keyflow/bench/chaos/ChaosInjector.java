@@ -1,0 +1,220 @@
+package io.keyflow.bench.chaos;
+
+import io.keyflow.bench.cluster.AdminView;
+import io.keyflow.bench.cluster.TestCluster;
+import io.keyflow.bench.fault.FaultInjector;
+import io.keyflow.bench.load.LoadClock;
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.protocol.events.FileEventLog;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * Injects the faults of one {@link ChaosStep}, and undoes them together. Confined to one thread.
+ */
+final class ChaosInjector {
+  private static final long EVENT_POLL_NANOS = 200_000;
+  private static final List<Duration> CLOCK_OFFSETS =
+      List.of(Duration.ofSeconds(30), Duration.ofHours(2), Duration.ofDays(60));
+
+  private final TestCluster cluster;
+  private final ChaosEnvironment environment;
+  private final RandomGenerator random;
+  private final FaultInjector injector;
+  private final List<String> workers;
+  private final List<String> coordinators;
+  private final List<String> allNodes;
+
+  ChaosInjector(TestCluster cluster, ChaosEnvironment environment, RandomGenerator random) {
+    this.cluster = cluster;
+    this.environment = environment;
+    this.random = random;
+    injector = new FaultInjector(cluster, random);
+    workers = cluster.getNodeNames(NodeRole.WORKER);
+    coordinators = cluster.getNodeNames(NodeRole.COORDINATOR);
+    allNodes = Stream.concat(coordinators.stream(), workers.stream()).toList();
+  }
+
+  void injectFault(ChaosFault fault) throws IOException {
+    String leader = injector.getLeader();
+    Path store = cluster.getProcesses().getDirectory().resolve("checkpoints");
+    switch (fault) {
+      case KILL_WORKER -> injector.killNode(injector.selectWorker());
+      case TERMINATE_WORKER -> injector.terminateNode(injector.selectWorker());
+      case PAUSE_WORKER ->
+          Stream.of(injector.selectWorker())
+              .filter(cluster::isRunning)
+              .forEach(injector::pauseNode);
+      case ZOMBIE_WORKER -> pauseUntilReplaced(injector.selectWorker());
+      case PAUSE_ALL_WORKERS -> workers.forEach(injector::pauseNode);
+      case DRAIN_WORKER -> injector.drainWorker(injector.selectWorker());
+      case SLOW_WORKER -> injector.slowNode(injector.selectWorker());
+      case HANG_TASK -> hangTask(injector.selectWorker());
+      case KILL_LEADER -> injector.killNode(leader);
+      case TERMINATE_LEADER -> injector.terminateNode(leader);
+      case PAUSE_LEADER -> injector.pauseNode(leader);
+      case LEADER_AT_TRIGGER -> stopLeaderAtEvent("checkpoint_triggered", 1);
+      case LEADER_AT_ACKNOWLEDGEMENT ->
+          stopLeaderAtEvent("checkpoint_acknowledged", random.nextBoolean() ? 1 : workers.size());
+      case LEADER_AT_COMPLETION -> stopLeaderAtEvent("checkpoint_completed", 1);
+      case OLD_COORDINATOR_DISK -> restoreOldDisk(selectElement(coordinators));
+      case EMPTY_COORDINATOR_DISK -> replaceDisk(selectElement(coordinators), Map.of());
+      case CORRUPT_COORDINATOR_DISK -> corruptDisk(selectElement(coordinators));
+      case FULL_COORDINATOR_DISK -> fillCoordinatorDisk(selectElement(coordinators));
+      case KILL_ALL -> allNodes.forEach(injector::killNode);
+      case ISOLATE_WORKER -> cutLinks(injector.selectWorker(), allNodes);
+      case ISOLATE_LEADER -> cutLinks(leader, allNodes);
+      case PARTITION_COORDINATORS -> cutLinks(leader, coordinators);
+      case PARTITION_CONTROL -> cutLinks(injector.selectWorker(), coordinators);
+      case PARTITION_WORKERS -> cutLinks(injector.selectWorker(), List.of(injector.selectWorker()));
+      case PARTITION_ONE_WAY -> dropPackets(selectWorkerOrLeader(), allNodes, random.nextBoolean());
+      case KILL_KAFKA -> injector.killNode(TestCluster.KAFKA_NODE);
+      case PAUSE_KAFKA -> injector.pauseNode(TestCluster.KAFKA_NODE);
+      case STORE_OUTAGE -> injector.addUndoAction("store", DiskFaults.hideDirectory(store));
+      case FULL_STORE -> workers.forEach(this::rejectWrites);
+      case CORRUPT_SNAPSHOT -> {
+        injector.addUndoAction(
+            "store",
+            DiskFaults.corruptFiles(store, random.nextInt(DiskFaults.CORRUPTION_STRIDE_BYTES)));
+        injector.killNode(injector.selectWorker());
+      }
+      case S3_ERRORS -> failS3Responses();
+      case CLOCK_JUMP -> shiftClock(selectWorkerOrLeader());
+    }
+  }
+
+  List<String> getAffectedNodes() {
+    return injector.getAffectedNodes();
+  }
+
+  void undoFaults() {
+    injector.undoFault();
+  }
+
+  private void pauseUntilReplaced(String worker) {
+    injector.pauseNode(worker);
+    cluster
+        .getAdmin()
+        .waitForStatus(
+            "the replacement of " + worker,
+            status ->
+                status.state() == ClusterStatus.State.RUNNING
+                    && status.workers().stream()
+                        .noneMatch(
+                            other -> other.name().equals(worker) && other.keyGroupCount() > 0));
+  }
+
+  private void hangTask(String worker) {
+    injector.addUndoAction(
+        worker, ThreadSuspender.suspendTask(cluster.getProcesses().getNode(worker), random));
+  }
+
+  private void stopLeaderAtEvent(String type, int occurrenceCount) throws IOException {
+    String leader = injector.getLeader();
+    Path logFile = getDataDirectory(leader).resolve(FileEventLog.FILE_NAME);
+    long deadlineMillis = LoadClock.getMillis() + AdminView.WAIT_TIMEOUT.toMillis();
+    try (InputStream log = Files.newInputStream(logFile)) {
+      log.skipNBytes(Files.size(logFile));
+      for (long remainingCount = occurrenceCount; remainingCount > 0; ) {
+        if (LoadClock.getMillis() > deadlineMillis) {
+          throw new CommandException(
+              "The leader %s logged no %s within %d s."
+                  .formatted(leader, type, AdminView.WAIT_TIMEOUT.toSeconds()));
+        }
+        LockSupport.parkNanos(EVENT_POLL_NANOS);
+        remainingCount -=
+            new String(log.readAllBytes(), StandardCharsets.UTF_8)
+                .lines()
+                .filter(line -> line.contains(type))
+                .count();
+      }
+    }
+    if (random.nextBoolean()) {
+      injector.killNode(leader);
+    } else {
+      injector.pauseNode(leader);
+    }
+  }
+
+  private void restoreOldDisk(String coordinator) throws IOException {
+    cluster.getProcesses().sendSignal(coordinator, "STOP");
+    Map<Path, byte[]> oldFiles = DiskFaults.readFiles(getDataDirectory(coordinator));
+    cluster.getProcesses().sendSignal(coordinator, "CONT");
+    cluster.getAdmin().waitForNewCheckpoint();
+    replaceDisk(coordinator, oldFiles);
+  }
+
+  private void replaceDisk(String coordinator, Map<Path, byte[]> files) throws IOException {
+    injector.killNode(coordinator);
+    DiskFaults.replaceFiles(getDataDirectory(coordinator), files);
+  }
+
+  private void corruptDisk(String coordinator) throws IOException {
+    injector.killNode(coordinator);
+    var _ = DiskFaults.corruptFiles(getDataDirectory(coordinator), random.nextInt(200));
+  }
+
+  /** A coordinator that cannot write its log may exit, so this fault always ends with a restart. */
+  private void fillCoordinatorDisk(String coordinator) {
+    injector.addUndoAction(coordinator, () -> cluster.restartNode(coordinator));
+    var _ = DiskFaults.rejectWrites(cluster.getProcesses().getNode(coordinator));
+  }
+
+  private void rejectWrites(String node) {
+    injector.addUndoAction(node, DiskFaults.rejectWrites(cluster.getProcesses().getNode(node)));
+  }
+
+  private void cutLinks(String node, List<String> peers) {
+    dropPackets(node, peers, true);
+    dropPackets(node, peers, false);
+  }
+
+  private void dropPackets(String node, List<String> peers, boolean outbound) {
+    for (String peer : peers) {
+      if (!peer.equals(node)) {
+        injector.addUndoAction(
+            node,
+            environment.getNetwork().dropPackets(outbound ? node : peer, outbound ? peer : node));
+      }
+    }
+  }
+
+  private void failS3Responses() {
+    S3FaultProxy proxy = environment.getS3Proxy();
+    proxy.setMode(
+        selectElement(
+            List.of(
+                S3FaultProxy.Mode.SLOW_DOWN, S3FaultProxy.Mode.RESET, S3FaultProxy.Mode.STALL)));
+    injector.addUndoAction("store", () -> proxy.setMode(S3FaultProxy.Mode.FORWARD));
+  }
+
+  private void shiftClock(String node) {
+    WallClocks clocks = environment.getClocks();
+    clocks.setOffset(
+        node, selectElement(CLOCK_OFFSETS).multipliedBy(random.nextBoolean() ? 1 : -1));
+    injector.addUndoAction(node, () -> clocks.setOffset(node, Duration.ZERO));
+  }
+
+  private String selectWorkerOrLeader() {
+    return random.nextBoolean() ? injector.selectWorker() : injector.getLeader();
+  }
+
+  private <T> T selectElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  private Path getDataDirectory(String node) {
+    return Path.of(cluster.getProcesses().getNode(node).dataDirectory());
+  }
+}

@@ -1,0 +1,81 @@
+package io.keyflow.bench.chaos;
+
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.local.NodeProcesses;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives each node its own network namespace and address. This process's namespace routes between
+ * them, so it can drop any direction of any pair silently while it still reaches every node as a
+ * client. Thread-safe.
+ */
+final class VirtualNetwork {
+  private static final String SUBNET_PREFIX = "192.0.2."; // Reserved for documentation by RFC 5737.
+  private static final String ROUTER_ADDRESS = SUBNET_PREFIX + 1;
+  private static final int MAX_NODE_COUNT = 250;
+
+  private final Map<String, String> addressesByNode = new HashMap<>();
+
+  VirtualNetwork() throws IOException {
+    if (!NetworkNamespaces.isInside()) {
+      throw new IllegalStateException(
+          "A virtual network must not be created in the host's namespaces.");
+    }
+    runCommand("mount -t tmpfs tmpfs /run");
+    runCommand("ip link set lo up");
+    Path parameters = Path.of("/proc/sys/net/ipv4");
+    Files.writeString(parameters.resolve("ip_forward"), "1");
+    // A reverse path filter would turn a one-way partition into a two-way one.
+    Files.writeString(parameters.resolve("conf/all/rp_filter"), "0");
+    Files.writeString(parameters.resolve("conf/default/rp_filter"), "0");
+    // LocalCluster tests a node's ports by binding the node's address.
+    Files.writeString(parameters.resolve("ip_nonlocal_bind"), "1");
+  }
+
+  /** Returns the node's address, and creates its namespace on first use. */
+  synchronized String getAddress(String node) {
+    return addressesByNode.computeIfAbsent(node, this::createNamespace);
+  }
+
+  List<String> getCommandPrefix(String node) {
+    return List.of("nsenter", "--net=/run/netns/" + node);
+  }
+
+  /** Drops the packets from {@code source} to {@code destination}, and returns how to stop. */
+  Runnable dropPackets(String source, String destination) {
+    String rule =
+        "from %s to %s priority 100 blackhole"
+            .formatted(getAddress(source), getAddress(destination));
+    runCommand("ip rule add " + rule);
+    return () -> runCommand("ip rule delete " + rule);
+  }
+
+  private String createNamespace(String node) {
+    int index = addressesByNode.size();
+    if (index >= MAX_NODE_COUNT) {
+      throw new CommandException(
+          "A chaos run supports at most %d nodes. Reduce --workers.".formatted(MAX_NODE_COUNT));
+    }
+    String address = SUBNET_PREFIX + (index + 2);
+    String device = "node" + index;
+    runCommand("ip netns add " + node);
+    runCommand("ip link add %s type veth peer name eth0 netns %s".formatted(device, node));
+    runCommand("ip address add %s peer %s dev %s".formatted(ROUTER_ADDRESS, address, device));
+    runCommand("ip link set %s up".formatted(device));
+    String prefix = String.join(" ", getCommandPrefix(node));
+    runCommand(prefix + " ip link set lo up");
+    runCommand(prefix + " ip address add %s peer %s dev eth0".formatted(address, ROUTER_ADDRESS));
+    runCommand(prefix + " ip link set eth0 up");
+    runCommand(prefix + " ip route add %s0/24 via %s".formatted(SUBNET_PREFIX, ROUTER_ADDRESS));
+    return address;
+  }
+
+  private static void runCommand(String words) {
+    NodeProcesses.runProgram(List.of(words.split(" ", -1)));
+  }
+}

@@ -1,0 +1,201 @@
+package io.keyflow.bench.check;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import io.keyflow.bench.check.Violations.Promise;
+import io.keyflow.routing.KeyGroups;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks P1 and P2, and that no leader forgets what an earlier one reported. Leaders' events are
+ * replayed in the order of (term, sequence), which needs no clock.
+ *
+ * <p>A leader can die between a commit and its event, so each election may reveal progress that no
+ * event showed. After a gap in a term's sequence numbers, checks that need every event are skipped
+ * for the rest of that term.
+ */
+public final class EventLogChecker {
+  private final Violations violations;
+  private final Map<Long, Event> attemptStarts = new HashMap<>();
+  private final Set<String> acknowledgedWorkers = new HashSet<>();
+  private @Nullable Event previous;
+  private @Nullable Event trigger;
+  private boolean termHasGap;
+  private long maxAllocatedId = -1;
+  private long latestCompletedId = -1;
+  private long currentAttempt;
+
+  private EventLogChecker(Violations violations) {
+    this.violations = violations;
+  }
+
+  /** Checks the events of all nodes of one cluster, given in any order. */
+  public static void checkEvents(List<Event> events, Violations violations) {
+    var checker = new EventLogChecker(violations);
+    Set<String> leaders = new HashSet<>();
+    events.stream()
+        .filter(event -> event.type().equals("leader_elected"))
+        .forEach(event -> leaders.add(event.node()));
+    events.stream()
+        .filter(event -> event.term() > 0 && leaders.contains(event.node()))
+        .sorted(Comparator.comparingLong(Event::term).thenComparingLong(Event::sequence))
+        .forEach(checker::applyLeaderEvent);
+    events.stream()
+        .filter(event -> event.type().equals("attempt_restored"))
+        .collect(groupingBy(Event::attempt))
+        .values()
+        .forEach(checker::checkRestores);
+  }
+
+  private void applyLeaderEvent(Event event) {
+    if (previous == null || previous.term() != event.term()) {
+      termHasGap = !event.type().equals("leader_elected");
+    } else {
+      checkCondition(
+          previous.node().equals(event.node()),
+          Promise.P6,
+          event,
+          "the term has another leader, " + previous.node());
+      termHasGap |= event.sequence() != previous.sequence() + 1;
+    }
+    previous = event;
+    switch (event.type()) {
+      case "leader_elected" -> applyElection(event);
+      case "checkpoint_triggered" -> {
+        allocateId(event);
+        trigger = event;
+        acknowledgedWorkers.clear();
+      }
+      case "checkpoint_acknowledged" -> {
+        if (matchesTrigger(event)) {
+          acknowledgedWorkers.add(String.valueOf(event.worker()));
+        }
+      }
+      case "checkpoint_completed" -> applyCompletion(event);
+      case "checkpoint_imported" -> {
+        allocateId(event);
+        latestCompletedId = event.checkpointId();
+      }
+      case "attempt_started" -> applyAttemptStart(event);
+      default -> {}
+    }
+  }
+
+  private void applyElection(Event event) {
+    checkCondition(
+        event.completedCheckpointId() >= latestCompletedId && event.attempt() >= currentAttempt,
+        Promise.P6,
+        event,
+        "it starts from checkpoint %d, but earlier leaders reached checkpoint %d and attempt %d"
+            .formatted(event.completedCheckpointId(), latestCompletedId, currentAttempt));
+    latestCompletedId = event.completedCheckpointId();
+    maxAllocatedId = Math.max(maxAllocatedId, latestCompletedId);
+    currentAttempt = event.attempt();
+  }
+
+  private void allocateId(Event event) {
+    checkCondition(
+        event.checkpointId() > maxAllocatedId,
+        Promise.P2,
+        event,
+        "checkpoint ID %d was used before".formatted(maxAllocatedId));
+    maxAllocatedId = Math.max(maxAllocatedId, event.checkpointId());
+  }
+
+  private void applyCompletion(Event event) {
+    checkCondition(
+        event.checkpointId() > latestCompletedId,
+        Promise.P2,
+        event,
+        "checkpoint %d had already completed".formatted(latestCompletedId));
+    latestCompletedId = event.checkpointId();
+    if (termHasGap) {
+      return;
+    }
+    checkCondition(
+        event.attempt() == currentAttempt,
+        Promise.P1,
+        event,
+        "the current attempt is " + currentAttempt);
+    Event start = attemptStarts.get(event.attempt());
+    List<String> members =
+        start == null ? List.of() : Objects.requireNonNullElse(start.workers(), List.of());
+    boolean isAcknowledged =
+        trigger != null
+            && matchesTrigger(event)
+            && acknowledgedWorkers.size() == trigger.workerCount()
+            && acknowledgedWorkers.containsAll(members);
+    checkCondition(
+        isAcknowledged,
+        Promise.P1,
+        event,
+        "only %d workers acknowledged it in that attempt"
+            .formatted(matchesTrigger(event) ? acknowledgedWorkers.size() : 0));
+  }
+
+  private void applyAttemptStart(Event event) {
+    checkCondition(
+        event.attempt() > currentAttempt,
+        Promise.P4,
+        event,
+        "attempt %d had already started".formatted(currentAttempt));
+    long restoredId = event.restoredCheckpointId();
+    checkCondition(
+        termHasGap ? restoredId >= latestCompletedId : restoredId == latestCompletedId,
+        Promise.P1,
+        event,
+        "it restores checkpoint %d, but the latest completed one is %d"
+            .formatted(restoredId, latestCompletedId));
+    currentAttempt = event.attempt();
+    attemptStarts.put(event.attempt(), event);
+  }
+
+  /** Checks what the workers of one attempt restored. */
+  private void checkRestores(List<Event> restores) {
+    Event first = restores.getFirst();
+    Event start = attemptStarts.get(first.attempt());
+    long expectedId = start == null ? first.checkpointId() : start.restoredCheckpointId();
+    restores.forEach(
+        event ->
+            checkCondition(
+                event.checkpointId() == expectedId,
+                Promise.P1,
+                event,
+                "the attempt restores checkpoint " + expectedId));
+    int keyGroupCount = restores.stream().mapToInt(Event::keyGroupCount).sum();
+    checkCondition(
+        keyGroupCount <= KeyGroups.COUNT,
+        Promise.P4,
+        first,
+        "the attempt's workers own %d key groups in all".formatted(keyGroupCount));
+  }
+
+  private boolean matchesTrigger(Event event) {
+    return trigger != null
+        && trigger.checkpointId() == event.checkpointId()
+        && trigger.attempt() == event.attempt();
+  }
+
+  private void checkCondition(boolean condition, Promise promise, Event event, String cause) {
+    if (!condition) {
+      violations.addViolation(
+          promise,
+          "%s on %s (term %d, sequence %d, attempt %d, checkpoint %d): %s"
+              .formatted(
+                  event.type(),
+                  event.node(),
+                  event.term(),
+                  event.sequence(),
+                  event.attempt(),
+                  event.checkpointId(),
+                  cause));
+    }
+  }
+}

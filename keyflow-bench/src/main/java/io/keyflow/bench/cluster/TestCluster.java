@@ -1,0 +1,149 @@
+package io.keyflow.bench.cluster;
+
+import io.keyflow.bench.check.Event;
+import io.keyflow.bench.check.EventLogChecker;
+import io.keyflow.bench.check.StoreChecker;
+import io.keyflow.bench.check.Violations;
+import io.keyflow.bench.load.LoadTarget;
+import io.keyflow.cli.admin.ClusterAccess;
+import io.keyflow.cli.local.ClusterFile;
+import io.keyflow.cli.local.LocalCluster;
+import io.keyflow.cli.local.LocalClusterOptions;
+import io.keyflow.cli.local.LocalNode;
+import io.keyflow.cli.local.NodeCustomizer;
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.connectors.Connectors;
+import io.keyflow.coordinator.status.WorkerStatus;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * A local cluster that exists for one run. Its processes and data are removed when it is closed or
+ * this JVM is interrupted. Thread-safe.
+ */
+public final class TestCluster implements AutoCloseable {
+  /** The name of the broker's node. */
+  public static final String KAFKA_NODE = "kafka";
+
+  private static final int COORDINATOR_COUNT = 3;
+
+  private final RunDirectory directory;
+  private final LocalCluster processes;
+  private final AdminView admin;
+  private boolean isClosed;
+
+  private TestCluster(RunDirectory directory, LocalCluster processes) {
+    this.directory = directory;
+    this.processes = processes;
+    admin = new AdminView(processes.getAdminClient());
+  }
+
+  /** Returns when every key group is served. Closing the cluster also closes {@code directory}. */
+  public static TestCluster startCluster(
+      RunDirectory directory,
+      int workerCount,
+      int partitionCount,
+      Map<String, String> settings,
+      NodeCustomizer customizer) {
+    var allSettings = new HashMap<>(settings);
+    allSettings.putIfAbsent("recovery.initial-worker-count", Integer.toString(workerCount));
+    var options =
+        new LocalClusterOptions(
+            directory.getPath(),
+            workerCount,
+            COORDINATOR_COUNT,
+            0,
+            partitionCount,
+            allSettings,
+            customizer);
+    var cluster = new TestCluster(directory, LocalCluster.start(options));
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::closeOnInterrupt));
+    return cluster;
+  }
+
+  public LocalCluster getProcesses() {
+    return processes;
+  }
+
+  public AdminView getAdmin() {
+    return admin;
+  }
+
+  public LoadTarget createLoadTarget() {
+    ClusterFile file = processes.getClusterFile();
+    ClusterAccess access = file.createAccess();
+    return new LoadTarget(Map.of("bootstrap.servers", file.kafkaBootstrap()), file.topic(), access);
+  }
+
+  public List<String> getNodeNames(NodeRole role) {
+    return processes.getNodes(role).stream().map(LocalNode::name).toList();
+  }
+
+  /** Returns the names of the workers that own key groups, sorted. */
+  public List<String> getOwnerNames() {
+    return admin.waitForLeader().workers().stream()
+        .filter(worker -> worker.keyGroupCount() > 0)
+        .map(WorkerStatus::name)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  public boolean isRunning(String nodeName) {
+    return processes.getNode(nodeName).findProcess().isPresent();
+  }
+
+  /** Kills the node if it is running and starts it again, unless this cluster is closed. */
+  public synchronized void restartNode(String nodeName) {
+    if (!isClosed) {
+      processes.restartNode(nodeName);
+    }
+  }
+
+  public ResourceUsage measureUsage(NodeRole role) {
+    return ResourceUsage.measureProcesses(
+        processes.getNodes(role).stream().flatMap(node -> node.findProcess().stream()).toList());
+  }
+
+  /** Kills every node, then checks the event logs and the checkpoint store. */
+  public void stopAndCheckFiles(Violations violations) throws IOException {
+    processes.close();
+    List<Event> events = Event.readLogs(List.of(directory.getPath()));
+    EventLogChecker.checkEvents(events, violations);
+    Map<String, String> settings = processes.getClusterFile().settings();
+    Map<String, String> s3Options =
+        settings.entrySet().stream()
+            .filter(entry -> entry.getKey().startsWith("s3."))
+            .collect(
+                Collectors.toMap(
+                    entry -> entry.getKey().substring("s3.".length()), Map.Entry::getValue));
+    try (var store =
+        Connectors.createCheckpointStore(
+            String.valueOf(settings.get("checkpoint.uri")), s3Options)) {
+      StoreChecker.checkLatestCheckpoint(events, store, violations);
+    }
+  }
+
+  private synchronized void closeOnInterrupt() {
+    if (!isClosed) {
+      directory.discardLogs();
+      close();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (isClosed) {
+      return;
+    }
+    isClosed = true;
+    try (directory;
+        processes) {
+      // Reads cluster.json again, because `keyflow local` may have started further processes.
+      LocalCluster.open(directory.getPath()).close();
+    }
+  }
+}

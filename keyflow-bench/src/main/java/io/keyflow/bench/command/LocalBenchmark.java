@@ -1,0 +1,207 @@
+package io.keyflow.bench.command;
+
+import io.keyflow.bench.StepLog;
+import io.keyflow.bench.check.Event;
+import io.keyflow.bench.check.EventLogChecker;
+import io.keyflow.bench.check.Violations;
+import io.keyflow.bench.cluster.AdminView;
+import io.keyflow.bench.cluster.ClusterMonitor;
+import io.keyflow.bench.cluster.KafkaTopic;
+import io.keyflow.bench.cluster.ResourceUsage;
+import io.keyflow.bench.cluster.TestCluster;
+import io.keyflow.bench.fault.FaultInjector;
+import io.keyflow.bench.fault.FaultKind;
+import io.keyflow.bench.load.LoadClock;
+import io.keyflow.bench.load.LoadGenerator;
+import io.keyflow.bench.report.BenchReport;
+import io.keyflow.bench.report.FaultRecord;
+import io.keyflow.bench.report.Interval;
+import io.keyflow.bench.report.MergedLoad;
+import io.keyflow.bench.report.RecoveryAnalysis;
+import io.keyflow.bench.workload.ScanModel;
+import io.keyflow.bench.workload.Workload;
+import io.keyflow.cli.Polling;
+import io.keyflow.cli.local.NodeRole;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The phases of a benchmark on a local cluster: {@link #prepareState}, then one measurement. */
+final class LocalBenchmark implements AutoCloseable {
+  private static final Duration MIN_WARM_UP = Duration.ofSeconds(10);
+
+  /** Lets the broker finish deleting the preloaded records. */
+  private static final Duration SETTLING_TIME = Duration.ofSeconds(4);
+
+  private static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+  private final TestCluster cluster;
+  private final LoadGenerator load;
+  private final ClusterMonitor monitor;
+  private final Random random = new Random();
+  private long preloadScansPerSecond;
+
+  /** The resource usage of each group of processes at one instant. */
+  private record Usage(
+      ResourceUsage workers,
+      ResourceUsage coordinators,
+      ResourceUsage kafka,
+      ResourceUsage generator) {}
+
+  LocalBenchmark(TestCluster cluster, LoadGenerator load) {
+    this.cluster = cluster;
+    this.load = load;
+    monitor = new ClusterMonitor(cluster.getAdmin());
+  }
+
+  /**
+   * Fills every history, then runs at full load until that state is checkpointed and the code is
+   * warm.
+   */
+  void prepareState(Workload workload) throws InterruptedException {
+    random.setSeed(workload.seed());
+    long scanCount = (long) workload.parcelCount() * ScanModel.HISTORY_LENGTH;
+    StepLog.printStep("Preloading %,d scans", scanCount);
+    long startMillis = LoadClock.getMillis();
+    load.preloadHistories();
+    long endMillis = LoadClock.getMillis();
+    preloadScansPerSecond = scanCount * 1000 / (endMillis - startMillis);
+
+    StepLog.printStep(
+        "Warming up at %,d scans/s and %,d queries/s",
+        workload.scansPerSecond(), workload.queriesPerSecond());
+    try (var topic = new KafkaTopic(cluster.createLoadTarget())) {
+      var preloadEndOffsets = topic.getEndOffsets();
+      load.startScans();
+      load.startQueries();
+      cluster.getAdmin().waitForNewCheckpoint();
+      // Otherwise the kernel would write gigabytes of them to disk during the measurement.
+      topic.deleteRecordsBefore(preloadEndOffsets);
+    }
+    Thread.sleep(SETTLING_TIME);
+    LoadClock.sleepUntil(endMillis + MIN_WARM_UP.toMillis());
+  }
+
+  /** Measures the steady state for at least {@code duration}, then the recovery from each fault. */
+  ObjectNode measureLoad(Duration duration, List<FaultKind> faults, Duration faultDelay)
+      throws IOException, InterruptedException {
+    StepLog.printStep("Measuring the steady state");
+    long startMillis = Math.ceilDiv(LoadClock.getMillis(), 1000) * 1000;
+    LoadClock.sleepUntil(startMillis);
+    Usage start = measureUsage();
+    Thread.sleep(duration);
+    long firstFaultMillis = faults.isEmpty() ? 0 : waitUntilNearFault(faultDelay);
+    Usage end = measureUsage();
+    List<FaultRecord> faultRecords = injectFaults(faults, firstFaultMillis, faultDelay);
+    ObjectNode report = finishRun(new Interval(startMillis, LoadClock.getMillis()), faultRecords);
+    return addUsage(report, start, end);
+  }
+
+  /** Measures the time to apply a backlog, with queries and checkpoints running. */
+  ObjectNode measureDrain(long scanCount) throws IOException, InterruptedException {
+    StepLog.printStep("Producing a backlog of %,d scans", scanCount);
+    load.stopScans();
+    load.stopQueries();
+    Usage start =
+        load.drainBacklog(
+            scanCount,
+            () -> {
+              StepLog.printStep("Draining the backlog");
+              load.startQueries();
+              return measureUsage();
+            });
+    Usage end = measureUsage();
+    var drain = new Interval(start.workers().timeMillis(), end.workers().timeMillis());
+    ObjectNode report = finishRun(drain, List.of());
+    report
+        .put("scans_per_second", Math.round(scanCount / drain.toSeconds()))
+        .put("drain_seconds", drain.toSeconds());
+    return addUsage(report, start, end);
+  }
+
+  private List<FaultRecord> injectFaults(
+      List<FaultKind> faults, long firstFaultMillis, Duration faultDelay)
+      throws InterruptedException {
+    var analysis =
+        new RecoveryAnalysis(load.getTimeline(), cluster.getNodeNames(NodeRole.WORKER).size());
+    List<FaultRecord> records = new ArrayList<>();
+    for (FaultKind kind : faults) {
+      long plannedMillis = records.isEmpty() ? firstFaultMillis : waitUntilNearFault(faultDelay);
+      var injector = new FaultInjector(cluster, random);
+      LoadClock.sleepUntil(plannedMillis);
+      long faultMillis = LoadClock.getMillis();
+      kind.injectFault(injector);
+      StepLog.printStep("Injected %s into %s", kind, injector.getAffectedNodes());
+      // A query in flight counts as not good, so a recovery that is found stays found.
+      Polling.waitUntil(
+          RECOVERY_TIMEOUT,
+          () ->
+              analysis
+                  .findRecoveryMillis(new Interval(faultMillis, LoadClock.getMillis() - 200))
+                  .isPresent());
+      records.add(
+          new FaultRecord(
+              kind.toString(),
+              injector.getAffectedNodes(),
+              new Interval(faultMillis, LoadClock.getMillis())));
+      if (records.size() < faults.size() || kind == FaultKind.SLOW_WORKER) {
+        StepLog.printStep("Restoring the cluster to its full size");
+        injector.undoFault();
+        if (records.size() < faults.size()) {
+          cluster.getProcesses().waitUntilReady(AdminView.WAIT_TIMEOUT);
+        }
+      }
+    }
+    return records;
+  }
+
+  /** Returns the time of the next fault, shortly before it. */
+  private long waitUntilNearFault(Duration faultDelay) throws InterruptedException {
+    long faultMillis =
+        cluster.getAdmin().waitForCheckpointTrigger().triggerTimeMs() + faultDelay.toMillis();
+    LoadClock.sleepUntil(faultMillis - 200);
+    return faultMillis;
+  }
+
+  private ObjectNode finishRun(Interval measured, List<FaultRecord> faults)
+      throws IOException, InterruptedException {
+    StepLog.printStep("Comparing every parcel with the oracle");
+    var violations = new Violations();
+    var merged =
+        MergedLoad.mergeRecords(List.of(load.finishRun(measured)), Duration.ZERO, violations);
+    EventLogChecker.checkEvents(
+        Event.readLogs(List.of(cluster.getProcesses().getDirectory())), violations);
+    StepLog.printStep("Removing the cluster");
+    return BenchReport.createReport(merged, monitor.createRecord(), faults, violations.getSummary())
+        .put("preload_scans_per_second", preloadScansPerSecond);
+  }
+
+  private Usage measureUsage() {
+    return new Usage(
+        cluster.measureUsage(NodeRole.WORKER),
+        cluster.measureUsage(NodeRole.COORDINATOR),
+        cluster.measureUsage(NodeRole.KAFKA),
+        ResourceUsage.measureProcesses(List.of(ProcessHandle.current())));
+  }
+
+  private static ObjectNode addUsage(ObjectNode report, Usage start, Usage end) {
+    double workerCores = end.workers().getBusyCoresSince(start.workers());
+    return report
+        .put(
+            "scans_per_cpu_second",
+            Math.round(report.path("scans_per_second").asDouble() / workerCores))
+        .put("worker_cpu_cores", workerCores)
+        .put("worker_resident_bytes", end.workers().residentBytes())
+        .put("coordinator_cpu_cores", end.coordinators().getBusyCoresSince(start.coordinators()))
+        .put("kafka_cpu_cores", end.kafka().getBusyCoresSince(start.kafka()))
+        .put("generator_cpu_cores", end.generator().getBusyCoresSince(start.generator()));
+  }
+
+  @Override
+  public void close() {
+    monitor.close();
+  }
+}

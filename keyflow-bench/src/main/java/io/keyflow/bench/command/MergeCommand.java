@@ -1,0 +1,103 @@
+package io.keyflow.bench.command;
+
+import io.keyflow.bench.check.Event;
+import io.keyflow.bench.check.EventLogChecker;
+import io.keyflow.bench.check.Violations;
+import io.keyflow.bench.report.BenchReport;
+import io.keyflow.bench.report.ClusterRecord;
+import io.keyflow.bench.report.FaultRecord;
+import io.keyflow.bench.report.Interval;
+import io.keyflow.bench.report.MergedLoad;
+import io.keyflow.bench.report.RunRecord;
+import io.keyflow.cli.CommandException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code keyflow bench merge}. */
+@Command(
+    name = "merge",
+    description = "Merges and checks the records of all load processes of one run.")
+final class MergeCommand implements Callable<Integer> {
+  private static final String REPAIR_LABEL = "repair";
+
+  @Mixin private final ReportOptions reportOptions = new ReportOptions();
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "RECORD",
+      description = "The files that `bench load` wrote.")
+  private List<Path> recordFiles = new ArrayList<>();
+
+  @Option(
+      names = "--fault-at",
+      paramLabel = "EPOCH_MS=LABEL",
+      description =
+          "When a fault was injected. The label `repair` only ends the preceding fault's interval.")
+  private Map<Long, String> labelsByTime = new TreeMap<>();
+
+  @Option(
+      names = "--events",
+      paramLabel = "PATH",
+      description = "An event log, a data directory or a directory of those, to check P1 and P2.")
+  private List<Path> eventPaths = new ArrayList<>();
+
+  @Option(
+      names = "--clock-tolerance",
+      paramLabel = "DURATION",
+      description = "How far the load machines' clocks may differ. Default: 100ms.")
+  private Duration clockTolerance = Duration.ofMillis(100);
+
+  @Override
+  public Integer call() throws IOException {
+    List<RunRecord> records = recordFiles.stream().map(RunRecord::readFile).toList();
+    var violations = new Violations();
+    var load =
+        MergedLoad.mergeRecords(
+            records.stream().map(RunRecord::load).toList(), clockTolerance, violations);
+    ClusterRecord cluster =
+        records.stream()
+            .flatMap(record -> Stream.ofNullable(record.cluster()))
+            .findFirst()
+            .orElseThrow();
+    if (!eventPaths.isEmpty()) {
+      EventLogChecker.checkEvents(Event.readLogs(eventPaths), violations);
+    }
+    return reportOptions.publishReport(
+        BenchReport.createReport(
+            load, cluster, listFaults(load.measured()), violations.getSummary()));
+  }
+
+  private List<FaultRecord> listFaults(Interval measured) {
+    var sortedLabels = new TreeMap<>(labelsByTime);
+    List<FaultRecord> faults = new ArrayList<>();
+    sortedLabels.forEach(
+        (timeMillis, label) -> {
+          if (label.equals(REPAIR_LABEL)) {
+            return;
+          }
+          if (!measured.containsTime(timeMillis)) {
+            throw new CommandException(
+                "--fault-at %d is outside the measured time, epoch milliseconds %d..%d."
+                    .formatted(timeMillis, measured.startMillis(), measured.endMillis()));
+          }
+          long endMillis =
+              Math.min(
+                  measured.endMillis(),
+                  Objects.requireNonNullElse(sortedLabels.higherKey(timeMillis), Long.MAX_VALUE));
+          faults.add(new FaultRecord(label, List.of(), new Interval(timeMillis, endMillis)));
+        });
+    return faults;
+  }
+}

@@ -1,0 +1,84 @@
+package io.keyflow.bench.command;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.keyflow.bench.workload.Workload;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select a profile's workload and override its parts. */
+final class WorkloadOptions {
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description = "One of ${COMPLETION-CANDIDATES}. Default: smoke.")
+  Profile profile = Profile.SMOKE;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Determines all scans, queries and faults. Default: a new one.")
+  @Nullable Long seed;
+
+  @Option(
+      names = "--scans",
+      paramLabel = "FILE",
+      description = "JSON Lines of scans that supply the parcel IDs, strings and coordinates.")
+  private @Nullable String scanFile;
+
+  @Option(
+      names = "--parcels",
+      paramLabel = "N",
+      description = "Overrides the profile's parcel count.")
+  private @Nullable Integer parcelCount;
+
+  @Option(
+      names = "--scan-rate",
+      paramLabel = "N",
+      description = "Overrides the profile's scans per second.")
+  private @Nullable Integer scansPerSecond;
+
+  @Option(
+      names = "--query-rate",
+      paramLabel = "N",
+      description = "Overrides the profile's queries per second.")
+  private @Nullable Integer queriesPerSecond;
+
+  @Option(
+      names = "--clients",
+      paramLabel = "N",
+      description = "Overrides the profile's number of client instances.")
+  private @Nullable Integer clientCount;
+
+  @Option(
+      names = "--hot-key-scan-share",
+      paramLabel = "FRACTION",
+      description = "Sends this fraction of the scans to one parcel.")
+  private double hotKeyScanShare;
+
+  @Option(
+      names = "--hot-key-query-share",
+      paramLabel = "FRACTION",
+      description = "Sends this fraction of the queries to that parcel.")
+  private double hotKeyQueryShare;
+
+  @Option(
+      names = "--hot-partition-share",
+      paramLabel = "FRACTION",
+      description = "Writes this fraction of the scans to one partition.")
+  private double hotPartitionShare;
+
+  Workload createWorkload(int partitionCount) {
+    Profile.Load defaults = profile.load;
+    return new Workload(
+        requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000_000)),
+        requireNonNullElse(parcelCount, defaults.parcelCount()),
+        partitionCount,
+        requireNonNullElse(scansPerSecond, defaults.scansPerSecond()),
+        requireNonNullElse(queriesPerSecond, defaults.queriesPerSecond()),
+        requireNonNullElse(clientCount, defaults.clientCount()),
+        new Workload.Skew(hotKeyScanShare, hotKeyQueryShare, hotPartitionShare),
+        scanFile);
+  }
+}

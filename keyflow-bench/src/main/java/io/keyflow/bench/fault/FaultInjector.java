@@ -1,0 +1,128 @@
+package io.keyflow.bench.fault;
+
+import io.keyflow.bench.cluster.AdminView;
+import io.keyflow.bench.cluster.TestCluster;
+import io.keyflow.bench.load.LoadClock;
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Polling;
+import io.keyflow.cli.local.LocalNode;
+import io.keyflow.coordinator.status.ClusterStatus;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Injects one fault, which may involve several nodes, and remembers how to undo it. Targets are
+ * chosen from the status at construction, so that choosing them does not delay the fault. Confined
+ * to one thread.
+ */
+public final class FaultInjector {
+  private final TestCluster cluster;
+  private final RandomGenerator random;
+  private final ClusterStatus initialStatus;
+  private final List<String> unselectedWorkers;
+  private final List<String> affectedNodes = new ArrayList<>();
+  private final Deque<Runnable> undoActions = new ArrayDeque<>();
+
+  public FaultInjector(TestCluster cluster, RandomGenerator random) {
+    this.cluster = cluster;
+    this.random = random;
+    initialStatus = cluster.getAdmin().waitForLeader();
+    unselectedWorkers = new ArrayList<>(cluster.getOwnerNames());
+  }
+
+  /** Returns a random owner of key groups that this injector has not returned before. */
+  public String selectWorker() {
+    if (unselectedWorkers.isEmpty()) {
+      throw new CommandException(
+          "The fault needs more workers than the cluster has. Increase --workers.");
+    }
+    return unselectedWorkers.remove(random.nextInt(unselectedWorkers.size()));
+  }
+
+  public String getLeader() {
+    return initialStatus.leader();
+  }
+
+  public List<String> getAffectedNodes() {
+    return affectedNodes.stream().distinct().toList();
+  }
+
+  /** Silent loss: the process is stopped and never runs again. Undoing it starts a new one. */
+  public void loseNode(String node) {
+    cluster.getProcesses().sendSignal(node, "STOP");
+    addUndoAction(node, () -> cluster.restartNode(node));
+  }
+
+  public void killNode(String node) {
+    cluster.getProcesses().killNode(node);
+    addUndoAction(node, () -> cluster.restartNode(node));
+  }
+
+  /** Stops the process until the fault is undone. */
+  public void pauseNode(String node) {
+    cluster.getProcesses().sendSignal(node, "STOP");
+    addUndoAction(node, () -> cluster.getProcesses().sendSignal(node, "CONT"));
+  }
+
+  /** Stops the process, and returns once it runs again. */
+  public void pauseNode(String node, Duration duration) throws InterruptedException {
+    long endMillis = LoadClock.getMillis() + duration.toMillis();
+    pauseNode(node);
+    LoadClock.sleepUntil(endMillis);
+    undoActions.pop().run();
+  }
+
+  /** Sends SIGTERM. Undoing it waits for the process to exit by itself. */
+  public void terminateNode(String node) {
+    LocalNode terminated = cluster.getProcesses().getNode(node);
+    cluster.getProcesses().sendSignal(node, "TERM");
+    addUndoAction(
+        node,
+        () -> {
+          if (!Polling.waitUntil(
+              AdminView.WAIT_TIMEOUT, () -> terminated.findProcess().isEmpty())) {
+            throw new CommandException(
+                "%s did not exit within %d s of SIGTERM."
+                    .formatted(node, AdminView.WAIT_TIMEOUT.toSeconds()));
+          }
+          cluster.restartNode(node);
+        });
+  }
+
+  public void drainWorker(String worker) {
+    cluster.getProcesses().getAdminClient().postJson("/v1/workers/" + worker + "/drain", Map.of());
+    addUndoAction(worker, () -> cluster.restartNode(worker));
+  }
+
+  /** Lets the process run for a tenth of the time. */
+  public void slowNode(String node) {
+    addUndoAction(node, new ProcessThrottle(cluster.getProcesses(), node)::close);
+  }
+
+  /** Waits until the cluster has reacted to the fault so far by starting an attempt. */
+  public void waitForNewAttempt() {
+    cluster
+        .getAdmin()
+        .waitForStatus(
+            "an attempt after " + initialStatus.attempt(),
+            status -> status.attempt() > initialStatus.attempt());
+  }
+
+  /** Registers how to undo a change that the caller made to {@code node}. */
+  public void addUndoAction(String node, Runnable action) {
+    affectedNodes.add(node);
+    undoActions.push(action);
+  }
+
+  /** Undoes all changes in reverse order, without waiting for the cluster to recover. */
+  public void undoFault() {
+    while (!undoActions.isEmpty()) {
+      undoActions.pop().run();
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package io.keyflow.bench.load;
+
+import io.keyflow.cli.admin.ClusterAccess;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How a load process reaches Kafka and the cluster.
+ *
+ * @param kafkaProperties Kafka client properties, with at least {@code bootstrap.servers}
+ */
+public record LoadTarget(Map<String, String> kafkaProperties, String topic, ClusterAccess access) {
+  /** Returns the coordinators' RESP addresses, as HOST:PORT. */
+  List<String> getSeedAddresses() {
+    return access.coordinators().stream().map(Object::toString).toList();
+  }
+}

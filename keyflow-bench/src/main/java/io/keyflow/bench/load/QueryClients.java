@@ -1,0 +1,85 @@
+package io.keyflow.bench.load;
+
+import io.keyflow.bench.check.AnswerChecker;
+import io.keyflow.bench.check.LocationAnswer;
+import io.keyflow.client.ConnectionPool;
+import io.keyflow.client.KeyflowClient;
+import io.keyflow.client.StateView;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A load process's client instances. Each has its own location table and attempt tracking; they
+ * share I/O threads and connections. Thread-safe.
+ */
+final class QueryClients implements AutoCloseable {
+  /** The deadline of a query under load, retries included. */
+  static final Duration QUERY_TIMEOUT = Duration.ofSeconds(1);
+
+  /** A query's outcome. {@code answer} is null if it failed, timed out or violated a promise. */
+  record Outcome(
+      AnswerChecker.Request request, @Nullable LocationAnswer answer, long completedMicros) {}
+
+  private final LoadContext context;
+  private final ConnectionPool pool;
+  private final List<KeyflowClient> clients;
+  private final List<StateView<String>> locationViews;
+
+  QueryClients(LoadContext context) {
+    this.context = context;
+    var poolBuilder =
+        ConnectionPool.builder()
+            .threadCount(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3));
+    context.target().access().readToken().ifPresent(poolBuilder::token);
+    context.target().access().caFile().ifPresent(poolBuilder::trustedCertificates);
+    pool = poolBuilder.build();
+    String seeds = String.join(",", context.target().getSeedAddresses());
+    int clientCount =
+        Math.ceilDiv(context.workload().clientCount(), context.oracle().getShard().count());
+    clients =
+        Stream.generate(() -> KeyflowClient.builder(seeds).connectionPool(pool).build())
+            .limit(clientCount)
+            .toList();
+    locationViews = clients.stream().map(client -> client.getRawView("location")).toList();
+  }
+
+  /**
+   * Queries a parcel through client {@code clientIndex} modulo their count, and checks the answer.
+   */
+  CompletableFuture<Outcome> queryLocation(long clientIndex, int parcelIndex) {
+    AnswerChecker.Request request =
+        context.checker().beginRequest(parcelIndex, LoadClock.getMillis());
+    return locationViews
+        .get(Math.floorMod(clientIndex, clients.size()))
+        .getAsync(context.oracle().getModel().getParcelId(parcelIndex), QUERY_TIMEOUT)
+        .handle(
+            (reply, _) -> {
+              long nowMicros = LoadClock.getMicros();
+              return new Outcome(
+                  request,
+                  reply == null
+                      ? null
+                      : context
+                          .checker()
+                          .checkReply(request, reply.getEnvelope(), null, nowMicros / 1000),
+                  nowMicros);
+            });
+  }
+
+  StateView<String> getView(int clientIndex, String name) {
+    return clients.get(clientIndex % clients.size()).getRawView(name);
+  }
+
+  long getCoordinatorLookupCount() {
+    return clients.stream().mapToLong(KeyflowClient::getCoordinatorLookupCount).sum();
+  }
+
+  @Override
+  public void close() {
+    clients.forEach(KeyflowClient::close);
+    pool.close();
+  }
+}

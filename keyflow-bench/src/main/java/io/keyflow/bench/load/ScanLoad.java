@@ -1,0 +1,82 @@
+package io.keyflow.bench.load;
+
+import static io.keyflow.bench.report.RecoveryAnalysis.MAX_GOOD_STALENESS_MILLIS;
+
+import io.keyflow.bench.report.Counter;
+import io.keyflow.bench.workload.ParcelSampler;
+import io.keyflow.bench.workload.Shard;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * Produces one shard's scans on an open-loop schedule. Every instance steps through the same seeded
+ * sequence at the total rate and skips the parcels of other shards, so together they produce that
+ * sequence whatever their number. State is confined to the instance's thread.
+ */
+final class ScanLoad implements AutoCloseable {
+  /** One thread sustains about twice this rate. */
+  static final int SCANS_PER_SECOND_PER_THREAD = 500_000;
+
+  private static final long MIN_SLEEP_MICROS = 500;
+
+  private record SentScan(int parcelIndex, int scanCount, long dueMillis) {}
+
+  private final LoadContext context;
+  private final Shard shard;
+  private final FreshnessProbe freshnessProbe;
+  private final ParcelSampler sampler;
+  private final ScanProducer producer;
+  private final Queue<SentScan> scansNotYetDue = new ArrayDeque<>();
+  private final OpenLoopThread thread;
+  private long sentCount;
+
+  ScanLoad(LoadContext context, Shard shard, int streamIndex, FreshnessProbe freshnessProbe) {
+    this.context = context;
+    this.shard = shard;
+    this.freshnessProbe = freshnessProbe;
+    sampler = ParcelSampler.createForScans(context.workload(), streamIndex);
+    producer = new ScanProducer(context, ScanProducer.Mode.LIVE);
+    thread =
+        new OpenLoopThread(
+            "scans-" + shard.index(),
+            context.workload().scansPerSecond(),
+            MIN_SLEEP_MICROS,
+            this::sendScan);
+  }
+
+  private void sendScan(long scheduledMicros) {
+    int parcelIndex = sampler.sampleParcelIndex();
+    if (!shard.containsParcel(parcelIndex)) {
+      return;
+    }
+    long nowMicros = LoadClock.getMicros();
+    long nowMillis = nowMicros / 1000;
+    long scheduledMillis = scheduledMicros / 1000;
+    int scanCount = producer.sendScan(parcelIndex);
+    context.timeline().recordValue(Counter.SCANS, scheduledMillis, 1);
+    if (nowMillis - scheduledMillis > Counter.MAX_SEND_DELAY_MILLIS) {
+      context.timeline().recordValue(Counter.LATE_SCANS, scheduledMillis, 1);
+    }
+    if (++sentCount % freshnessProbe.getScansPerProbe() == 0) {
+      freshnessProbe.startProbe(parcelIndex, scanCount, nowMicros);
+    }
+    scansNotYetDue.add(new SentScan(parcelIndex, scanCount, nowMillis + MAX_GOOD_STALENESS_MILLIS));
+    while (scansNotYetDue.element().dueMillis() <= nowMillis) {
+      SentScan scan = scansNotYetDue.remove();
+      context.oracle().setDueCount(scan.parcelIndex(), scan.scanCount());
+    }
+  }
+
+  /** Stops the schedule and waits until Kafka has acknowledged every scan. */
+  void finishScans() {
+    thread.close();
+    producer.flushScans();
+  }
+
+  @Override
+  public void close() {
+    try (producer) {
+      thread.close();
+    }
+  }
+}

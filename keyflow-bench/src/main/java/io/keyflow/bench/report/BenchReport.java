@@ -1,0 +1,235 @@
+package io.keyflow.bench.report;
+
+import io.keyflow.bench.Json;
+import io.keyflow.bench.check.Violations;
+import io.keyflow.bench.report.Timeline.Distribution;
+import io.keyflow.coordinator.status.CheckpointStatus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.HdrHistogram.Histogram;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Computes the JSON result of a benchmark. docs/benchmarking.md defines each field. */
+public final class BenchReport {
+  private static final double MAX_LATE_SHARE = 0.01;
+
+  /** An attempt's origin is a heartbeat, which can precede the fault by this long. */
+  private static final long MAX_ORIGIN_LEAD_MILLIS = 1000;
+
+  private final ObjectNode json = Json.MAPPER.createObjectNode();
+  private final List<String> invalidReasons = new ArrayList<>();
+  private final MergedLoad load;
+  private final Timeline timeline;
+  private final ClusterRecord cluster;
+  private final RecoveryAnalysis analysis;
+
+  private BenchReport(MergedLoad load, ClusterRecord cluster) {
+    this.load = load;
+    this.timeline = load.timeline();
+    this.cluster = cluster;
+    int workerCount =
+        cluster.samples().stream().mapToInt(ClusterRecord.Sample::workerCount).max().orElse(1);
+    analysis = new RecoveryAnalysis(timeline, workerCount);
+    json.put("seed", load.workload().seed()).put("worker_count", workerCount);
+    json.set("workload", Json.MAPPER.valueToTree(load.workload()));
+  }
+
+  /** Steady-state figures cover the measured time before the first of {@code faults}. */
+  public static ObjectNode createReport(
+      MergedLoad load,
+      ClusterRecord cluster,
+      List<FaultRecord> faults,
+      Violations.Summary violations) {
+    var report = new BenchReport(load, cluster);
+    Interval steady =
+        faults.isEmpty()
+            ? load.measured()
+            : new Interval(
+                load.measured().startMillis(),
+                faults.getFirst().interval().startMillis() - Timeline.SLOT_MILLIS);
+    report.addSteadyState(steady.alignToSeconds());
+    report.addCheckpoints(steady);
+    report.addFaults(faults);
+    report.addVerdict(violations);
+    return report.json;
+  }
+
+  private void addSteadyState(Interval steady) {
+    double seconds = Math.max(1, steady.toSeconds());
+    json.put("steady_start_ms", steady.startMillis()).put("steady_seconds", steady.toSeconds());
+    json.put("scans_per_second", Math.round(timeline.getValue(Counter.SCANS, steady) / seconds));
+    json.putNull("scans_per_cpu_second");
+    json.put(
+        "queries_per_second", Math.round(timeline.getValue(Counter.QUERIES, steady) / seconds));
+    addPercentiles("query", timeline.getHistogram(Distribution.QUERY_LATENCY, steady));
+    addPercentiles("freshness", timeline.getHistogram(Distribution.FRESHNESS, steady));
+    json.put("not_good_second_count", analysis.countNotGoodSeconds(steady));
+    json.put("state_bytes", getMaxSample(steady, ClusterRecord.Sample::stateBytes));
+    addCounts(json, steady);
+    checkSchedule("in the steady state", steady);
+  }
+
+  private void addPercentiles(String prefix, Histogram micros) {
+    addPercentile(prefix + "_p50_ms", micros, 50);
+    addPercentile(prefix + "_p99_ms", micros, 99);
+    addPercentile(prefix + "_p999_ms", micros, 99.9);
+    addPercentile(prefix + "_max_ms", micros, 100);
+  }
+
+  private void addPercentile(String name, Histogram micros, double percentile) {
+    json.put(
+        name,
+        micros.getTotalCount() == 0
+            ? null
+            : (Double) (micros.getValueAtPercentile(percentile) / 1e3));
+  }
+
+  private void addCheckpoints(Interval steady) {
+    List<CheckpointStatus> completed =
+        selectCheckpoints(CheckpointStatus.Outcome.COMPLETED, steady);
+    json.put("checkpoint_count", completed.size());
+    json.putNull("checkpoint_bytes");
+    if (!completed.isEmpty()) {
+      long[] durations =
+          completed.stream().mapToLong(CheckpointStatus::durationMs).sorted().toArray();
+      json.put(
+          "checkpoint_bytes",
+          completed.stream().mapToLong(CheckpointStatus::sizeBytes).sum() / completed.size());
+      json.put("checkpoint_p50_ms", getMedian(durations));
+      json.put("checkpoint_p99_ms", durations[Math.ceilDiv(durations.length * 99, 100) - 1]);
+    }
+    long[] completionTimes =
+        selectCheckpoints(CheckpointStatus.Outcome.COMPLETED, load.measured()).stream()
+            .mapToLong(checkpoint -> checkpoint.triggerTimeMs() + checkpoint.durationMs())
+            .toArray();
+    IntStream.range(1, completionTimes.length)
+        .mapToLong(index -> completionTimes[index] - completionTimes[index - 1])
+        .max()
+        .ifPresent(gap -> json.put("max_checkpoint_gap_seconds", gap / 1e3));
+  }
+
+  private void addFaults(List<FaultRecord> faults) {
+    json.putNull("recovery_seconds");
+    json.putNull("max_recovery_seconds");
+    ArrayNode entries = json.putArray("faults");
+    long[] recoveryMillis =
+        faults.stream()
+            .flatMapToLong(fault -> addFault(entries.addObject(), fault).stream())
+            .sorted()
+            .toArray();
+    if (!faults.isEmpty() && recoveryMillis.length == faults.size()) {
+      json.put("recovery_seconds", getMedian(recoveryMillis) / 1e3);
+      json.put("max_recovery_seconds", recoveryMillis[recoveryMillis.length - 1] / 1e3);
+    }
+  }
+
+  private OptionalLong addFault(ObjectNode entry, FaultRecord fault) {
+    Interval interval = fault.interval();
+    entry
+        .put("kind", fault.kind())
+        .put("time_ms", interval.startMillis())
+        .putNull("recovery_seconds");
+    entry.set("nodes", Json.MAPPER.valueToTree(fault.nodes()));
+    OptionalLong recoveryMillis = analysis.findRecoveryMillis(interval);
+    recoveryMillis.ifPresentOrElse(
+        millis -> entry.put("recovery_seconds", millis / 1e3),
+        () ->
+            invalidReasons.add(
+                "No 10 consecutive good seconds within %.0f s of %s"
+                    .formatted(interval.toSeconds(), fault.kind())));
+    entry.put("refusal_ms", analysis.getRefusalMillis(interval));
+    addCounts(entry, interval);
+    var origins =
+        new Interval(
+            interval.startMillis() - MAX_ORIGIN_LEAD_MILLIS,
+            interval.endMillis() - MAX_ORIGIN_LEAD_MILLIS);
+    entry.set(
+        "timelines",
+        Json.MAPPER.valueToTree(
+            cluster.recoveries().stream()
+                .filter(recovery -> origins.containsTime(recovery.originTimeMs()))
+                .toList()));
+    checkSchedule("after " + fault.kind(), interval);
+    return recoveryMillis;
+  }
+
+  private void addCounts(ObjectNode target, Interval interval) {
+    long queryCount = timeline.getValue(Counter.QUERIES, interval);
+    target.put("query_count", queryCount);
+    target.put(
+        "not_good_query_count", queryCount - timeline.getValue(Counter.GOOD_QUERIES, interval));
+    target.put("unanswered_query_count", timeline.getValue(Counter.UNANSWERED_QUERIES, interval));
+    target.put("stale_query_count", timeline.getValue(Counter.STALE_QUERIES, interval));
+    target.put("direct_answer_count", timeline.getValue(Counter.DIRECT_ANSWERS, interval));
+    target.put("direct_refusal_count", timeline.getValue(Counter.DIRECT_REFUSALS, interval));
+    target.put(
+        "coordinator_lookup_count", timeline.getValue(Counter.COORDINATOR_LOOKUPS, interval));
+    target.put(
+        "new_attempt_count",
+        load.attemptSpans().stream()
+            .skip(1)
+            .filter(span -> interval.containsTime(span.firstReceivedMillis()))
+            .count());
+    target.put(
+        "aborted_checkpoint_count",
+        selectCheckpoints(CheckpointStatus.Outcome.ABORTED, interval).size());
+    target.put(
+        "max_buffered_bytes", getMaxSample(interval, ClusterRecord.Sample::maxBufferedBytes));
+  }
+
+  private void checkSchedule(String period, Interval interval) {
+    checkLateShare(
+        "scans " + period,
+        timeline.getValue(Counter.LATE_SCANS, interval),
+        timeline.getValue(Counter.SCANS, interval));
+    checkLateShare(
+        "queries " + period,
+        timeline.getValue(Counter.LATE_QUERIES, interval),
+        timeline.getValue(Counter.QUERIES, interval));
+  }
+
+  private void checkLateShare(String subject, long lateCount, long totalCount) {
+    if (lateCount > MAX_LATE_SHARE * totalCount) {
+      invalidReasons.add(
+          "The generator sent %d of %d %s more than %d ms late"
+              .formatted(lateCount, totalCount, subject, Counter.MAX_SEND_DELAY_MILLIS));
+    }
+  }
+
+  private void addVerdict(Violations.Summary violations) {
+    json.setAll(Json.MAPPER.<ObjectNode>valueToTree(load.totals()));
+    json.put("violation_count", violations.countAll());
+    json.set("violations", Json.MAPPER.valueToTree(violations.examples()));
+    if (violations.countAll() > 0) {
+      invalidReasons.add("Promises were violated: " + violations.counts());
+    }
+    json.put("valid", invalidReasons.isEmpty());
+    json.set("invalid_reasons", Json.MAPPER.valueToTree(invalidReasons));
+  }
+
+  private List<CheckpointStatus> selectCheckpoints(
+      CheckpointStatus.Outcome outcome, Interval interval) {
+    return cluster.checkpoints().stream()
+        .filter(
+            checkpoint ->
+                checkpoint.status() == outcome && interval.containsTime(checkpoint.triggerTimeMs()))
+        .toList();
+  }
+
+  private long getMaxSample(Interval interval, ToLongFunction<ClusterRecord.Sample> field) {
+    return cluster.samples().stream()
+        .filter(sample -> interval.containsTime(sample.timeMillis()))
+        .mapToLong(field)
+        .max()
+        .orElse(0);
+  }
+
+  private static long getMedian(long[] sortedValues) {
+    return (sortedValues[(sortedValues.length - 1) / 2] + sortedValues[sortedValues.length / 2])
+        / 2;
+  }
+}

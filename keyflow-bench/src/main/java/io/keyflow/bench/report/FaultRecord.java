@@ -1,0 +1,10 @@
+package io.keyflow.bench.report;
+
+import java.util.List;
+
+/**
+ * One injected fault.
+ *
+ * @param interval from the injection until the next intervention or the end of the run
+ */
+public record FaultRecord(String kind, List<String> nodes, Interval interval) {}

@@ -1,0 +1,102 @@
+package io.keyflow.bench.report;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Formats the main fields of a {@link BenchReport} as a few lines, under their JSON names. */
+public final class ReportSummary {
+  private ReportSummary() {}
+
+  public static String formatReport(JsonNode report) {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        formatFields(
+            report,
+            "profile",
+            "seed",
+            "worker_count",
+            "worker_core_count",
+            "steady_seconds",
+            "preload_scans_per_second"));
+    lines.add(
+        formatFields(
+            report,
+            "scans_per_second",
+            "scans_per_cpu_second",
+            "worker_cpu_cores",
+            "worker_resident_bytes",
+            "state_bytes",
+            "kafka_cpu_cores",
+            "generator_cpu_cores"));
+    lines.add(
+        formatFields(
+            report,
+            "queries_per_second",
+            "query_p50_ms",
+            "query_p99_ms",
+            "query_p999_ms",
+            "query_max_ms",
+            "freshness_p50_ms",
+            "freshness_p99_ms"));
+    lines.add(
+        formatFields(
+            report,
+            "checkpoint_count",
+            "checkpoint_bytes",
+            "checkpoint_p99_ms",
+            "max_checkpoint_gap_seconds",
+            "not_good_query_count",
+            "new_attempt_count"));
+    for (JsonNode fault : report.path("faults")) {
+      lines.add(
+          fault.path("kind").asString()
+              + ": "
+              + formatFields(
+                  fault,
+                  "recovery_seconds",
+                  "refusal_ms",
+                  "stale_query_count",
+                  "new_attempt_count",
+                  "coordinator_lookup_count",
+                  "max_buffered_bytes"));
+      for (JsonNode timeline : fault.path("timelines")) {
+        lines.add(
+            "  "
+                + formatFields(
+                    timeline,
+                    "attempt",
+                    "detection_ms",
+                    "prefetch_ms",
+                    "commit_ms",
+                    "rollback_ms",
+                    "restore_ms",
+                    "seek_ms",
+                    "replay_ms",
+                    "activation_ms",
+                    "serving_ms"));
+      }
+    }
+    report.path("violations").forEach(violation -> lines.add("VIOLATION " + violation.asString()));
+    report.path("invalid_reasons").forEach(reason -> lines.add("INVALID: " + reason.asString()));
+    lines.add(
+        formatFields(
+            report,
+            "recovery_seconds",
+            "max_recovery_seconds",
+            "verified_parcel_count",
+            "violation_count",
+            "valid"));
+    return String.join("\n", lines);
+  }
+
+  private static String formatFields(JsonNode node, String... names) {
+    return Stream.of(names)
+        .filter(node::hasNonNull)
+        .map(name -> name + "=" + node.path(name).asString())
+        .collect(joining(" "));
+  }
+}
