@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.cli.admin.CheckpointsCommand;
 import io.keyflow.cli.admin.DrainCommand;
 import io.keyflow.cli.admin.StatusCommand;
+import io.keyflow.cli.data.GetCommand;
 import io.keyflow.cli.data.ProduceCommand;
 import io.keyflow.cli.init.InitCommand;
 import io.keyflow.cli.local.LocalCommand;
+import io.keyflow.cli.node.CoordinatorCommand;
+import io.keyflow.cli.node.WorkerCommand;
 import io.keyflow.cli.savepoint.InspectCommand;
 import io.keyflow.cli.savepoint.RestoreCommand;
 import io.keyflow.cli.savepoint.ResumeCommand;
@@ -36,6 +39,9 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       LocalCommand.class,
       InitCommand.class,
+      CoordinatorCommand.class,
+      WorkerCommand.class,
+      GetCommand.class,
       ProduceCommand.class,
       StatusCommand.class,
       CheckpointsCommand.class,

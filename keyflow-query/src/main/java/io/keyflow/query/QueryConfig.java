@@ -6,6 +6,7 @@ import io.keyflow.protocol.config.ByteSize;
 import io.keyflow.protocol.config.Setting;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The {@code query} section. */
 public record QueryConfig(
@@ -70,6 +71,18 @@ public record QueryConfig(
     }
     corsOrigins = List.copyOf(corsOrigins);
     allowedHosts = List.copyOf(allowedHosts);
+  }
+
+  /** Returns a copy that also lets pages from {@code origins} read. */
+  public QueryConfig addCorsOrigins(List<String> origins) {
+    return new QueryConfig(
+        threadCount,
+        maxConnections,
+        maxBufferedSize,
+        maxQueueDelay,
+        requestTimeout,
+        Stream.concat(corsOrigins.stream(), origins.stream()).toList(),
+        allowedHosts);
   }
 
   int getEffectiveThreadCount() {

@@ -1,5 +1,8 @@
 package io.keyflow.cli.admin;
 
+import static java.util.stream.Collectors.joining;
+
+import io.keyflow.client.KeyflowClient;
 import io.keyflow.protocol.security.TokenFile;
 import io.keyflow.protocol.transport.NodeAddress;
 import java.nio.file.Path;
@@ -11,6 +14,15 @@ import java.util.Optional;
  */
 public record ClusterAccess(
     List<NodeAddress> coordinators, Optional<Path> caFile, Optional<Path> tokenFile) {
+  public KeyflowClient createClient() {
+    var builder =
+        KeyflowClient.builder(
+            coordinators.stream().map(NodeAddress::toString).collect(joining(",")));
+    caFile.ifPresent(builder::trustedCertificates);
+    readToken().ifPresent(builder::token);
+    return builder.build();
+  }
+
   public String getHttpScheme() {
     return caFile.isPresent() ? "https" : "http";
   }

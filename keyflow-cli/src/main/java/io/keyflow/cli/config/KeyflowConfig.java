@@ -9,6 +9,7 @@ import io.keyflow.protocol.config.SecurityConfig;
 import io.keyflow.protocol.config.Setting;
 import io.keyflow.protocol.config.Settings;
 import io.keyflow.query.QueryConfig;
+import io.keyflow.worker.WorkerConfig;
 import io.keyflow.worker.shuffle.ShuffleConfig;
 import io.keyflow.worker.task.SourceConfig;
 import java.util.Map;
@@ -22,7 +23,9 @@ public record KeyflowConfig(
     JobConfig job,
     @Setting(description = "Connector URI by source name. Default: `kafka:NAME`.")
         Map<String, String> sources,
-    @Setting(description = "Connector URI by sink name. Default: `kafka:NAME`.")
+    @Setting(
+            description =
+                "Connector URI by sink name. Default: `kafka:NAME`. `sinks.rejected-records` adds a dead-letter topic.")
         Map<String, String> sinks,
     @Setting(
             description =
@@ -33,6 +36,7 @@ public record KeyflowConfig(
     CheckpointConfig checkpoint,
     LeaseConfig lease,
     RecoveryConfig recovery,
+    WorkerConfig worker,
     SourceConfig source,
     ShuffleConfig shuffle,
     QueryConfig query) {

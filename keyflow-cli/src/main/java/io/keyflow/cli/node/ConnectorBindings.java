@@ -3,6 +3,7 @@ package io.keyflow.cli.node;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.SinkNode;
 import io.keyflow.api.graph.SourceNode;
+import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.cli.config.KeyflowConfig;
 import io.keyflow.protocol.config.ConfigException;
 import java.util.LinkedHashMap;
@@ -12,24 +13,34 @@ import java.util.stream.Stream;
 
 /** The connector URI of each source and sink for which the job supplies no connector. */
 public record ConnectorBindings(Map<String, String> sourceUris, Map<String, String> sinkUris) {
+  /** The optional entry of the {@code sinks} section that receives rejected records. */
+  static final String DEAD_LETTER_KEY = "rejected-records";
+
   private static final String KAFKA_PREFIX = "kafka:";
 
   public static ConnectorBindings resolve(KeyflowConfig config, JobGraph graph) {
-    return new ConnectorBindings(
-        resolveUris(
-            "sources",
-            config.sources(),
-            graph.sources().stream()
-                .filter(source -> source.connector() == null)
-                .map(SourceNode::name)
-                .toList()),
-        resolveUris(
-            "sinks",
-            config.sinks(),
-            graph.sinks().stream()
-                .filter(sink -> sink.connector() == null)
-                .map(SinkNode::name)
-                .toList()));
+    var configuredSinks = new LinkedHashMap<>(config.sinks());
+    String deadLetterUri = configuredSinks.remove(DEAD_LETTER_KEY);
+    var bindings =
+        new ConnectorBindings(
+            resolveUris(
+                "sources",
+                config.sources(),
+                graph.sources().stream()
+                    .filter(source -> source.connector() == null)
+                    .map(SourceNode::name)
+                    .toList()),
+            resolveUris(
+                "sinks",
+                configuredSinks,
+                graph.sinks().stream()
+                    .filter(sink -> sink.connector() == null)
+                    .map(SinkNode::name)
+                    .toList()));
+    if (deadLetterUri != null) {
+      bindings.sinkUris.put(OutputRecords.REJECTED_SINK, deadLetterUri);
+    }
+    return bindings;
   }
 
   /** Returns the Kafka topics of the sources, then those of the sinks. */

@@ -1,0 +1,47 @@
+package io.keyflow.cli.data;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.TerminalText;
+import io.keyflow.cli.admin.ClusterOptions;
+import io.keyflow.client.KeyflowClient;
+import io.keyflow.client.KeyflowException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code keyflow get}. */
+@Command(
+    name = "get",
+    description = "Reads keys from their owners and prints one JSON envelope per line.")
+public final class GetCommand implements Runnable {
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Parameters(arity = "1..*", paramLabel = "KEY")
+  private List<String> keys = new ArrayList<>();
+
+  @Option(names = "--view", paramLabel = "NAME", description = "Default: the job's first view.")
+  private String view = "";
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "How long to retry. Default: 15s.")
+  private Duration timeout = Duration.ofSeconds(15);
+
+  @Override
+  public void run() {
+    try (KeyflowClient client = clusterOptions.resolveAccess().createClient()) {
+      for (var answer : client.getRawView(view).getAll(keys, timeout)) {
+        System.out.println(TerminalText.escapeControls(new String(answer.getEnvelope(), UTF_8)));
+      }
+    } catch (KeyflowException | IllegalArgumentException e) {
+      throw new CommandException(String.valueOf(e.getMessage()), e);
+    }
+  }
+}
