@@ -10,9 +10,12 @@ import io.keyflow.coordinator.admin.RegistryBackend;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
+import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.operation.LeaderService;
 import io.keyflow.coordinator.output.OutputPublisher;
 import io.keyflow.coordinator.output.RejectedRecordReader;
 import io.keyflow.coordinator.raft.RatisLog;
+import io.keyflow.coordinator.savepoint.InitialRestore;
 import io.keyflow.coordinator.savepoint.RestoreProcedure;
 import io.keyflow.coordinator.savepoint.SavepointProcedure;
 import io.keyflow.protocol.process.FatalErrors;
@@ -68,6 +71,10 @@ public final class CoordinatorNode implements Closeable {
       throws IOException {
     NodeSecurity security = NodeSecurity.load(config.security());
     CoordinatorConfig coordinatorConfig = config.createCoordinatorConfig();
+    Function<CoordinatorOperations, RestoreProcedure> restoreFactory =
+        operations ->
+            new RestoreProcedure(
+                operations, deployment, sinks, storeFactory, environment.getEventLog());
     var node = new CoordinatorNode(config, environment);
     try {
       var coordinator =
@@ -77,15 +84,14 @@ public final class CoordinatorNode implements Closeable {
               deployment,
               node.stateMachine,
               node.log,
-              OutputPublisher.createFactory(environment, deployment.store(), sinks));
+              node.createLeaderServices(deployment.store(), sinks, restoreFactory));
       coordinator.start();
       node.log.setLeadershipListener(coordinator);
       var adminApi =
           new AdminApi(
               coordinator,
               new SavepointProcedure(coordinator, deployment.store(), storeFactory, environment),
-              new RestoreProcedure(
-                  coordinator, deployment, sinks, storeFactory, environment.getEventLog()),
+              restoreFactory.apply(coordinator),
               new BackgroundOperations(environment.getBlockingExecutor()),
               new RejectedRecordReader(deployment.store(), environment.getBlockingExecutor()));
       var locator = new LeaderLocator(node.log, config.cluster(), config.getMemberIndex());
@@ -106,6 +112,25 @@ public final class CoordinatorNode implements Closeable {
     try (var _ = queryServer) {
       log.close();
     }
+  }
+
+  private LeaderService.Factory createLeaderServices(
+      CheckpointStore store,
+      Map<String, Sink> sinks,
+      Function<CoordinatorOperations, RestoreProcedure> restoreFactory) {
+    LeaderService.Factory publishers = OutputPublisher.createFactory(environment, store, sinks);
+    String savepointUri = config.checkpoint().initialSavepoint();
+    if (savepointUri.isEmpty()) {
+      return publishers;
+    }
+    return (operations, executor) ->
+        new InitialRestore(
+            publishers.createService(operations, executor),
+            savepointUri,
+            restoreFactory.apply(operations),
+            store,
+            environment,
+            executor);
   }
 
   private void startQueryServer(

@@ -6,7 +6,6 @@ import io.keyflow.protocol.runtime.Failures;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.UUID;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,10 +95,10 @@ public final class BackgroundOperations {
     try {
       return new Operation(State.SUCCEEDED, progress, procedure.runProcedure(progress), null);
     } catch (IOException | InterruptedException | RuntimeException e) {
-      Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
-      LOG.warn("An operation failed while {}", progress.getPhase(), cause);
 
-      return new Operation(State.FAILED, progress, null, Failures.describeFailure(cause));
+      LOG.warn("An operation failed while {}", progress.getPhase(), e);
+
+      return new Operation(State.FAILED, progress, null, Failures.describeFailure(e));
     }
   }
 }

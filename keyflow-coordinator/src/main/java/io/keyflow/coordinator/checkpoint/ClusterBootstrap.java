@@ -65,6 +65,7 @@ public final class ClusterBootstrap implements LeaderComponent {
     } else if (!isStoreEmpty) {
       checkStore(metadata.getClusterId());
     } else if (metadata.getLastCheckpointId() == 0
+        && context.getConfig().checkpoint().initialSavepoint().isEmpty()
         && discoveries.stream()
             .allMatch(discovery -> discovery.getDiscoveredSplits().isPresent())) {
       writeInitialManifest(metadata);

@@ -19,7 +19,11 @@ public record CheckpointConfig(
         Duration timeout,
     @Setting(defaultValue = "3", description = "Completed checkpoints to keep.") int retainedCount,
     @Setting(defaultValue = "5s", description = "Time between checks for new source partitions.")
-        Duration splitDiscoveryInterval) {
+        Duration splitDiscoveryInterval,
+    @Setting(
+            description =
+                "URI of the savepoint that a new cluster starts from. Ignored once the cluster has a checkpoint.")
+        String initialSavepoint) {
   public CheckpointConfig {
     checkSetting(interval.isPositive(), "checkpoint.interval", interval, "a positive duration");
     checkSetting(timeout.isPositive(), "checkpoint.timeout", timeout, "a positive duration");
