@@ -4,6 +4,8 @@ import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.StateSnapshot;
 import io.keyflow.state.StateStatistics;
+import java.util.ArrayList;
+import java.util.function.Consumer;
 
 /**
  * One stage's user function and state for the key groups of one keyed task. {@link
@@ -47,8 +49,8 @@ public interface KeyedOperator extends AutoCloseable {
   long getNextProcessingTimerMillis();
 
   /**
-   * Does about a millisecond at most of expiry, compaction and pre-faulting. Call it once in every
-   * duty cycle, also under load.
+   * Does a few milliseconds at most of snapshot encoding, expiry, compaction and pre-faulting. Call
+   * it once in every duty cycle, also under load.
    *
    * @return true if more work remains, so that the task should call again before it parks
    */
@@ -59,8 +61,25 @@ public interface KeyedOperator extends AutoCloseable {
    * checkpoint between the two IDs is aborted for good, so an abort needs no call of its own.
    *
    * @param baseCheckpointId the completed checkpoint to which the deltas are relative (K3)
+   * @param receiver gets the snapshot exactly once, on the task's thread: from {@link
+   *     #runMaintenance}, which encodes it in steps, or from an earlier call that needs it finished
    */
-  StateSnapshot snapshot(long checkpointId, long baseCheckpointId, SnapshotMode mode);
+  void startSnapshot(
+      long checkpointId,
+      long baseCheckpointId,
+      SnapshotMode mode,
+      Consumer<StateSnapshot> receiver);
+
+  /** Encodes the rest of the snapshot in progress, if any, and passes it to its receiver. */
+  void finishSnapshot();
+
+  /** Starts and finishes a snapshot, for a caller that has no events waiting. */
+  default StateSnapshot snapshot(long checkpointId, long baseCheckpointId, SnapshotMode mode) {
+    var received = new ArrayList<StateSnapshot>();
+    startSnapshot(checkpointId, baseCheckpointId, mode, received::add);
+    finishSnapshot();
+    return received.getFirst();
+  }
 
   /** Frees what a rollback to before {@code checkpointId} would need. Ignores an unknown ID. */
   void commit(long checkpointId);

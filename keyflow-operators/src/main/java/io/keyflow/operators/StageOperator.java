@@ -10,6 +10,7 @@ import io.keyflow.state.StateSnapshot;
 import io.keyflow.state.StateStatistics;
 import io.keyflow.state.store.KeyedStore;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,8 +92,17 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
-  public StateSnapshot snapshot(long checkpointId, long baseCheckpointId, SnapshotMode mode) {
-    return store.takeSnapshot(checkpointId, baseCheckpointId, mode);
+  public void startSnapshot(
+      long checkpointId,
+      long baseCheckpointId,
+      SnapshotMode mode,
+      Consumer<StateSnapshot> receiver) {
+    store.startSnapshot(checkpointId, baseCheckpointId, mode, receiver);
+  }
+
+  @Override
+  public void finishSnapshot() {
+    store.finishSnapshot();
   }
 
   @Override

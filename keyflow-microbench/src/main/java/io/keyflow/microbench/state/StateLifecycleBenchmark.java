@@ -73,8 +73,12 @@ public final class StateLifecycleBenchmark {
 
   private String runCheckpoint(SnapshotMode mode) {
     long startNanos = System.nanoTime();
-    try (StateSnapshot snapshot = operator.snapshot(checkpointId + 1, checkpointId, mode)) {
-      double barrierMillis = getMillisSince(startNanos);
+    var received = new ArrayList<StateSnapshot>();
+    operator.startSnapshot(checkpointId + 1, checkpointId, mode, received::add);
+    double barrierMillis = getMillisSince(startNanos);
+    operator.finishSnapshot();
+    double encodeMillis = getMillisSince(startNanos);
+    try (StateSnapshot snapshot = received.getFirst()) {
       operator.commit(++checkpointId);
       long baseBytes = 0;
       long totalBytes = 0;
@@ -94,9 +98,10 @@ public final class StateLifecycleBenchmark {
         totalBytes += block.getSizeBytes();
         compressedBytes += chain.getLast().compressed.length;
       }
-      return "barrier %.0f ms, with LZ4 %.0f ms, %.1f MB (bases %.1f, LZ4 %.1f)"
+      return "barrier %.0f ms, encoded %.0f ms, with LZ4 %.0f ms, %.1f MB (bases %.1f, LZ4 %.1f)"
           .formatted(
               barrierMillis,
+              encodeMillis,
               getMillisSince(startNanos),
               totalBytes / 1e6,
               baseBytes / 1e6,

@@ -57,7 +57,7 @@ public final class ChangeTracker {
     if (change.getKey().getKind() == Entry.ROOT
         && Entry.getVersion(entry) >= group.getVersionFloor()) {
       if (undoLog.isRecording()) {
-        RecordWriter.writeVersionFloor(undoLog.beginRecord(group), group);
+        RecordWriter.writeVersionFloor(undoLog.beginRecord(group), group.getVersionFloor());
         undoLog.endRecord();
       }
       group.setVersionFloor(Entry.getVersion(entry) + 1);
@@ -82,8 +82,12 @@ public final class ChangeTracker {
   }
 
   private void trackUpdate(KeyGroup group, long entry, EntryChange change) {
+    boolean isFirstChange = !group.isDirty(entry);
+    if (isFirstChange && group.isSnapshotInProgress()) {
+      snapshotter.captureEntry(group, entry);
+    }
     boolean needsUndo = undoLog.isRecording() && !Entry.isCreatedSinceBarrier(entry);
-    boolean isFirstChange = !Entry.isDirty(entry);
+
     ByteWriter undo = null;
     if (needsUndo && (isFirstChange || destroysBase(entry, change))) {
       undo = undoLog.beginRecord(group);

@@ -1,7 +1,10 @@
 package io.keyflow.state.log;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.state.memory.SharedBytes;
 import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.Prefetcher;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,7 @@ final class CheckpointChain {
   private final KeyGroup group;
   private @Nullable SegmentBuffer deletions;
   private ChainSummary completed;
+  private @Nullable BlockBuilder builder;
   private @Nullable SegmentedBlock pendingBlock;
 
   CheckpointChain(KeyGroup group, ChainSummary completed) {
@@ -70,13 +74,12 @@ final class CheckpointChain {
         || completed.deltaBytes() + 2 * estimateDeltaBytes() > group.getEntryBytes() * 3 / 2;
   }
 
-  SegmentedBlock encodeBase(BlockEncoder encoder) {
+  void startBase() {
     discardChanges();
-    pendingBlock = new SegmentedBlock(group, true, encoder.encodeAllEntries(group));
-    return pendingBlock;
+    builder = new BlockBuilder(group, true, true, List.of());
   }
 
-  SegmentedBlock encodeDelta(BlockEncoder encoder) {
+  void startDelta() {
     var segments = new ArrayList<SharedBytes>();
     boolean isSelfContained = false;
     if (pendingBlock != null) {
@@ -85,10 +88,16 @@ final class CheckpointChain {
       releasePendingBlock();
     }
     segments.addAll(takeDeletions());
-    if (group.getDirtyBytes() > 0) {
-      segments.addAll(encoder.encodeDirtyEntries(group));
-    }
-    pendingBlock = new SegmentedBlock(group, isSelfContained, segments);
+    builder = new BlockBuilder(group, false, isSelfContained, segments);
+  }
+
+  void captureEntry(long entry) {
+    requireNonNull(builder).captureEntry(entry);
+  }
+
+  SegmentedBlock buildBlock(SegmentBuffer buffer, Prefetcher prefetcher) {
+    pendingBlock = requireNonNull(builder).buildBlock(buffer, prefetcher);
+    builder = null;
     return pendingBlock;
   }
 

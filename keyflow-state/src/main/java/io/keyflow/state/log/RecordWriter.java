@@ -4,7 +4,6 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.Entry;
-import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
 
 /** Encodes change records from stored entries. {@link ChangeRecord} decodes them. */
@@ -49,9 +48,9 @@ final class RecordWriter {
     writeKey(output, schema, entry, ChangeRecord.DELETION_FLAG);
   }
 
-  static void writeVersionFloor(ByteWriter output, KeyGroup group) {
+  static void writeVersionFloor(ByteWriter output, long versionFloor) {
     output.writeByte(ChangeRecord.VERSION_FLOOR_TAG);
-    output.writeVarLong(group.getVersionFloor());
+    output.writeVarLong(versionFloor);
   }
 
   private static void writeKey(ByteWriter output, TableSchema schema, long entry, int flags) {

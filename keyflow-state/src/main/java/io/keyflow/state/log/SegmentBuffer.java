@@ -12,8 +12,8 @@ import java.util.List;
  * <p>Thread ownership: the store's writer.
  */
 final class SegmentBuffer {
-  /** Just under an allocator size class, so that a typical last record still fits the class. */
-  private static final int SEGMENT_BYTES = 29 << 10;
+
+  private static final int SEGMENT_BYTES = 32 << 10;
 
   private final ByteWriter output = new ByteWriter(0);
   private final List<SharedBytes> segments = new ArrayList<>();
@@ -45,6 +45,16 @@ final class SegmentBuffer {
     segments.clear();
     segmentBytes = 0;
     return result;
+  }
+
+  /** Moves all records to {@code target}, which must be empty. */
+  void moveTo(SegmentBuffer target) {
+    target.segments.addAll(segments);
+    target.segmentBytes = segmentBytes;
+    target.output.writeBytes(output.getArray(), 0, output.getPosition());
+    segments.clear();
+    segmentBytes = 0;
+    output.reset();
   }
 
   void clear() {

@@ -2,7 +2,6 @@ package io.keyflow.state.log;
 
 import io.keyflow.state.SnapshotBlock;
 import io.keyflow.state.memory.SharedBytes;
-import io.keyflow.state.table.KeyGroup;
 import java.util.List;
 import java.util.Objects;
 
@@ -14,8 +13,8 @@ final class SegmentedBlock implements SnapshotBlock {
   private final int sizeBytes;
 
   /** Takes over one reference to each segment. */
-  SegmentedBlock(KeyGroup group, boolean isSelfContained, List<SharedBytes> segments) {
-    this.header = new BlockHeader(group.getId(), isSelfContained, group.getEntryCount());
+  SegmentedBlock(BlockHeader header, List<SharedBytes> segments) {
+    this.header = header;
     this.headerBytes = header.toByteArray();
     this.segments = segments;
     int size = headerBytes.length;

@@ -5,36 +5,42 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.StateSnapshot;
 import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.Prefetcher;
 import io.keyflow.state.table.TableSchema;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Takes the snapshots of one store. Each incremental snapshot replaces the oldest bases with a
- * budget in proportion to its deltas, so that chains stay short under load and a checkpoint that
- * follows another at once is small.
+ * Takes the snapshots of one store. A barrier only marks the key groups; their blocks are then
+ * built in short steps between batches of events.
  *
- * <p>Thread ownership: the store's writer.
+ * <p>Thread ownership: the store's writer, which finishes a snapshot before it starts another,
+ * completes it, removes a key group or rolls back.
  */
 public final class Snapshotter {
   private static final long NO_CHECKPOINT = -1;
-  private static final int BASE_BYTES_PER_DELTA_BYTE = 3;
 
-  /** The budget replaces every base in no fewer than this many checkpoints. */
-  private static final int MIN_CHECKPOINTS_PER_CYCLE = 12;
+  /** The fixed cost of building a block, as a number of encoded bytes. */
+  private static final int BLOCK_COST_BYTES = 2048;
 
-  private final BlockEncoder encoder;
+  private final Prefetcher prefetcher;
+  private final SegmentBuffer buffer = new SegmentBuffer();
+  private final ArrayDeque<CheckpointChain> unbuiltChains = new ArrayDeque<>();
+  private final List<SegmentedBlock> builtBlocks = new ArrayList<>();
   private final Map<Integer, CheckpointChain> chains = new HashMap<>();
+  private @Nullable Consumer<StateSnapshot> receiver;
   private long completedCheckpointId = NO_CHECKPOINT;
   private long pendingCheckpointId = NO_CHECKPOINT;
 
   public Snapshotter(TableSchema schema) {
-    encoder = new BlockEncoder(schema);
+    prefetcher = new Prefetcher(schema);
   }
 
   public void addKeyGroup(KeyGroup group, ChainSummary summary) {
@@ -46,27 +52,58 @@ public final class Snapshotter {
   }
 
   /**
-   * Takes a snapshot. It is full, whatever the mode, unless {@code baseCheckpointId} is the last
+   * Starts a snapshot. It is full, whatever the mode, unless {@code baseCheckpointId} is the last
    * checkpoint given to {@link #completeCheckpoint} or {@link #resetTo} (K3).
    */
-  public StateSnapshot takeSnapshot(long checkpointId, long baseCheckpointId, SnapshotMode mode) {
+  public void startSnapshot(
+      long checkpointId,
+      long baseCheckpointId,
+      SnapshotMode mode,
+      Consumer<StateSnapshot> snapshotReceiver) {
     boolean isFull = mode == SnapshotMode.FULL || baseCheckpointId != completedCheckpointId;
-    Set<CheckpointChain> newBases = isFull ? Set.of() : selectNewBases(checkpointId);
-    var blocks = new ArrayList<SegmentedBlock>();
-    for (CheckpointChain chain : listChains()) {
+    List<CheckpointChain> sortedChains = listChains();
+    Set<CheckpointChain> newBases =
+        isFull ? Set.of() : BaseSelector.selectNewBases(sortedChains, checkpointId);
+    for (CheckpointChain chain : sortedChains) {
       if (isFull || newBases.contains(chain)) {
-        blocks.add(chain.encodeBase(encoder));
+        chain.startBase();
+        unbuiltChains.add(chain);
       } else if (chain.estimateDeltaBytes() > 0) {
-        blocks.add(chain.encodeDelta(encoder));
+        chain.startDelta();
+        unbuiltChains.add(chain);
       }
     }
     pendingCheckpointId = checkpointId;
-    return new RetainedSnapshot(blocks);
+    receiver = snapshotReceiver;
+  }
+
+  /**
+   * Builds blocks of about {@code budgetBytes}, and after the last one passes on the snapshot.
+   *
+   * @return true if blocks remain
+   */
+  public boolean continueSnapshot(long budgetBytes) {
+    Consumer<StateSnapshot> snapshotReceiver = receiver;
+    if (snapshotReceiver == null) {
+      return false;
+    }
+    for (long costBytes = 0; !unbuiltChains.isEmpty(); ) {
+      if (costBytes >= budgetBytes) {
+        return true;
+      }
+      builtBlocks.add(unbuiltChains.remove().buildBlock(buffer, prefetcher));
+      costBytes += builtBlocks.getLast().getSizeBytes() + BLOCK_COST_BYTES;
+    }
+    var snapshot = new RetainedSnapshot(List.copyOf(builtBlocks));
+    builtBlocks.clear();
+    receiver = null;
+    snapshotReceiver.accept(snapshot);
+    return false;
   }
 
   /** Makes the last snapshot the base of later deltas, and returns true, if it has this ID. */
   public boolean completeCheckpoint(long checkpointId) {
-    if (checkpointId != pendingCheckpointId) {
+    if (checkpointId != pendingCheckpointId || receiver != null) {
       return false;
     }
     chains.values().forEach(chain -> chain.completePendingBlock(checkpointId));
@@ -80,7 +117,7 @@ public final class Snapshotter {
     completeCheckpoint(checkpointId);
     for (CheckpointChain chain : chains.values()) {
       chain.discardChanges();
-      chain.getGroup().resetDirtyIndex();
+      chain.getGroup().forgetChanges();
     }
     completedCheckpointId = checkpointId;
     pendingCheckpointId = NO_CHECKPOINT;
@@ -91,31 +128,9 @@ public final class Snapshotter {
     requireNonNull(chains.get(group.getId())).recordDeletion(entry);
   }
 
-  private Set<CheckpointChain> selectNewBases(long checkpointId) {
-    var selected = new HashSet<CheckpointChain>();
-    var candidates = new ArrayList<CheckpointChain>();
-    long dirtyBytes = 0;
-    long candidateBytes = 0;
-    for (CheckpointChain chain : listChains()) {
-      if (chain.requiresBase(checkpointId)) {
-        selected.add(chain);
-      } else if (chain.hasDeltas()) {
-        candidates.add(chain);
-        dirtyBytes += chain.getGroup().getDirtyBytes();
-        candidateBytes += chain.getGroup().getEntryBytes();
-      }
-    }
-    long budgetBytes =
-        Math.min(
-            dirtyBytes * BASE_BYTES_PER_DELTA_BYTE, candidateBytes / MIN_CHECKPOINTS_PER_CYCLE);
-    candidates.sort(Comparator.comparingLong(CheckpointChain::getBaseCheckpointId));
-    for (CheckpointChain chain : candidates) {
-      if (chain.getGroup().getEntryBytes() <= budgetBytes) {
-        budgetBytes -= chain.getGroup().getEntryBytes();
-        selected.add(chain);
-      }
-    }
-    return selected;
+  /** Must precede the first change to an entry while its key group's block is being built. */
+  void captureEntry(KeyGroup group, long entry) {
+    requireNonNull(chains.get(group.getId())).captureEntry(entry);
   }
 
   private List<CheckpointChain> listChains() {

@@ -23,9 +23,8 @@ public final class Allocator {
 
   /** Returns the usable size of an allocation of {@code size} bytes. */
   public static long roundUpSize(long size) {
-    return size >= PAGE_BYTES
-        ? Math.ceilDiv(size, PAGE_BYTES) * PAGE_BYTES
-        : FreeExtents.roundUpToSizeClass((int) size);
+    long unit = size >= PAGE_BYTES ? PAGE_BYTES : FreeExtents.UNIT_BYTES;
+    return (size + unit - 1) & -unit;
   }
 
   /** Returns the address of {@code size > 0} uninitialized bytes, aligned to a cache line. */

@@ -1,9 +1,10 @@
 package io.keyflow.state.store;
 
 import io.keyflow.state.table.KeyGroup;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,19 +13,22 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the store's writer, except that any thread may call {@link #findGroup}.
  */
 final class KeyGroupDirectory {
-  private final AtomicReferenceArray<@Nullable KeyGroup> groups;
+  /** An {@code AtomicReferenceArray} would add a cast, and so a cache miss, to every record. */
+  private static final VarHandle GROUP = MethodHandles.arrayElementVarHandle(KeyGroup[].class);
+
+  private final @Nullable KeyGroup[] groups;
   private final BitSet ids = new BitSet();
 
   KeyGroupDirectory(int keyGroupCount) {
-    groups = new AtomicReferenceArray<>(keyGroupCount);
+    groups = new KeyGroup[keyGroupCount];
   }
 
   @Nullable KeyGroup findGroup(int id) {
-    return groups.getAcquire(id);
+    return (KeyGroup) GROUP.getAcquire(groups, id);
   }
 
   KeyGroup getGroup(int id) {
-    KeyGroup group = groups.getPlain(id);
+    KeyGroup group = groups[id];
     if (group == null) {
       throw new IllegalStateException("The store does not hold key group " + id);
     }
@@ -43,11 +47,11 @@ final class KeyGroupDirectory {
 
   void addGroup(KeyGroup group) {
     ids.set(group.getId());
-    groups.set(group.getId(), group);
+    GROUP.setVolatile(groups, group.getId(), group);
   }
 
   void removeGroup(KeyGroup group) {
     ids.clear(group.getId());
-    groups.set(group.getId(), null);
+    GROUP.setVolatile(groups, group.getId(), (KeyGroup) null);
   }
 }

@@ -13,6 +13,7 @@ import io.keyflow.state.table.Prefetcher;
 import io.keyflow.state.table.TableSchema;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * The state of one stage for the key groups of one task.
@@ -28,11 +29,12 @@ public final class KeyedStore implements AutoCloseable {
   public static final long NO_TIMER = TimerIndex.NO_TIMER;
 
   private static final int STATE_BYTES_PER_UNDO_BYTE = 2;
+  private static final long SNAPSHOT_STEP_BYTES = 2 << 20;
 
   private final TableSchema schema;
   private final long minUndoLimitBytes;
   private final KeyGroupDirectory directory = new KeyGroupDirectory(StoreFactory.KEY_GROUP_LIMIT);
-  private final TimerIndex timerIndex = new TimerIndex(StoreFactory.KEY_GROUP_LIMIT);
+  private final TimerIndex timerIndex = new TimerIndex();
   private final BitSet droppedWithUndoRecords = new BitSet();
   private final UndoLog undoLog;
   private final Snapshotter snapshotter;
@@ -109,14 +111,27 @@ public final class KeyedStore implements AutoCloseable {
   public boolean runMaintenance(long nowMillis) {
     undoLog.setLimitBytes(
         Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_UNDO_BYTE));
-    return maintenance.runStep(nowMillis);
+    return snapshotter.continueSnapshot(SNAPSHOT_STEP_BYTES) || maintenance.runStep(nowMillis);
   }
 
-  /** Captures the state. Every checkpoint between the two IDs must be aborted for good. */
-  public StateSnapshot takeSnapshot(long checkpointId, long baseCheckpointId, SnapshotMode mode) {
+  /**
+   * Starts a snapshot of the present state, which {@link #runMaintenance} continues and passes to
+   * {@code receiver}. Every checkpoint between the two IDs must be aborted for good.
+   */
+  public void startSnapshot(
+      long checkpointId,
+      long baseCheckpointId,
+      SnapshotMode mode,
+      Consumer<StateSnapshot> receiver) {
+    finishSnapshot();
     completeCheckpoint(baseCheckpointId);
     undoLog.startGeneration(checkpointId);
-    return snapshotter.takeSnapshot(checkpointId, baseCheckpointId, mode);
+    snapshotter.startSnapshot(checkpointId, baseCheckpointId, mode, receiver);
+  }
+
+  /** Finishes the snapshot in progress, if any. */
+  public void finishSnapshot() {
+    snapshotter.continueSnapshot(Long.MAX_VALUE);
   }
 
   /** Frees what a rollback to an earlier checkpoint needs, if the last snapshot has this ID. */
@@ -128,6 +143,7 @@ public final class KeyedStore implements AutoCloseable {
 
   /** Returns to a completed checkpoint, or drops every key group and returns false (K2). */
   public boolean rollBack(long checkpointId) {
+    finishSnapshot();
     boolean isRolledBack = undoLog.rollBack(checkpointId, directory::findGroup);
     directory.listGroups().forEach(isRolledBack ? timerIndex::updateKeyGroup : this::freeGroup);
     droppedWithUndoRecords.clear();
@@ -195,6 +211,7 @@ public final class KeyedStore implements AutoCloseable {
   }
 
   private void freeGroup(KeyGroup group) {
+    finishSnapshot();
     directory.removeGroup(group);
     // The section is never closed, so a reader that still has the group retries and misses it.
     group.getLock().beginWrite();

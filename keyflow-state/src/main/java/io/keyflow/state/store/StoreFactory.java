@@ -19,7 +19,7 @@ public final class StoreFactory {
   /** Key group IDs are below this number. */
   public static final int KEY_GROUP_LIMIT = 1 << 14;
 
-  private static final long MIN_UNDO_LIMIT_BYTES = 32 << 20;
+  private static final long MIN_UNDO_LIMIT_BYTES = 64 << 20;
 
   private final TableSchema schema;
   private final Queue<BlockLoader> idleLoaders = new ConcurrentLinkedQueue<>();

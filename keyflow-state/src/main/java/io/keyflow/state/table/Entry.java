@@ -28,8 +28,10 @@ public final class Entry {
   private static final int KEY_DESCRIPTOR_OFFSET = 4;
   private static final int HASH_OFFSET = 8;
   private static final int KIND_BITS = 2;
-  private static final int DIRTY_FLAG = 1 << HASH_BITS;
-  private static final int CREATED_FLAG = 2 << HASH_BITS;
+  private static final int CREATED_FLAG = 1 << HASH_BITS;
+
+  /** The dirty mark of even intervals between barriers. Odd intervals use the next higher bit. */
+  private static final int DIRTY_FLAG = 2 << HASH_BITS;
 
   private Entry() {}
 
@@ -50,9 +52,9 @@ public final class Entry {
     return Memory.getLong(rootEntry + SECOND_WORD_OFFSET);
   }
 
-  /** Returns true if the entry has changed since the last barrier. */
-  public static boolean isDirty(long entry) {
-    return (Memory.getInt(entry + HASH_OFFSET) & DIRTY_FLAG) != 0;
+  /** Returns true if the entry has a change that no block holds yet. */
+  public static boolean hasAnyDirtyMark(long entry) {
+    return (Memory.getInt(entry + HASH_OFFSET) & (DIRTY_FLAG | (DIRTY_FLAG << 1))) != 0;
   }
 
   public static boolean isCreatedSinceBarrier(long entry) {
@@ -63,9 +65,13 @@ public final class Entry {
     Memory.putInt(entry + HASH_OFFSET, getHash(entry));
   }
 
-  static void markDirty(long entry, boolean isCreated) {
-    Memory.putInt(
-        entry + HASH_OFFSET, getHash(entry) | DIRTY_FLAG | (isCreated ? CREATED_FLAG : 0));
+  static boolean isDirty(long entry, int intervalParity) {
+    return (Memory.getInt(entry + HASH_OFFSET) & (DIRTY_FLAG << intervalParity)) != 0;
+  }
+
+  static void markDirty(long entry, int intervalParity, boolean isCreated) {
+    int flags = (DIRTY_FLAG << intervalParity) | (isCreated ? CREATED_FLAG : 0);
+    Memory.putInt(entry + HASH_OFFSET, getHash(entry) | flags);
   }
 
   static int getSize(long entry) {
@@ -77,7 +83,7 @@ public final class Entry {
   }
 
   static int getHash(long entry) {
-    return Memory.getInt(entry + HASH_OFFSET) & (DIRTY_FLAG - 1);
+    return Memory.getInt(entry + HASH_OFFSET) & ((1 << HASH_BITS) - 1);
   }
 
   static void setVersionAndTimestamp(long rootEntry, long version, long timestamp) {

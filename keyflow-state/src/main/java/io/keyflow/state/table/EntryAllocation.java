@@ -7,8 +7,10 @@ final class EntryAllocation {
   /** A full list gets 1/16 spare, for the variation in the lengths of its elements. */
   private static final int LIST_SLACK_DIVISOR = 16;
 
-  /** A value gets 1/64 of its entry spare, because outgrowing its cell moves the whole entry. */
-  private static final int VALUE_SLACK_DIVISOR = 64;
+  /**
+   * A value gets up to 1/32 of its entry spare, because outgrowing its cell moves the whole entry.
+   */
+  private static final int VALUE_SLACK_DIVISOR = 32;
 
   private static final int MIN_RECLAIMED_BYTES = 256;
 
@@ -86,7 +88,11 @@ final class EntryAllocation {
       long growth = Math.max(nextElementLength, length / (isGrowing ? 2 : LIST_SLACK_DIVISOR));
       capacity = Math.min(length + growth, fullLength + fullLength / LIST_SLACK_DIVISOR);
     } else {
-      capacity = length + Math.max(contentBytes / VALUE_SLACK_DIVISOR, isGrowing ? length / 8 : 0);
+      capacity =
+          length
+              + Math.max(
+                  Math.min(length * 3 / 4, contentBytes / VALUE_SLACK_DIVISOR),
+                  isGrowing ? length / 8 : 0);
     }
     boolean isShrinking = oldCapacity - length > length + MIN_RECLAIMED_BYTES;
     return (int) (isShrinking ? capacity : Math.max(capacity, oldCapacity));

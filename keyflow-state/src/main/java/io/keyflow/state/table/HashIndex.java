@@ -2,7 +2,6 @@ package io.keyflow.state.table;
 
 import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.Memory;
-import java.util.function.LongConsumer;
 
 /**
  * An off-heap, linear-probing index. Each 8-byte bucket holds an entry's hash, a dirty bit and its
@@ -11,7 +10,7 @@ import java.util.function.LongConsumer;
  * <p>Thread ownership: one writer. {@link #findEntry} may race with it under a sequence lock.
  */
 final class HashIndex {
-  private static final int MIN_CAPACITY = Memory.CACHE_LINE_BYTES / Long.BYTES;
+  private static final int MIN_CAPACITY = 32;
   private static final long DIRTY_BIT = 1L << (Memory.ADDRESS_BITS - Entry.ALIGNMENT_BITS);
   private static final int HASH_SHIFT = Long.SIZE - Entry.HASH_BITS;
   private static final long EMPTY = 0;
@@ -95,15 +94,24 @@ final class HashIndex {
     setBucket(index, getBucket(index) | DIRTY_BIT);
   }
 
-  /** Passes on each dirty entry and clears its bit in the index. */
-  void drainDirtyEntries(LongConsumer consumer) {
-    for (int index = 0; index < capacity; index++) {
+  int getCapacity() {
+    return capacity;
+  }
+
+  /**
+   * Clears the dirty bits of up to {@code entries.length} buckets from {@code startIndex}, stores
+   * the entries that had one, and returns their number. The loop has no branch to mispredict.
+   */
+  int drainDirtyEntries(int startIndex, long[] entries) {
+    int count = 0;
+    int endIndex = Math.min(capacity, startIndex + entries.length);
+    for (int index = startIndex; index < endIndex; index++) {
       long bucket = getBucket(index);
-      if ((bucket & DIRTY_BIT) != 0) {
-        setBucket(index, bucket & ~DIRTY_BIT);
-        consumer.accept(getEntry(bucket));
-      }
+      setBucket(index, bucket & ~DIRTY_BIT);
+      entries[count] = getEntry(bucket);
+      count += Long.bitCount(bucket & DIRTY_BIT);
     }
+    return count;
   }
 
   void clearDirtyBits() {
@@ -120,7 +128,7 @@ final class HashIndex {
   }
 
   void shrinkIfSparse(SequenceLock lock) {
-    if (size < capacity / 8) {
+    if (size < capacity / 8 && (size == 0 || capacity > MIN_CAPACITY)) {
       resizeTable(size == 0 ? 0 : getCapacityFor(size), lock);
     }
   }

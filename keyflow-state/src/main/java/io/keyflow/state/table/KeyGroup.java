@@ -26,6 +26,8 @@ public final class KeyGroup {
   private long versionFloor;
   private long oldestTimestamp = Long.MAX_VALUE;
   private long dirtyBytes;
+  private int intervalParity;
+  private boolean isSnapshotInProgress;
 
   public KeyGroup(int id, TableSchema schema) {
     this.id = id;
@@ -122,7 +124,7 @@ public final class KeyGroup {
 
   /** Marks a clean entry as changed since the last barrier. */
   public void markDirty(long entry, boolean isCreated) {
-    Entry.markDirty(entry, isCreated);
+    Entry.markDirty(entry, intervalParity, isCreated);
     index.markDirty(entry);
   }
 
@@ -136,16 +138,42 @@ public final class KeyGroup {
     return dirtyBytes;
   }
 
-  /** Passes each dirty entry to {@code consumer}, which must mark it and its cells clean. */
-  public void drainDirtyEntries(LongConsumer consumer) {
-    index.drainDirtyEntries(consumer);
+  /** Returns true if the entry has changed since the last barrier. */
+  public boolean isDirty(long entry) {
+    return Entry.isDirty(entry, intervalParity);
+  }
+
+  /**
+   * Marks a barrier. The caller marks the entries that were dirty clean before the snapshot ends.
+   */
+  public void beginSnapshot() {
+    intervalParity ^= 1;
+    isSnapshotInProgress = true;
     dirtyBytes = 0;
   }
 
-  /** Forgets which entries are dirty, after the caller has marked each of them clean. */
-  public void resetDirtyIndex() {
+  public void endSnapshot() {
+    isSnapshotInProgress = false;
+  }
+
+  public boolean isSnapshotInProgress() {
+    return isSnapshotInProgress;
+  }
+
+  /** Empties the index's list of the entries that have a dirty mark. */
+  public void clearDirtyIndex() {
+    index.clearDirtyBits();
+  }
+
+  /** Lists a dirty entry in the index again. */
+  public void restoreDirtyIndex(long entry) {
+    index.markDirty(entry);
+  }
+
+  /** Ends a rollback, which has marked every entry clean. */
+  public void forgetChanges() {
     if (dirtyBytes > 0) {
-      index.clearDirtyBits();
+      clearDirtyIndex();
       dirtyBytes = 0;
     }
   }

@@ -4,11 +4,12 @@ import static io.keyflow.state.memory.Memory.CACHE_LINE_BYTES;
 
 import io.keyflow.state.memory.Memory;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
- * Loads the cache lines that a batch of updates will need. An update has three dependent cache
- * misses: the bucket, the entry, and the ends of its lists. Loading each level for the whole batch
- * in a short loop lets the processor overlap the misses. It changes nothing.
+ * Loads the cache lines that a batch of updates will need. An update has four dependent cache
+ * misses: the key group, the bucket, the entry, and the ends of its lists. Loading each level for
+ * the whole batch in a short loop lets the processor overlap the misses. It changes nothing.
  *
  * <p>Thread ownership: the writer of the key groups.
  */
@@ -16,19 +17,19 @@ public final class Prefetcher {
   public static final int BATCH_SIZE = 32;
 
   private static final int MAX_ENTRY_LINES = 4;
-  private static final int ELEMENT_BYTES = 96;
+  private static final int SMALL_ENTRY_BYTES = 96;
+  private static final int BUCKETS_PER_DRAIN = 128;
 
   private final Cell[] listCells;
-  private final HashIndex[] indexes = new HashIndex[BATCH_SIZE];
+  private final KeyGroup[] groups = new KeyGroup[BATCH_SIZE];
   private final int[] hashes = new int[BATCH_SIZE];
-  private final long[] entries = new long[BATCH_SIZE];
-  private final long[] addresses = new long[BATCH_SIZE * 6];
+  private final long[] entries = new long[BUCKETS_PER_DRAIN];
+  private final long[] addresses = new long[BUCKETS_PER_DRAIN * MAX_ENTRY_LINES];
   private int keyCount;
-  private int entryLineCount = MAX_ENTRY_LINES;
 
   /** Java has no prefetch instruction: storing the sum keeps the compiler from removing loads. */
   @SuppressWarnings("unused")
-  private int loadedSum;
+  private long loadedSum;
 
   public Prefetcher(TableSchema schema) {
     listCells =
@@ -39,12 +40,7 @@ public final class Prefetcher {
 
   /** Adds a key to the batch, which holds at most {@link #BATCH_SIZE}. */
   public void addKey(KeyGroup group, int hash) {
-    if (keyCount == 0) {
-      boolean hasSmallEntries =
-          group.getEntryBytes() < (long) group.getEntryCount() * (CACHE_LINE_BYTES * 3 / 2);
-      entryLineCount = hasSmallEntries ? 2 : MAX_ENTRY_LINES;
-    }
-    indexes[keyCount] = group.getIndex();
+    groups[keyCount] = group;
     hashes[keyCount++] = hash;
   }
 
@@ -52,14 +48,15 @@ public final class Prefetcher {
   public void prefetchKeys() {
     int count = keyCount;
     keyCount = 0;
-    for (int i = 0; i < count; i++) {
-      addresses[i] = indexes[i].getHomeAddress(hashes[i]);
+    if (count == 0) {
+      return;
     }
+    loadKeyGroups(count);
     loadAddresses(count);
     for (int i = 0; i < count; i++) {
-      entries[i] = indexes[i].findCandidate(hashes[i]);
+      entries[i] = groups[i].getIndex().findCandidate(hashes[i]);
     }
-    loadHeaders(entries, count);
+    loadHeaders(groups[0], count);
     for (Cell cell : listCells) {
       int addressCount = 0;
       for (int i = 0; i < count; i++) {
@@ -74,13 +71,38 @@ public final class Prefetcher {
     }
   }
 
-  /** Loads what a delta needs of at most {@link #BATCH_SIZE} dirty entries. */
-  public void prefetchChanges(long[] dirtyEntries, int count) {
-    loadHeaders(dirtyEntries, count);
+  /** Empties the dirty index of a key group, and passes on each of its entries, prefetched. */
+  public void drainDirtyIndex(KeyGroup group, LongConsumer consumer) {
+    HashIndex index = group.getIndex();
+    for (int start = 0; start < index.getCapacity(); start += entries.length) {
+      int count = index.drainDirtyEntries(start, entries);
+      loadHeaders(group, count);
+      loadAppendedElements(count);
+      for (int i = 0; i < count; i++) {
+        consumer.accept(entries[i]);
+      }
+    }
+  }
+
+  /** Loads the heap objects of the key groups, which together exceed the cache too. */
+  private void loadKeyGroups(int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += groups[i].getId() + groups[i].getKeyCount();
+    }
+    for (int i = 0; i < count; i++) {
+      KeyGroup group = groups[i];
+      sum += group.getLock().getWriteDepth() + group.getEntryBytes() + group.getGarbageBytes();
+      addresses[i] = group.getIndex().getHomeAddress(hashes[i]);
+    }
+    loadedSum += sum;
+  }
+
+  private void loadAppendedElements(int count) {
     for (Cell cell : listCells) {
       int addressCount = 0;
       for (int i = 0; i < count; i++) {
-        long entry = dirtyEntries[i];
+        long entry = entries[i];
         if (Entry.getKind(entry) == Entry.ROOT && cell.isDirty(entry)) {
           addressCount =
               addElementLines(addressCount, cell.getAddress(entry, cell.getBaseLength(entry)));
@@ -91,11 +113,14 @@ public final class Prefetcher {
   }
 
   /** The null address, of a key that does not exist, reads as an empty root entry. */
-  private void loadHeaders(long[] batch, int count) {
+  private void loadHeaders(KeyGroup sample, int count) {
+    boolean hasSmallEntries =
+        sample.getEntryBytes() < (long) sample.getEntryCount() * SMALL_ENTRY_BYTES;
+    int entryLineCount = hasSmallEntries ? 2 : MAX_ENTRY_LINES;
     int addressCount = 0;
     for (int i = 0; i < count; i++) {
       for (int line = 0; line < entryLineCount; line++) {
-        addresses[addressCount++] = batch[i] + (long) line * CACHE_LINE_BYTES;
+        addresses[addressCount++] = entries[i] + (long) line * CACHE_LINE_BYTES;
       }
     }
     loadAddresses(addressCount);
@@ -104,8 +129,8 @@ public final class Prefetcher {
   private int addElementLines(int addressCount, long element) {
     addresses[addressCount] = element;
     addresses[addressCount + 1] = element + CACHE_LINE_BYTES;
-    addresses[addressCount + 2] = element + ELEMENT_BYTES;
-    return addressCount + 3;
+
+    return addressCount + 2;
   }
 
   private void loadAddresses(int count) {

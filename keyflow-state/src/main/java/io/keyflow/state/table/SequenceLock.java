@@ -51,6 +51,10 @@ public final class SequenceLock {
     }
   }
 
+  int getWriteDepth() {
+    return writeDepth;
+  }
+
   /** Returns the stamp for {@link #isReadValid}. */
   public long beginRead() {
     return (long) SEQUENCE.getAcquire(this) & ~1L;

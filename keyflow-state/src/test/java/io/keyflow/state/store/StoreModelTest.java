@@ -82,7 +82,8 @@ class StoreModelTest {
     void runStep() {
       switch (random.nextInt(12)) {
         case 0, 1, 2 -> {
-          test.takeSnapshot(random.nextInt(10) == 0 ? SnapshotMode.FULL : SnapshotMode.INCREMENTAL);
+          test.startSnapshot(
+              random.nextInt(10) == 0 ? SnapshotMode.FULL : SnapshotMode.INCREMENTAL);
           pending = model.createCopy();
         }
         case 3, 4 -> completeCheckpoint();

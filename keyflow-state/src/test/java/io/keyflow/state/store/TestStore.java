@@ -9,7 +9,6 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.StateLayout;
-import io.keyflow.state.StateSnapshot;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,26 +81,38 @@ final class TestStore implements AutoCloseable {
     return reader.readKey(getKeyGroup(key), bytes, 0, bytes.length, function);
   }
 
-  /** Takes a snapshot, which aborts the previous one unless that was completed. */
+  /** Starts a snapshot, which aborts the previous one unless that was completed. */
+  void startSnapshot(SnapshotMode mode) {
+    long checkpointId = ++lastCheckpointId;
+    store.startSnapshot(
+        checkpointId,
+        completedCheckpointId,
+        mode,
+        snapshot -> {
+          try (snapshot) {
+            pendingBlocks =
+                snapshot.getBlocks().stream()
+                    .map(
+                        block ->
+                            new Block(
+                                checkpointId,
+                                block.getKeyGroup(),
+                                block.isSelfContained(),
+                                block.toByteArray()))
+                    .toList();
+          }
+        });
+  }
+
   List<Block> takeSnapshot(SnapshotMode mode) {
-    try (StateSnapshot snapshot =
-        store.takeSnapshot(++lastCheckpointId, completedCheckpointId, mode)) {
-      pendingBlocks =
-          snapshot.getBlocks().stream()
-              .map(
-                  block ->
-                      new Block(
-                          lastCheckpointId,
-                          block.getKeyGroup(),
-                          block.isSelfContained(),
-                          block.toByteArray()))
-              .toList();
-    }
+    startSnapshot(mode);
+    store.finishSnapshot();
     return pendingBlocks;
   }
 
   /** Completes the last snapshot's checkpoint; the store learns of it only if notified. */
   void completeCheckpoint(boolean notifiesStore) {
+    store.finishSnapshot();
     for (Block block : pendingBlocks) {
       completedBlocks.removeIf(
           old -> block.isSelfContained() && old.keyGroup() == block.keyGroup());

@@ -10,7 +10,6 @@ import io.keyflow.operators.RecordMetadata;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.runtime.Clock;
 import io.keyflow.protocol.runtime.Tasklet;
-import io.keyflow.state.StateSnapshot;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelReader;
 import io.keyflow.worker.shuffle.Progress;
@@ -167,16 +166,25 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
         output.writeBarrier(
             barrier.withSourceTime(
                 new Watermark(clocks.getSourceTimeMillis(), barrier.sourceTime().isIdle())));
-    StateSnapshot state =
-        operator.snapshot(
-            barrier.checkpointId(), barrier.baseCheckpointId(), definition.snapshotMode());
+    StageWatermark barrierClocks = clocks.build();
+    operator.startSnapshot(
+        barrier.checkpointId(),
+        barrier.baseCheckpointId(),
+        definition.snapshotMode(),
+        state -> {
+          long durationNanos = clock.getElapsedNanos() - startNanos;
+          attempt
+              .listener()
+              .onSnapshot(
+                  new TaskSnapshot.OfStage(
+                      barrier,
+                      outputs,
+                      definition.stageIndex(),
+                      state,
+                      barrierClocks,
+                      durationNanos));
+        });
     operator.advanceSourceTime(clocks.getSourceTimeMillis());
-    long durationNanos = clock.getElapsedNanos() - startNanos;
-    attempt
-        .listener()
-        .onSnapshot(
-            new TaskSnapshot.OfStage(
-                barrier, outputs, definition.stageIndex(), state, clocks.build(), durationNanos));
   }
 
   private void applyProgress(Progress progress) {
