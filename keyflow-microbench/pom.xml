@@ -21,7 +21,7 @@
     </dependency>
     <dependency>
       <groupId>io.keyflow</groupId>
-      <artifactId>keyflow-routing</artifactId>
+      <artifactId>keyflow-client</artifactId>
     </dependency>
     <dependency>
       <groupId>org.openjdk.jmh</groupId>

@@ -16,6 +16,11 @@ public record QueryConfig(
                 "Event loop threads that answer queries. 0 selects one per 8 cores, and at least one.")
         int threadCount,
     @Setting(
+            defaultValue = "epoll",
+            description =
+                "Socket interface: `io-uring`, `epoll` or `nio`. If one is unavailable, the next is used.")
+        SocketApi socketApi,
+    @Setting(
             defaultValue = "10000",
             description =
                 "Open RESP and HTTP connections per node. Further ones get a retryable error.")
@@ -77,6 +82,7 @@ public record QueryConfig(
   public QueryConfig addCorsOrigins(List<String> origins) {
     return new QueryConfig(
         threadCount,
+        socketApi,
         maxConnections,
         maxBufferedSize,
         maxQueueDelay,

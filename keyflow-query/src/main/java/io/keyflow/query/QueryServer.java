@@ -20,11 +20,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
@@ -48,6 +43,7 @@ public final class QueryServer implements AutoCloseable {
 
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
 
+  private final SocketApi socketApi;
   private final EventLoopGroup eventLoops;
   private final ExecutorService handlerExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-handler", true));
@@ -60,11 +56,12 @@ public final class QueryServer implements AutoCloseable {
       };
 
   private QueryServer(QueryConfig config) {
+    socketApi = config.socketApi().selectAvailable();
     eventLoops =
         new MultiThreadIoEventLoopGroup(
             config.getEffectiveThreadCount(),
             new DefaultThreadFactory("query", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            socketApi.createIoHandlerFactory());
   }
 
   /**
@@ -153,8 +150,7 @@ public final class QueryServer implements AutoCloseable {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(socketApi.getServerChannelType())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)

@@ -41,7 +41,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile boolean tableCurrent = true;
 
   public FakeNode() {
-    this(Map.of(), NodeSecurity.DISABLED);
+    this(Map.of("max-queue-delay", "1m"), NodeSecurity.DISABLED);
   }
 
   public FakeNode(Map<String, String> settings, NodeSecurity security, HttpRoute... routes) {

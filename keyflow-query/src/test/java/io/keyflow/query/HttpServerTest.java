@@ -25,7 +25,7 @@ class HttpServerTest {
   @AutoClose
   private final FakeNode node =
       new FakeNode(
-          Map.of("cors-origins", ALLOWED_ORIGIN),
+          Map.of("cors-origins", ALLOWED_ORIGIN, "max-queue-delay", "1m"),
           NodeSecurity.DISABLED,
           HttpRoute.post(
               "/admin/{name}",

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ServerLimitsTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -29,9 +31,13 @@ class ServerLimitsTest {
     }
   }
 
-  @Test
-  void stopsExecutingForClientThatDoesNotRead() throws IOException {
-    try (var node = new FakeNode(Map.of("thread-count", "1"), NodeSecurity.DISABLED);
+  @ParameterizedTest
+  @ValueSource(strings = {"nio", "epoll", "io-uring"})
+  void stopsExecutingForClientThatDoesNotRead(String socketApi) throws IOException {
+    try (var node =
+            new FakeNode(
+                Map.of("thread-count", "1", "socket-api", socketApi, "max-queue-delay", "1m"),
+                NodeSecurity.DISABLED);
         var connection = new RawConnection(node.getAddress().getRespEndpoint())) {
       connection.sendBytes("HGET k large\n".repeat(2_000));
       await().atMost(TIMEOUT).until(() -> node.getCount("keyflow.queries", "outcome", "found") > 0);

@@ -139,7 +139,9 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
       closing = true;
       var _ = context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
     }
-    context.channel().config().setAutoRead(canRespond(context));
+    if (!inputShutDown) {
+      context.channel().config().setAutoRead(canRespond(context));
+    }
   }
 
   private boolean canRespond(ChannelHandlerContext context) {

@@ -112,7 +112,9 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Statu
     } else {
       input.discardSomeReadBytes();
     }
-    channel.config().setAutoRead(channel.isWritable());
+    if (!inputShutDown) {
+      channel.config().setAutoRead(channel.isWritable());
+    }
   }
 
   /** Dispatches requests until a flush is due. Returns false if no complete request remains. */

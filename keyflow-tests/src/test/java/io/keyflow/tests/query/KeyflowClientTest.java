@@ -1,0 +1,125 @@
+package io.keyflow.tests.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.client.Answer;
+import io.keyflow.client.ConnectionPool;
+import io.keyflow.client.KeyflowClient;
+import io.keyflow.client.KeyflowException;
+import io.keyflow.client.QueryTimeoutException;
+import io.keyflow.client.StateView;
+import io.keyflow.query.FakeNode;
+import io.keyflow.routing.LocationTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The Java client against real query servers. */
+class KeyflowClientTest {
+  private static final List<String> KEYS =
+      IntStream.range(0, 5_000).mapToObj(index -> "\"ключ\\" + index).toList();
+
+  record Length(int keyLength) {}
+
+  @AutoClose private final FakeNode coordinator = new FakeNode();
+  @AutoClose private final FakeNode first = new FakeNode();
+  @AutoClose private final FakeNode second = new FakeNode();
+  @AutoClose private final ConnectionPool pool = ConnectionPool.builder().build();
+  private final KeyflowClient client = createClient();
+  private final StateView<Length> view = client.getDefaultView(Length.class);
+
+  @BeforeEach
+  void startFirstAttempt() {
+    LocationTable table = FakeNode.createTable("cluster", 1, first, second);
+    List.of(coordinator, first, second).forEach(node -> node.setTable(table));
+  }
+
+  @Test
+  void returnsTypedRawAndAbsentValues() {
+    Answer<Length> answer = view.get("bar");
+
+    assertThat(answer.getValue()).contains(new Length(3));
+    assertThat(List.of(answer.getAttempt(), answer.getVersion(), answer.getLagMillis()))
+        .containsExactly(1L, 42L, 5L);
+    assertThat(client.getRawView("length").get("").getValue()).contains("{\"key_length\":0}");
+    assertThat(view.get("absent").getValue()).isEmpty();
+  }
+
+  @Test
+  void returnsBatchInKeyOrder() {
+    assertThat(view.getAll(KEYS))
+        .zipSatisfy(
+            KEYS,
+            (answer, key) ->
+                assertThat(JsonMapper.shared().readTree(answer.getEnvelope()).get("key").asString())
+                    .isEqualTo(key));
+    assertThat(view.getAll(List.of())).isEmpty();
+  }
+
+  @Test
+  void clientsOfOnePoolResumeAfterWorkerLossWithoutCoordinator() {
+    List<StateView<String>> views =
+        Stream.generate(() -> createClient().getRawView("")).limit(50).toList();
+    views.forEach(each -> each.get("foo"));
+    second.close();
+    var answers = views.stream().map(each -> each.getAsync("foo")).toList();
+
+    first.setReady(false);
+    first.setTable(FakeNode.createTable("cluster", 2, first));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> first.getCount("keyflow.queries", "outcome", "recovering") == 50);
+    first.setReady(true);
+
+    assertThat(answers).allSatisfy(answer -> assertThat(answer.join().getAttempt()).isEqualTo(2));
+    assertThat(first.getCount("keyflow.queries", "outcome", "found")).isEqualTo(50);
+  }
+
+  @Test
+  void namesTheCauseOfEachFailure() {
+    assertThatThrownBy(() -> client.getRawView("typo").get("bar"))
+        .isExactlyInstanceOf(KeyflowException.class)
+        .hasMessageContaining("Unknown view");
+    assertThatThrownBy(() -> client.getView("large", Length.class).get("bar").getValue())
+        .hasMessageContaining("Cannot decode");
+    assertThatThrownBy(() -> view.get("\uD800")).hasMessageContaining("unpaired surrogate");
+    first.setReady(false);
+    assertThatThrownBy(() -> view.get("bar", Duration.ofMillis(50)))
+        .isInstanceOf(QueryTimeoutException.class)
+        .hasMessageContaining(first.getAddress().toString());
+  }
+
+  @Test
+  void rejectsSynchronousQueryOnIoThread() {
+    first.setReady(false);
+    var nested = view.getAsync("bar").thenApply(_ -> view.get("foo"));
+    first.setReady(true);
+
+    assertThatThrownBy(nested::join).hasMessageContaining("deadlock");
+  }
+
+  @Test
+  void closingPoolFailsPendingAndLaterQueries() {
+    first.setReady(false);
+    var pending = view.getAsync("bar");
+
+    pool.close();
+
+    assertThatThrownBy(pending::join).hasMessageContaining("closed");
+    assertThatThrownBy(() -> view.get("foo")).hasMessageContaining("closed");
+  }
+
+  private KeyflowClient createClient() {
+    return KeyflowClient.builder(coordinator.getAddress().toString())
+        .connectionPool(pool)
+        .timeout(Duration.ofMinutes(1))
+        .build();
+  }
+}

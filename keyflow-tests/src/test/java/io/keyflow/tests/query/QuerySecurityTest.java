@@ -1,0 +1,147 @@
+package io.keyflow.tests.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.cli.init.ClusterCredentials;
+import io.keyflow.client.KeyflowClient;
+import io.keyflow.client.KeyflowException;
+import io.keyflow.protocol.config.SecurityConfig;
+import io.keyflow.protocol.config.Settings;
+import io.keyflow.protocol.security.NodeSecurity;
+import io.keyflow.protocol.security.Permission;
+import io.keyflow.protocol.security.TokenFile;
+import io.keyflow.query.FakeNode;
+import io.keyflow.query.RawConnection;
+import io.keyflow.query.http.ApiResponse;
+import io.keyflow.query.http.HttpRoute;
+import io.keyflow.routing.Endpoint;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** TLS and tokens on a real query server, with the files that {@code keyflow init} creates. */
+class QuerySecurityTest {
+  @TempDir private Path directory;
+  @AutoClose private FakeNode node;
+  private SecurityConfig config;
+  private String readToken;
+
+  @BeforeEach
+  void startNode() {
+    config = createCredentials(directory);
+    readToken = TokenFile.readTokens(config.readTokenFile().orElseThrow()).getFirst();
+    node =
+        new FakeNode(
+            Map.of(),
+            NodeSecurity.load(config),
+            HttpRoute.post(
+                "/admin",
+                Permission.ADMIN,
+                request ->
+                    CompletableFuture.completedFuture(
+                        ApiResponse.of(200, "text/plain", request.toString().getBytes(UTF_8)))));
+  }
+
+  @Test
+  void javaClientNeedsValidTokenAndTrustedCertificate() {
+    Path otherAuthority = createCredentials(directory.resolve("other")).caFile().orElseThrow();
+
+    assertThat(readValue(readToken, config.caFile().orElseThrow())).contains("key_length");
+    assertThatThrownBy(() -> readValue("wrong-secret", config.caFile().orElseThrow()))
+        .isExactlyInstanceOf(KeyflowException.class)
+        .hasMessageContaining("WRONGPASS")
+        .hasMessageNotContaining("wrong-secret");
+    assertThatThrownBy(() -> readValue(readToken, otherAuthority))
+        .isExactlyInstanceOf(KeyflowException.class)
+        .hasMessageContaining("not trusted");
+  }
+
+  @Test
+  void respServesNothingBeforeAuthentication() throws IOException {
+    try (var connection = openTlsConnection(node.getAddress().getRespEndpoint())) {
+      for (String command :
+          List.of(
+              "GET k",
+              "KF.GET k length cluster",
+              "CLUSTER SLOTS",
+              "KF.LOCATIONS",
+              "KF.WATCH",
+              "HELLO 3")) {
+        assertThat(connection.executeCommand(command.split(" ", -1))).startsWith("-NOAUTH");
+      }
+      assertThat(connection.executeCommand("AUTH", "")).startsWith("-WRONGPASS");
+      assertThat(connection.executeCommand("AUTH", readToken)).isEqualTo("+OK");
+      assertThat(connection.executeCommand("GET", "k")).contains("key_length");
+    }
+  }
+
+  @Test
+  void httpSeparatesReadAndAdminPermissions() throws IOException {
+    String adminToken = TokenFile.readTokens(config.adminTokenFile().orElseThrow()).getFirst();
+
+    for (String request : List.of("GET /v1/state/length/k", "GET /v1/locations", "GET /metrics")) {
+      assertThat(executeHttp(request, "")).startsWith("HTTP/1.1 401");
+      assertThat(executeHttp(request, readToken)).startsWith("HTTP/1.1 200");
+    }
+    assertThat(executeHttp("GET /healthz", "")).startsWith("HTTP/1.1 200");
+    assertThat(executeHttp("POST /admin", readToken)).startsWith("HTTP/1.1 403");
+    assertThat(executeHttp("POST /admin", adminToken))
+        .startsWith("HTTP/1.1 200")
+        .doesNotContain(adminToken);
+  }
+
+  @Test
+  void servesNothingWithoutTls() throws IOException {
+    try (var connection = new RawConnection(node.getAddress().getRespEndpoint())) {
+      connection.sendBytes("AUTH " + readToken + "\r\nGET k\r\n");
+
+      assertThat(connection.readUntilClosed()).doesNotContain("+OK", "key_length");
+    }
+  }
+
+  private static SecurityConfig createCredentials(Path directory) {
+    return Settings.bind(
+        SecurityConfig.class,
+        Settings.selectSection(ClusterCredentials.provideLoopbackSettings(directory), "security"));
+  }
+
+  private String readValue(String token, Path authority) {
+    try (var client =
+        KeyflowClient.builder(node.getAddress().toString())
+            .token(token)
+            .trustedCertificates(authority)
+            .timeout(Duration.ofMinutes(1))
+            .build()) {
+      return client.getRawView("").get("k").getValue().orElseThrow();
+    }
+  }
+
+  private String executeHttp(String request, String token) throws IOException {
+    try (var connection = openTlsConnection(node.getAddress().getHttpEndpoint())) {
+      return connection.executeHttp(request, "Authorization: Bearer " + token);
+    }
+  }
+
+  private RawConnection openTlsConnection(Endpoint address) throws IOException {
+    var tls =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(config.caFile().orElseThrow().toFile())
+                .build();
+    return new RawConnection(
+        tls.context().getSocketFactory().createSocket(address.host(), address.port()));
+  }
+}

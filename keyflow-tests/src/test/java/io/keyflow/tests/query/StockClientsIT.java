@@ -1,0 +1,93 @@
+package io.keyflow.tests.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.protocol.transport.NodeAddress;
+import io.keyflow.tests.process.ClusterFixture;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Each client instance stays open while one worker is killed and another is lost silently. */
+class StockClientsIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int PARCEL_COUNT = 30;
+
+  @TempDir private Path directory;
+  @AutoClose private ClusterFixture cluster;
+  private NodeAddress seed;
+
+  @BeforeEach
+  void startClusterWithParcels() throws Exception {
+    cluster = new ClusterFixture(directory, 3, Map.of());
+    seed = cluster.getProcesses().getNodes(NodeRole.COORDINATOR).getFirst().getAddress();
+    try (var producer = cluster.createProducer()) {
+      for (int index = 0; index < PARCEL_COUNT; index++) {
+        String scan =
+            """
+            {"parcel_id":"%s","scan_id":%d,"event_time":1,"facility":"YYC","status":"ARRIVED","lat":1,"lon":2}
+            """
+                .formatted(getParcelId(index), index);
+        producer.send(new ProducerRecord<>("scans", scan.getBytes(UTF_8))).get();
+      }
+    }
+  }
+
+  @Test
+  void lettuceAndJedisReadAcrossWorkerLosses() {
+    try (var lettuce = StockClient.startLettuce(seed);
+        var jedis = StockClient.startJedis(seed)) {
+      verifyReadsAcrossWorkerLosses(List.of(lettuce, jedis));
+    }
+  }
+
+  @Test
+  @Tag("external")
+  void ioredisAndRedisCliReadAcrossWorkerLosses() throws IOException {
+    try (var ioredis = StockClient.startIoredis(seed);
+        var redisCli = StockClient.startRedisCli(seed)) {
+      verifyReadsAcrossWorkerLosses(List.of(ioredis, redisCli));
+    }
+  }
+
+  private void verifyReadsAcrossWorkerLosses(List<StockClient> clients) {
+    clients.forEach(client -> verifyAllParcels(client, 1));
+    cluster.getProcesses().killNode("worker-0");
+    clients.forEach(client -> verifyAllParcels(client, 2));
+    cluster.getProcesses().sendSignal("worker-1", "STOP");
+    clients.forEach(client -> verifyAllParcels(client, 3));
+  }
+
+  private static void verifyAllParcels(StockClient client, long minAttempt) {
+    for (int index = 0; index < PARCEL_COUNT; index++) {
+      String key = getParcelId(index);
+      String reply =
+          await(client.name() + " reads " + key)
+              .atMost(TIMEOUT)
+              .pollDelay(Duration.ZERO)
+              .ignoreExceptions()
+              .until(() -> client.reader().readKey(key), text -> text.contains("scan_checksum"));
+      JsonNode envelope = JsonMapper.shared().readTree(reply);
+      assertThat(envelope.at("/value/scan_checksum").asInt()).as(reply).isEqualTo(index);
+      assertThat(envelope.at("/value/scan_count").asInt()).as(reply).isEqualTo(1);
+      assertThat(envelope.get("attempt").asLong()).as(reply).isGreaterThanOrEqualTo(minAttempt);
+    }
+  }
+
+  private static String getParcelId(int index) {
+    return "1Z999AA1%010d".formatted(index);
+  }
+}
