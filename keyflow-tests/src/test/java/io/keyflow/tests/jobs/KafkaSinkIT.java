@@ -1,0 +1,215 @@
+package io.keyflow.tests.jobs;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.api.connector.SinkBatch;
+import io.keyflow.api.connector.SinkPublisher;
+import io.keyflow.cli.local.KafkaBroker;
+import io.keyflow.connectors.kafka.KafkaSink;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the sink's contract against a real broker. */
+class KafkaSinkIT {
+  private static KafkaBroker broker;
+  private static String bootstrapServers;
+  private static Admin admin;
+
+  private final String topic = "output-" + UUID.randomUUID();
+
+  @BeforeAll
+  static void startBroker(@TempDir Path directory) {
+    broker = new KafkaBroker(directory);
+    bootstrapServers = broker.getBootstrapServers();
+    admin = Admin.create(Map.of("bootstrap.servers", bootstrapServers));
+  }
+
+  @AfterAll
+  static void stopBroker() {
+    admin.close();
+    broker.close();
+  }
+
+  @Test
+  void skipsCheckpointsThatAnEarlierPublisherCommitted() throws IOException {
+    try (SinkPublisher first = createPublisher("a", Map.of())) {
+      first.publish(1, createBatch("1a", "1b"));
+      first.publish(1, createBatch("1a", "1b"));
+      first.publish(3, createBatch("3"));
+    }
+    try (SinkPublisher second = createPublisher("a", Map.of());
+        SinkPublisher otherCluster = createPublisher("b", Map.of())) {
+      otherCluster.publish(2, createBatch("other"));
+      second.publish(1, createBatch("1a", "1b"));
+      second.publish(3, createBatch("3"));
+      second.publish(4, createBatch("4"));
+    }
+
+    assertCommittedValues("1a", "1b", "3", "other", "4");
+  }
+
+  @Test
+  void fencesDeposedPublisherInTheMiddleOfItsTransaction() throws IOException {
+    try (SinkPublisher deposed = createPublisher("a", Map.of());
+        SinkPublisher successor = createPublisher("a", Map.of())) {
+      SinkBatch interruptedBatch =
+          consumer -> {
+            createBatch("1").forEachRecord(consumer);
+            waitForTransactionState(TransactionState.ONGOING);
+            successor.publish(1, createBatch("1"));
+          };
+
+      assertThatThrownBy(() -> deposed.publish(1, interruptedBatch))
+          .isInstanceOf(IOException.class);
+    }
+
+    assertCommittedValues("1");
+  }
+
+  @Test
+  void fencesDeposedPublisherBetweenItsTransactions() throws IOException {
+    try (SinkPublisher deposed = createPublisher("a", Map.of());
+        SinkPublisher successor = createPublisher("a", Map.of())) {
+      deposed.publish(1, createBatch("1"));
+      successor.publish(2, createBatch("2"));
+
+      assertThatThrownBy(() -> deposed.publish(2, createBatch("2")))
+          .isInstanceOf(IOException.class);
+    }
+
+    assertCommittedValues("1", "2");
+  }
+
+  @Test
+  void publishesAgainAfterBrokerAbortsTimedOutTransaction() throws IOException {
+    try (SinkPublisher stalled = createPublisher("a", Map.of("transaction.timeout.ms", "1000"))) {
+      SinkBatch stalledBatch =
+          consumer -> {
+            createBatch("1").forEachRecord(consumer);
+            waitForTransactionState(TransactionState.COMPLETE_ABORT);
+          };
+      assertThatThrownBy(() -> stalled.publish(1, stalledBatch)).isInstanceOf(IOException.class);
+    }
+    try (SinkPublisher publisher = createPublisher("a", Map.of())) {
+      publisher.publish(1, createBatch("1"));
+    }
+
+    assertCommittedValues("1");
+  }
+
+  @Test
+  void findsProgressThatIsBehindAnotherProducersOpenTransaction() throws Exception {
+    Map<String, Object> properties =
+        Map.of(
+            "bootstrap.servers",
+            bootstrapServers,
+            "transactional.id",
+            topic,
+            "transaction.timeout.ms",
+            "5000");
+    try (SinkPublisher first = createPublisher("a", Map.of());
+        SinkPublisher second = createPublisher("a", Map.of());
+        var otherProducer =
+            new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer())) {
+      first.publish(1, createBatch("1"));
+      otherProducer.initTransactions();
+      otherProducer.beginTransaction();
+      otherProducer.send(new ProducerRecord<>(topic + ".keyflow-progress", "other", "9")).get();
+      first.publish(2, createBatch("2"));
+
+      second.publish(2, createBatch("2"));
+    }
+
+    assertCommittedValues("1", "2");
+  }
+
+  @Test
+  void commitsNothingIfBrokerRefusesOneRecord() throws Exception {
+    createTopic(topic, Map.of("max.message.bytes", "1000"));
+    try (SinkPublisher publisher =
+        createPublisher("a", Map.of("compression.type", "none", "batch.size", "100"))) {
+      assertThatThrownBy(() -> publisher.publish(1, createBatch("small", "x".repeat(2_000))))
+          .hasMessageContaining("larger than the max message size");
+    }
+    try (SinkPublisher publisher = createPublisher("a", Map.of())) {
+      publisher.publish(1, createBatch("retried"));
+    }
+
+    assertCommittedValues("retried");
+  }
+
+  @Test
+  void refusesProgressTopicThatDeletesRecords() throws Exception {
+    createTopic(topic + ".keyflow-progress", Map.of("cleanup.policy", "compact,delete"));
+    try (SinkPublisher publisher = createPublisher("a", Map.of())) {
+      assertThatThrownBy(() -> publisher.publish(1, createBatch("1")))
+          .hasMessageContaining("Set cleanup.policy=compact");
+    }
+  }
+
+  private SinkPublisher createPublisher(String clusterId, Map<String, String> settings)
+      throws IOException {
+    var properties = new HashMap<>(settings);
+    properties.put("bootstrap.servers", bootstrapServers);
+    return new KafkaSink(topic, properties).createPublisher(clusterId, topic);
+  }
+
+  private static SinkBatch createBatch(String... values) {
+    return consumer -> {
+      for (String value : values) {
+        consumer.accept(new byte[0], value.getBytes(UTF_8));
+      }
+    };
+  }
+
+  private static void createTopic(String name, Map<String, String> settings) throws Exception {
+    admin.createTopics(List.of(new NewTopic(name, 1, (short) 1).configs(settings))).all().get();
+  }
+
+  private void waitForTransactionState(TransactionState expectedState) {
+    String transactionalId = "keyflow-a-" + topic;
+    await()
+        .atMost(CommittedOutput.WAIT_TIMEOUT)
+        .until(
+            () ->
+                admin
+                        .describeTransactions(List.of(transactionalId))
+                        .description(transactionalId)
+                        .get()
+                        .state()
+                    == expectedState);
+  }
+
+  /**
+   * Appends an end marker, because the broker makes a committed transaction visible asynchronously.
+   */
+  private void assertCommittedValues(String... expected) throws IOException {
+    try (SinkPublisher publisher = createPublisher("end", Map.of());
+        var output = new CommittedOutput(bootstrapServers, topic)) {
+      publisher.publish(1, createBatch("end"));
+      List<String> values =
+          await()
+              .atMost(CommittedOutput.WAIT_TIMEOUT)
+              .pollInSameThread()
+              .until(output::readValues, list -> list.contains("end"));
+      assertThat(values.subList(0, values.size() - 1)).containsExactly(expected);
+    }
+  }
+}
