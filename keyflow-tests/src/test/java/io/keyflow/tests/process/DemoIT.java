@@ -1,0 +1,49 @@
+package io.keyflow.tests.process;
+
+import static io.keyflow.bench.cluster.AdminView.WAIT_TIMEOUT;
+import static io.keyflow.tests.process.KeyflowProgram.runKeyflow;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
+
+import io.keyflow.cli.local.ClusterFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DemoIT {
+  @Test
+  void printsACommandThatReadsAParcelAndLeavesNoProcessWhenInterrupted(
+      @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
+    Path clusterDirectory = directory.resolve("cluster");
+    Path outputFile = directory.resolve("output");
+    Process demo =
+        KeyflowProgram.createProcessBuilder("demo", "--dir", clusterDirectory)
+            .redirectOutput(outputFile.toFile())
+            .start();
+    try {
+      await()
+          .atMost(WAIT_TIMEOUT)
+          .until(() -> !demo.isAlive() || Files.readString(outputFile).contains("Ctrl-C"));
+      assertThat(outputFile).content().contains("keyflow get");
+      String getCommand =
+          Files.readAllLines(outputFile).stream()
+              .filter(line -> line.contains("keyflow get"))
+              .findFirst()
+              .orElseThrow();
+      String parcelId = getCommand.substring(getCommand.lastIndexOf(' ') + 1);
+
+      assertThat(runKeyflow("get", "--dir", clusterDirectory, parcelId).assertSuccess())
+          .contains(parcelId, "scan_count");
+    } finally {
+      demo.destroy();
+      demo.waitFor();
+    }
+
+    assertThat(ClusterFile.readFrom(clusterDirectory).nodes())
+        .hasSize(7)
+        .allMatch(node -> node.findProcess().isEmpty());
+    assertThat(clusterDirectory.resolve("checkpoints")).doesNotExist();
+  }
+}
