@@ -57,6 +57,16 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>-Xmx3g -XX:+UseParallelGC ${argLine}</argLine>
+          <systemPropertyVariables>
+            <!-- The simulation injects thousands of faults, which every node would log. -->
+            <org.slf4j.simpleLogger.log.io.keyflow>off</org.slf4j.simpleLogger.log.io.keyflow>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>

@@ -19,6 +19,7 @@ final class KeyGroupBalancer {
 
   private static final Comparator<WorkerAllocation> LEAST_LOADED_FIRST =
       Comparator.<WorkerAllocation>comparingInt(allocation -> allocation.targetCount)
+          .thenComparing(allocation -> !allocation.keyGroups.isEmpty())
           .thenComparing(WorkerAllocation.ACROSS_MACHINES);
 
   private final List<WorkerAllocation> allocations;
@@ -38,6 +39,7 @@ final class KeyGroupBalancer {
   boolean distributeKeyGroups() {
     int newWorkerCount =
         (int) allocations.stream().filter(allocation -> allocation.keyGroups.isEmpty()).count();
+    releaseInheritedRanges(newWorkerCount * (fairShare + 1));
     releaseKeyGroups(newWorkerCount * fairShare - unowned.cardinality());
     int unownedCount = unowned.cardinality();
     if (unownedCount == 0) {
@@ -63,6 +65,23 @@ final class KeyGroupBalancer {
     return true;
   }
 
+  /**
+   * Releases whole ranges that workers hold beyond their share, up to {@code maxUnownedCount} key
+   * groups. A replacement then gets the lost worker's range back in one piece.
+   */
+  private void releaseInheritedRanges(int maxUnownedCount) {
+    for (WorkerAllocation donor :
+        allocations.stream().sorted(LEAST_LOADED_FIRST.reversed()).toList()) {
+      for (KeyGroupRange range : listRangesShortestFirst(donor)) {
+        if (donor.targetCount - range.size() >= fairShare
+            && unowned.cardinality() + range.size() <= maxUnownedCount) {
+          lowerTarget(donor, range.size());
+          releaseRange(donor, range.start(), range.end());
+        }
+      }
+    }
+  }
+
   private List<WorkerAllocation> selectWorkers(
       Comparator<WorkerAllocation> order, int transferredCount) {
     return allocations.stream()
@@ -84,23 +103,16 @@ final class KeyGroupBalancer {
     queue.addAll(donors);
     for (int index = 0; index < count; index++) {
       WorkerAllocation donor = queue.remove();
-      double releasedBytes = donor.targetBytes / donor.targetCount;
-      donor.targetCount--;
-      donor.targetBytes -= releasedBytes;
-      unownedBytes += releasedBytes;
+      lowerTarget(donor, 1);
       queue.add(donor);
     }
     for (WorkerAllocation donor : donors) {
       int excessCount = donor.keyGroups.cardinality() - donor.targetCount;
-      for (KeyGroupRange range :
-          KeyGroupRange.fromBitSet(donor.keyGroups).stream()
-              .sorted(Comparator.comparingInt(KeyGroupRange::size))
-              .toList()) {
+      for (KeyGroupRange range : listRangesShortestFirst(donor)) {
         int releasedCount = Math.min(excessCount, range.size());
         boolean followsUnowned = range.start() > 0 && unowned.get(range.start() - 1);
         int start = followsUnowned ? range.start() : range.end() - releasedCount;
-        donor.keyGroups.clear(start, start + releasedCount);
-        unowned.set(start, start + releasedCount);
+        releaseRange(donor, start, start + releasedCount);
         excessCount -= releasedCount;
       }
     }
@@ -141,6 +153,24 @@ final class KeyGroupBalancer {
         assignKeyGroup(allocation, keyGroup);
       }
     }
+  }
+
+  private static List<KeyGroupRange> listRangesShortestFirst(WorkerAllocation allocation) {
+    return KeyGroupRange.fromBitSet(allocation.keyGroups).stream()
+        .sorted(Comparator.comparingInt(KeyGroupRange::size))
+        .toList();
+  }
+
+  private void lowerTarget(WorkerAllocation donor, int count) {
+    double releasedBytes = donor.targetBytes * count / donor.targetCount;
+    donor.targetCount -= count;
+    donor.targetBytes -= releasedBytes;
+    unownedBytes += releasedBytes;
+  }
+
+  private void releaseRange(WorkerAllocation donor, int start, int end) {
+    donor.keyGroups.clear(start, end);
+    unowned.set(start, end);
   }
 
   private void assignKeyGroup(WorkerAllocation allocation, int keyGroup) {

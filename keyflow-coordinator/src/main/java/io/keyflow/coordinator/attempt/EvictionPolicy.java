@@ -59,6 +59,11 @@ final class EvictionPolicy {
                           suspect.getLastHeartbeatNanos(),
                           context.getConfig().recovery().majorityEvictionTimeout()));
     }
+    if (membership.getMembers().stream()
+        .anyMatch(member -> !member.isConnected() && !member.isSuspected())) {
+      // A new leader does not know yet whether this member has survived.
+      return false;
+    }
     // After a network fault workers return one by one, so the timeout starts again for the
     // remaining ones.
     return membership.getSuspects().stream()

@@ -1,0 +1,150 @@
+package io.keyflow.coordinator.assignment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.AssignmentUpdate;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.routing.KeyGroups;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AssignmentPlannerTest {
+  private static final Assignment EMPTY = Assignment.getDefaultInstance();
+  private static final List<SplitId> SPLITS =
+      IntStream.range(0, 25)
+          .mapToObj(
+              index -> SplitId.newBuilder().setSource("scans").setSplit("scans-" + index).build())
+          .toList();
+
+  @Test
+  void startsWithOneBalancedRangePerWorkerAndSplitsOnDifferentMachines() {
+    Assignment assignment = planAssignment(EMPTY, createWorkers(1_000));
+
+    assertThat(countRanges(assignment)).isEqualTo(1_000);
+    assertThat(assignment.getWorkersList())
+        .extracting(worker -> getKeyGroups(worker).cardinality())
+        .containsOnly(16, 17);
+    assertThat(assignment.getWorkersList())
+        .extracting(worker -> getKeyGroups(worker).nextSetBit(0))
+        .isSorted();
+    assertThat(assignment.getWorkersList())
+        .filteredOn(worker -> worker.getSplitsCount() > 0)
+        .extracting(worker -> worker.getWorker().getMachine())
+        .hasSize(25)
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void spreadsLostRangeOverSeveralSurvivorsThatKeepTheirOwn() {
+    List<WorkerDescriptor> workers = createWorkers(200);
+    Assignment before = planAssignment(EMPTY, workers);
+    workers.remove(77);
+
+    Assignment after = planAssignment(before, workers);
+
+    AssignmentUpdate update = AssignmentUpdates.createUpdate(1, before, after);
+    assertThat(update.getChangedWorkersCount()).isBetween(8, 10);
+    for (WorkerAssignment changed : update.getChangedWorkersList()) {
+      BitSet previous =
+          getKeyGroups(
+              AssignmentUpdates.indexByIncarnation(before)
+                  .get(changed.getWorker().getIncarnation()));
+      assertThat(previous.stream()).allMatch(getKeyGroups(changed)::get);
+    }
+    assertThat(AssignmentUpdates.applyUpdate(1, before, update)).contains(after);
+    assertThat(AssignmentUpdates.applyUpdate(2, before, update)).isEmpty();
+  }
+
+  @Test
+  void staysBalancedAndInFewRangesUnderChurn() {
+    Random random = new Random(1);
+    for (int workerCount : new int[] {4, 200}) {
+      List<WorkerDescriptor> workers = createWorkers(workerCount);
+      Assignment assignment = planAssignment(EMPTY, workers);
+      for (int round = 0; round < 300; round++) {
+        workers.remove(random.nextInt(workerCount));
+        assignment = planAssignment(assignment, workers);
+        workers.add(createWorker(workerCount + round, 0));
+        assignment = planAssignment(assignment, workers);
+      }
+      int fairShare = KeyGroups.COUNT / workerCount;
+      assertThat(assignment.getWorkersList())
+          .allSatisfy(
+              worker ->
+                  assertThat(getKeyGroups(worker).cardinality())
+                      .isBetween(fairShare * 4 / 5, fairShare * 6 / 5));
+      assertThat(countRanges(assignment)).isLessThanOrEqualTo(4 * workerCount);
+    }
+  }
+
+  @Test
+  void neverExceedsDeclaredCapacity() {
+    AssignmentPlanner planner =
+        new AssignmentPlanner(KeyGroups.COUNT, EMPTY, 10L * KeyGroups.COUNT, Map.of());
+
+    assertThat(
+            planner.planAssignment(
+                List.of(createWorker(0, 1_000), createWorker(1, 100_000)), SPLITS))
+        .isEmpty();
+    assertThat(
+            planner
+                .planAssignment(List.of(createWorker(0, 1_000), createWorker(1, 200_000)), SPLITS)
+                .orElseThrow()
+                .getWorkersList())
+        .extracting(worker -> getKeyGroups(worker).cardinality())
+        .containsExactly(100, KeyGroups.COUNT - 100);
+  }
+
+  /** Plans an assignment, and checks that every key group and split has exactly one owner. */
+  private static Assignment planAssignment(Assignment current, List<WorkerDescriptor> workers) {
+    Assignment planned =
+        new AssignmentPlanner(KeyGroups.COUNT, current, 0, Map.of())
+            .planAssignment(workers, SPLITS)
+            .orElseThrow();
+    assertThat(
+            planned.getWorkersList().stream()
+                .flatMapToInt(worker -> getKeyGroups(worker).stream())
+                .sorted()
+                .toArray())
+        .isEqualTo(IntStream.range(0, KeyGroups.COUNT).toArray());
+    assertThat(planned.getWorkersList().stream().flatMap(worker -> worker.getSplitsList().stream()))
+        .containsExactlyInAnyOrderElementsOf(SPLITS);
+    assertThat(planned.getWorkersList())
+        .allMatch(worker -> worker.getSplitsCount() <= Math.ceilDiv(SPLITS.size(), workers.size()));
+    return planned;
+  }
+
+  private static BitSet getKeyGroups(WorkerAssignment worker) {
+    return KeyGroupSets.decode(worker.getKeyGroups());
+  }
+
+  private static int countRanges(Assignment assignment) {
+    return assignment.getWorkersList().stream()
+        .mapToInt(worker -> worker.getKeyGroups().getRunsCount() / 2)
+        .sum();
+  }
+
+  private static List<WorkerDescriptor> createWorkers(int count) {
+    return new ArrayList<>(
+        IntStream.range(0, count).mapToObj(index -> createWorker(index, 0)).toList());
+  }
+
+  private static WorkerDescriptor createWorker(int index, long capacityBytes) {
+    return WorkerDescriptor.newBuilder()
+        .setIncarnation(index + 1L)
+        .setName("worker-" + index)
+        .setMachine("machine-" + index / 8)
+        .setStateCapacityBytes(capacityBytes)
+        .build();
+  }
+}

@@ -1,0 +1,108 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.status.WorkerStatus;
+import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class HealthScenarioTest extends SimulationScenario {
+  private static final Duration MAX_CHECKPOINT_GAP = Duration.ofSeconds(25);
+
+  @Test
+  void drainsSlowWorkerAndReturnsKeyGroupsAfterQuarantine() {
+    startCluster(3);
+
+    getWorker(1).getSlowdown().activateFor(Duration.ofSeconds(30));
+    assertRemovedAsUnhealthy(getWorker(1), "is slow");
+    runForSeconds(30);
+    assertThat(getAttempt()).isEqualTo(2);
+    driver.waitUntilServing(3);
+
+    assertThat(cluster.getMembers()).contains(getWorker(1));
+  }
+
+  @Test
+  void evictsWorkerWhoseTaskHangsWhileItHeartbeats() {
+    startCluster(3);
+    long checkpointId = getLatestCheckpointId();
+
+    // The hang suspends this method too, so an event makes the assertions.
+    events.schedule(
+        MAX_CHECKPOINT_GAP,
+        () -> {
+          assertThat(cluster.getMetadata().getAttempt().getCause())
+              .contains("worker-1 has a task that has been hung");
+          assertThat(cluster.getMembers()).containsExactly(getWorker(0), getWorker(2));
+          assertThat(getLatestCheckpointId()).isGreaterThan(checkpointId);
+        });
+    getWorker(1).getTaskHang().activateFor(Duration.ofSeconds(100));
+    runForSeconds(100);
+
+    assertThat(getAttempt()).isEqualTo(2);
+  }
+
+  @Test
+  void evictsWorkerThatOnlyItsPeersCannotReach() {
+    startCluster(4);
+
+    cluster
+        .getNetwork()
+        .isolateHost(getWorker(2).getName(), host -> host.startsWith("worker"), PERMANENT);
+
+    assertRemovedAsUnhealthy(getWorker(2), "cannot exchange data");
+  }
+
+  @Test
+  void stopsRemovingWorkersWhenSlownessFollowsKeyGroups() {
+    startCluster(4);
+
+    getWorker(0).getSlowdown().activateFor(PERMANENT);
+    driver.waitUntilServing(2);
+    getWorker(1).getSlowdown().activateFor(PERMANENT);
+    runForSeconds(40);
+
+    assertThat(getAttempt()).isEqualTo(2);
+    assertThat(waitForReason(WaitReason.Code.UNHEALTHY_WORKER).message())
+        .contains("worker-1", "followed");
+  }
+
+  @Test
+  void removesNobodyWhenWholeClusterIsSlow() {
+    startCluster(3);
+
+    cluster.getWorkers().forEach(worker -> worker.getSlowdown().activateFor(PERMANENT));
+    runForSeconds(60);
+
+    assertThat(getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void removesNobodyDuringSourceOrStoreOutage() {
+    startCluster(3);
+
+    cluster.getSource().getOutage().activateFor(Duration.ofSeconds(30));
+    waitForReason(WaitReason.Code.SOURCE_UNAVAILABLE);
+    runForSeconds(30);
+    cluster.getStore().getFullDisk().activateFor(Duration.ofSeconds(40));
+    assertThat(waitForReason(WaitReason.Code.CHECKPOINT_FAILING).message())
+        .contains("no space left");
+    assertThat(cluster.isServing()).isTrue();
+    driver.verifyFinalState();
+
+    assertThat(getAttempt()).isEqualTo(1);
+  }
+
+  private void assertRemovedAsUnhealthy(SimulatedWorker worker, String expectedCause) {
+    Duration gap =
+        driver.waitUntil(() -> "the removal", () -> !cluster.getMembers().contains(worker));
+    assertThat(cluster.getMetadata().getAttempt().getCause())
+        .contains(worker.getName() + " " + expectedCause);
+    assertThat(gap.plus(driver.waitForCheckpoint())).isLessThan(MAX_CHECKPOINT_GAP);
+    assertThat(cluster.getMembers()).hasSize(cluster.getWorkers().size() - 1);
+    assertThat(driver.getStatus().workers().getLast().state())
+        .isEqualTo(WorkerStatus.State.QUARANTINED);
+  }
+}

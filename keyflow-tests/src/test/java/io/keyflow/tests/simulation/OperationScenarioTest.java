@@ -1,0 +1,145 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.operation.PinnedCheckpoint;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.tests.simulation.cluster.ClusterSpec;
+import io.keyflow.tests.simulation.fault.FaultInjector;
+import io.keyflow.tests.simulation.fault.FaultKind;
+import io.keyflow.tests.simulation.workload.JobShape;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class OperationScenarioTest extends SimulationScenario {
+  @Test
+  void drainsWorkerWithoutWaitingForItsLease() {
+    startCluster(3);
+    runForSeconds(8);
+    var _ = cluster.getClient().takeMaxLatency();
+
+    driver.callLeader(leader -> leader.drainWorker("worker-1"));
+    runForSeconds(1);
+    assertThat(cluster.getClient().takeMaxLatency()).isLessThan(Duration.ofMillis(300));
+    cluster.getLeader().getProcess().killProcess();
+    runForSeconds(20);
+
+    assertThat(getAttempt()).isEqualTo(2);
+    assertThat(cluster.getMembers()).containsExactly(getWorker(0), getWorker(2));
+  }
+
+  @Test
+  void refusesToDrainUnknownOrLastWorker() {
+    startCluster(1);
+
+    assertThatThrownBy(() -> driver.callLeader(leader -> leader.drainWorker("worker-9")))
+        .hasMessageContaining("0 workers have the name");
+    assertThatThrownBy(() -> driver.callLeader(leader -> leader.drainWorker("worker-0")))
+        .hasMessageContaining("Add a worker first");
+    CompletableFuture<Boolean> termination = getWorker(0).getController().requestDrain();
+    runForSeconds(1);
+
+    assertThat(termination).isCompletedWithValue(false);
+  }
+
+  @Test
+  void addsWorkersThatArriveInSuccessionInOneMove() {
+    startCluster(2);
+
+    for (int index = 2; index < 6; index++) {
+      cluster.startWorker(index);
+      runForSeconds(2);
+    }
+    runForSeconds(10);
+
+    assertThat(getAttempt()).isEqualTo(2);
+    assertThat(cluster.getMembers()).hasSize(6);
+  }
+
+  @Test
+  void doesNotReturnKeyGroupsToWorkerThatKeepsPausing() {
+    startCluster(3);
+
+    for (int pauseIndex = 0; pauseIndex < 10; pauseIndex++) {
+      getWorker(0).getProcess().pauseFor(Duration.ofSeconds(2));
+      runForSeconds(4);
+    }
+    assertThat(getAttempt()).isEqualTo(2);
+    driver.waitUntilServing(3);
+
+    assertThat(cluster.getMembers()).hasSize(3);
+  }
+
+  @Test
+  void readsNewSplitFromItsStart() {
+    startCluster(2);
+
+    cluster.getSource().addSplit();
+    runForSeconds(10);
+
+    assertThat(cluster.getMetadata().getAttempt().getCause()).isEqualTo("new splits: 1");
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void rejectsWorkerWithAnotherJobUntilCoordinatorsAreUpgraded() {
+    startCluster(2);
+    cluster.setJobFingerprint("version-2");
+
+    cluster.startWorker(2);
+    runForSeconds(1);
+    assertThatThrownBy(() -> getWorker(2).getController().getTermination().getNow(null))
+        .hasMessageContaining("version-2, expected version-1");
+    new FaultInjector(cluster).injectFault(FaultKind.RESTART_ALL_NODES, Duration.ofSeconds(1));
+    driver.verifyFinalState();
+
+    assertThat(driver.getStatus().jobFingerprint()).isEqualTo("version-2");
+  }
+
+  @Test
+  void doesNotStartEmptyJobOnStoreWithUnknownCheckpoints() throws IOException {
+    createCluster(new ClusterSpec(2, 1, 1, JobShape.ALL_FEATURES, Map.of()));
+    String unknownName = ObjectNames.getManifestName("lost-cluster", 41, 3);
+    cluster.getStore().writeObject(unknownName, new byte[1]);
+
+    runForSeconds(10);
+    assertThat(waitForReason(WaitReason.Code.STORE_NOT_EMPTY).message())
+        .contains(unknownName, "keyflow restore");
+    assertThat(getAttempt()).isZero();
+    Manifest empty = Manifest.newBuilder().setJob(cluster.getMetadata().getJob()).build();
+    CompletedCheckpoint imported =
+        driver.callLeader(leader -> leader.importCheckpoint(0, (_, _, _) -> empty));
+    driver.verifyFinalState();
+
+    assertThat(imported.getCheckpointId()).isGreaterThan(41);
+    assertThat(cluster.getStore().getObjectNames()).contains(unknownName);
+  }
+
+  @Test
+  void keepsPinnedCheckpointAndDeletesItAfterRelease() {
+    startCluster(2, 1, Map.of("checkpoint.interval", "1s", "worker.delta-checkpoints", "false"));
+
+    PinnedCheckpoint pin = driver.callLeader(CoordinatorOperations::takeCheckpoint);
+    runForSeconds(10);
+    assertThat(cluster.getStore().getObjectNames()).contains(pin.checkpoint().getManifestName());
+    pin.close();
+    driver.callLeader(CoordinatorOperations::suspendJob).close();
+    runForSeconds(5);
+
+    assertThat(driver.getStatus().state()).isEqualTo(ClusterStatus.State.SUSPENDED);
+    assertThat(cluster.getStore().getObjectNames())
+        .filteredOn(name -> name.startsWith(ObjectNames.ROOT_PREFIX))
+        .as("three checkpoints of one manifest and two objects")
+        .hasSize(9)
+        .doesNotContain(pin.checkpoint().getManifestName());
+  }
+}

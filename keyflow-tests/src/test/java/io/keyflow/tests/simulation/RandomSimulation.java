@@ -1,0 +1,114 @@
+package io.keyflow.tests.simulation;
+
+import io.keyflow.tests.simulation.cluster.ClusterDriver;
+import io.keyflow.tests.simulation.cluster.ClusterSpec;
+import io.keyflow.tests.simulation.cluster.SimulatedCluster;
+import io.keyflow.tests.simulation.fault.FaultSchedule;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.workload.JobShape;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One run: a random cluster, job and configuration under random faults, followed by a comparison
+ * with the oracle.
+ *
+ * @param workerCount 0 to let the seed choose a small cluster
+ */
+public record RandomSimulation(long seed, int workerCount) {
+  private static final Duration FAULT_PERIOD = Duration.ofSeconds(10);
+
+  /** What one or several runs have exercised. */
+  public record Coverage(
+      long runCount,
+      long faultCount,
+      long attemptCount,
+      long checkpointCount,
+      long answerCount,
+      long eventCount,
+      long simulatedSeconds) {
+    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0, 0);
+
+    Coverage add(Coverage other) {
+      return new Coverage(
+          runCount + other.runCount,
+          faultCount + other.faultCount,
+          attemptCount + other.attemptCount,
+          checkpointCount + other.checkpointCount,
+          answerCount + other.answerCount,
+          eventCount + other.eventCount,
+          simulatedSeconds + other.simulatedSeconds);
+    }
+  }
+
+  /** Runs the simulation. A violation is an {@link AssertionError} that names the seed. */
+  public Coverage runSimulation(Consumer<String> trace) {
+    EventQueue events = new EventQueue(seed, trace);
+    ClusterSpec spec = drawSpec(events);
+    events.writeTrace(spec.toString());
+    try (SimulatedCluster cluster = new SimulatedCluster(events, spec)) {
+      ClusterDriver driver = new ClusterDriver(cluster);
+      if (events.drawBoolean(0.8)) {
+        driver.waitUntilServing(1);
+      }
+      int faultCount = new FaultSchedule(cluster).runFaults(FAULT_PERIOD);
+      driver.verifyFinalState();
+      return new Coverage(
+          1,
+          faultCount,
+          cluster.getMetadata().getAttempt().getNumber(),
+          cluster.getCheckpointChecker().getCompletedCount(),
+          cluster.getAnswerChecker().getAnswerCount(),
+          events.getEventCount(),
+          TimeUnit.NANOSECONDS.toSeconds(events.getNowNanos()));
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError(
+          "Seed %d (worker count argument %d) failed: %s"
+              .formatted(seed, workerCount, e.getMessage()),
+          e);
+    }
+  }
+
+  private ClusterSpec drawSpec(EventQueue events) {
+    Map<String, String> settings = new TreeMap<>();
+    BiConsumer<String, List<String>> drawSetting =
+        (key, values) -> settings.put(key, events.drawElement(values));
+    drawSetting.accept(
+        "checkpoint.interval", workerCount == 0 ? List.of("300ms", "1s", "3s") : List.of("3s"));
+    drawSetting.accept("checkpoint.timeout", List.of("1s", "5s", "60s"));
+    drawSetting.accept("checkpoint.retained-count", List.of("1", "3"));
+    drawSetting.accept("checkpoint.split-discovery-interval", List.of("1s", "5s"));
+    drawSetting.accept("recovery.join-delay", List.of("500ms", "3s"));
+    drawSetting.accept("recovery.unhealthy-timeout", List.of("2s", "5s"));
+    drawSetting.accept("recovery.quarantine-duration", List.of("2s", "60s"));
+    drawSetting.accept("recovery.majority-eviction-timeout", List.of("3s", "10s"));
+    drawSetting.accept("worker.keyed-task-count", List.of("1", "2", "3"));
+    drawSetting.accept("worker.source-task-count", List.of("1", "2"));
+    drawSetting.accept(
+        "shuffle.exchange", workerCount == 0 ? List.of("mesh", "two-hop") : List.of("auto"));
+    drawSetting.accept("shuffle.buffer-size", List.of("1KiB", "8KiB", "4MiB"));
+    drawSetting.accept("shuffle.output-buffer-size", List.of("8KiB", "64MiB", "64MiB"));
+    for (String fastPath :
+        List.of(
+            "recovery.in-memory-rollback",
+            "recovery.prefetch",
+            "recovery.early-attempt-start",
+            "recovery.proof-of-death",
+            "worker.delta-checkpoints")) {
+      settings.put(fastPath, Boolean.toString(events.drawBoolean(0.85)));
+    }
+    RandomGenerator random = events.getRandom();
+    return new ClusterSpec(
+        workerCount == 0 ? events.drawElement(List.of(1, 2, 3, 3, 4, 4, 5, 7)) : workerCount,
+        random.nextInt(1, 4),
+        random.nextInt(1, Math.max(5, workerCount)),
+        new JobShape(random.nextBoolean(), random.nextBoolean(), random.nextBoolean()),
+        settings);
+  }
+}

@@ -1,0 +1,38 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Test;
+
+class RandomSimulationTest {
+  private static final int SEED_COUNT = 2_000;
+
+  @Test
+  void keepsEveryInvariantUnderRandomFaults() {
+    Queue<String> failures = new ConcurrentLinkedQueue<>();
+
+    RandomSimulation.Coverage coverage =
+        SimulationMain.runSeeds(0, SEED_COUNT, 0, failure -> failures.add(failure.getMessage()));
+
+    assertThat(failures).isEmpty();
+    assertThat(coverage.attemptCount()).isGreaterThan(3L * SEED_COUNT);
+    assertThat(coverage.answerCount()).isGreaterThan(100L * SEED_COUNT);
+  }
+
+  @Test
+  void reproducesRunFromItsSeed() {
+    for (long seed = 0; seed < 30; seed++) {
+      assertThat(recordTrace(seed)).as("the trace of seed %d", seed).isEqualTo(recordTrace(seed));
+    }
+  }
+
+  private static List<String> recordTrace(long seed) {
+    List<String> trace = new ArrayList<>();
+    trace.add(new RandomSimulation(seed, 0).runSimulation(trace::add).toString());
+    return trace;
+  }
+}

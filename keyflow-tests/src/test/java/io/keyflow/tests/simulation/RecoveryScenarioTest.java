@@ -1,0 +1,180 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.RecoveryTimeline;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.tests.simulation.cluster.ClusterSpec;
+import io.keyflow.tests.simulation.cluster.SimulatedCoordinator;
+import io.keyflow.tests.simulation.fault.FaultInjector;
+import io.keyflow.tests.simulation.fault.FaultKind;
+import io.keyflow.tests.simulation.workload.JobShape;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RecoveryScenarioTest extends SimulationScenario {
+  @Test
+  void evictsAllWorkersOfLostMachineInOneAttemptAndPrefetchesFirst() {
+    startCluster(12, 4, Map.of());
+
+    new FaultInjector(cluster).loseMachine(1, PERMANENT);
+    driver.waitUntilServing(2);
+    runForSeconds(10);
+
+    assertThat(getAttempt()).isEqualTo(2);
+    assertThat(cluster.getMembers()).hasSize(8);
+    RecoveryTimeline timeline = driver.getStatus().recoveries().getLast();
+    assertThat(
+            List.of(
+                timeline.detectionMs(),
+                timeline.prefetchMs(),
+                timeline.commitMs(),
+                timeline.replayMs(),
+                timeline.activationMs(),
+                timeline.servingMs()))
+        .isSorted();
+  }
+
+  @Test
+  void recoversThousandWorkersFromMachineLossInOneAttempt() {
+    createCluster(new ClusterSpec(1_000, 8, 100, new JobShape(false, false, false), Map.of()));
+    driver.waitUntilServing(1);
+    driver.callLeader(CoordinatorOperations::takeCheckpoint).close();
+
+    new FaultInjector(cluster).loseMachine(3, PERMANENT);
+    driver.waitUntilServing(2);
+
+    assertThat(getAttempt()).isEqualTo(2);
+    assertThat(cluster.getMembers()).hasSize(992);
+  }
+
+  @Test
+  void doesNotRollBackForPausesUnderOneSecond() {
+    startCluster(3);
+
+    for (int pauseIndex = 0; pauseIndex < 30; pauseIndex++) {
+      (pauseIndex % 4 == 3
+              ? cluster.getLeader().getProcess()
+              : getWorker(pauseIndex % 4).getProcess())
+          .pauseFor(Duration.ofMillis(999));
+      events.runFor(events.drawMillis(2000, 3000));
+    }
+
+    assertThat(getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void servesThroughoutLeaderFailoversDuringCheckpoints() {
+    startCluster(3);
+    events.scheduleRepeatedly(
+        () -> Duration.ofMillis(1), () -> assertThat(cluster.isServing()).isTrue());
+
+    for (int failoverIndex = 0; failoverIndex < 20; failoverIndex++) {
+      SimulatedCoordinator leader = cluster.getLeader();
+      var _ = leader.getOperations().takeCheckpoint();
+      events.runFor(Duration.ofMillis(3L * failoverIndex));
+      leader.getProcess().loseMachine();
+      runForSeconds(3);
+      cluster.startCoordinator(leader.getProcess().getHost());
+      runForSeconds(3);
+    }
+    driver.waitForCheckpoint();
+
+    assertThat(getAttempt()).isEqualTo(1);
+  }
+
+  @Test
+  void recoversInOneAttemptWhenWorkerAndLeaderAreLostTogether() {
+    startCluster(4);
+
+    new FaultInjector(cluster).injectFault(FaultKind.LOSE_MACHINE_AND_LEADER, PERMANENT);
+    driver.verifyFinalState();
+
+    assertThat(getAttempt()).isEqualTo(2);
+  }
+
+  @Test
+  void resumesInOneAttemptWhenAllNodesRestartOneByOne() {
+    startCluster(20);
+
+    new FaultInjector(cluster).injectFault(FaultKind.RESTART_ALL_NODES, Duration.ofSeconds(3));
+    driver.waitUntilServing(2);
+
+    assertThat(getAttempt()).isEqualTo(2);
+    assertThat(cluster.getMembers()).hasSize(20);
+  }
+
+  @Test
+  void skipsLeaseWaitOnProofOfDeath() {
+    startCluster(3, 3, Map.of());
+
+    getWorker(1).getProcess().killProcess();
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void waitsForLeaseWhenSocketsCloseWithoutProofOfDeath() {
+    startCluster(3);
+
+    getWorker(1).getProcess().killProcess();
+
+    assertThat(driver.waitUntilServing(2)).isGreaterThan(Duration.ofMillis(1800));
+    assertThat(getAttempt()).isEqualTo(2);
+  }
+
+  @Test
+  void waitsWhileMostWorkersAreSilentAndTheyReturnOneByOne() {
+    startCluster(4);
+
+    for (int index = 0; index < 3; index++) {
+      getWorker(index).getProcess().pauseFor(Duration.ofMillis(5000 + 300 * index));
+    }
+    assertThat(waitForReason(WaitReason.Code.MOST_WORKERS_SILENT).message()).contains("3 of 4");
+    runForSeconds(10);
+
+    assertThat(getAttempt()).isEqualTo(1);
+    assertThat(cluster.isServing()).isTrue();
+  }
+
+  @Test
+  void waitsForAnotherWorkerInsteadOfExceedingDeclaredMemory() {
+    startCluster(2, 1, Map.of("worker.state-capacity", "100B"));
+
+    getWorker(0).getProcess().killProcess();
+    waitForReason(WaitReason.Code.INSUFFICIENT_MEMORY);
+    runForSeconds(10);
+    assertThat(getAttempt()).isEqualTo(1);
+    assertThat(driver.getStatus().state()).isEqualTo(ClusterStatus.State.WAITING);
+  }
+
+  @Test
+  void backsOffWhileUserCodeKeepsFailing() {
+    startCluster(2);
+
+    getWorker(0).getUserCodeFailure().activateFor(Duration.ofSeconds(30));
+    assertThat(waitForReason(WaitReason.Code.RESTART_BACKOFF).message())
+        .contains("the keyed function failed", "key-");
+    runForSeconds(30);
+
+    assertThat(getAttempt()).isBetween(4L, 8L);
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void restoresLatestCheckpointAfterStoreOutageDuringRecovery() {
+    startCluster(3);
+    long checkpointId = getLatestCheckpointId();
+
+    cluster.getStore().getOutage().activateFor(Duration.ofSeconds(30));
+    getWorker(0).getProcess().killProcess();
+    waitForReason(WaitReason.Code.CHECKPOINT_UNREADABLE);
+    driver.verifyFinalState();
+
+    assertThat(driver.getStatus().restoredCheckpointId()).isEqualTo(checkpointId);
+  }
+}

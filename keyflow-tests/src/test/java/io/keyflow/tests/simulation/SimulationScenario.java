@@ -1,0 +1,77 @@
+package io.keyflow.tests.simulation;
+
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.tests.simulation.cluster.ClusterDriver;
+import io.keyflow.tests.simulation.cluster.ClusterSpec;
+import io.keyflow.tests.simulation.cluster.SimulatedCluster;
+import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.workload.JobShape;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+
+/**
+ * Base class of tests that script a simulated cluster with the default configuration. All times are
+ * virtual.
+ */
+abstract class SimulationScenario {
+  static final Duration PERMANENT = Duration.ofDays(1);
+
+  final EventQueue events = new EventQueue(1, _ -> {});
+  SimulatedCluster cluster;
+  ClusterDriver driver;
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  void startCluster(int workerCount) {
+    startCluster(workerCount, 1, Map.of());
+  }
+
+  /** Starts a cluster and runs it until its first periodic checkpoint has completed. */
+  void startCluster(int workerCount, int workersPerMachine, Map<String, String> settings) {
+    createCluster(
+        new ClusterSpec(workerCount, workersPerMachine, 4, JobShape.ALL_FEATURES, settings));
+    driver.waitUntilServing(1);
+    driver.waitForCheckpoint();
+  }
+
+  void createCluster(ClusterSpec spec) {
+    cluster = new SimulatedCluster(events, spec);
+    driver = new ClusterDriver(cluster);
+  }
+
+  long getAttempt() {
+    return cluster.getMetadata().getAttempt().getNumber();
+  }
+
+  long getLatestCheckpointId() {
+    return MetadataQueries.getLatestCheckpointId(cluster.getMetadata());
+  }
+
+  SimulatedWorker getWorker(int index) {
+    return cluster.getWorkers().get(index);
+  }
+
+  void runForSeconds(int seconds) {
+    events.runFor(Duration.ofSeconds(seconds));
+  }
+
+  WaitReason waitForReason(WaitReason.Code code) {
+    List<WaitReason> matches = new ArrayList<>();
+    driver.waitUntil(
+        () -> "status to report " + code,
+        () ->
+            matches.addAll(
+                driver.getStatus().waitReasons().stream()
+                    .filter(reason -> reason.code() == code)
+                    .toList()));
+    return matches.getFirst();
+  }
+}

@@ -1,0 +1,113 @@
+package io.keyflow.tests.simulation.check;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.metadata.Attempt;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.workload.InputProducer;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Checks the leaders' checkpoint events, the committed metadata and deletions against each other.
+ */
+public final class CheckpointChecker {
+  private final EventQueue events;
+  private final CheckpointContentChecker contentChecker;
+  private final Map<Long, Integer> acknowledgementCounts = new HashMap<>();
+  private final Set<Long> abortedIds = new HashSet<>();
+  private final Map<Long, Set<String>> objectNamesByCompletedId = new HashMap<>();
+  private ClusterMetadata committed = ClusterMetadata.getDefaultInstance();
+
+  public CheckpointChecker(EventQueue events, CheckpointStore store, InputProducer producer) {
+    this.events = events;
+    this.contentChecker = new CheckpointContentChecker(events, store, producer);
+  }
+
+  public int getCompletedCount() {
+    return objectNamesByCompletedId.size();
+  }
+
+  public void checkEvent(String type, Map<String, ?> fields) {
+    if (!(fields.get("checkpoint_id") instanceof Long id)) {
+      return;
+    }
+    switch (type) {
+      case "checkpoint_triggered" -> {
+        events.checkInvariant(
+            id <= committed.getLastCheckpointId(),
+            () -> "C1: checkpoint " + id + " was triggered before its ID committed");
+        events.checkInvariant(
+            acknowledgementCounts.put(id, 0) == null,
+            () -> "P2: checkpoint " + id + " was triggered twice");
+      }
+      case "checkpoint_acknowledged" -> acknowledgementCounts.merge(id, 1, Integer::sum);
+      case "checkpoint_completed" ->
+          events.checkInvariant(
+              objectNamesByCompletedId.containsKey(id),
+              () -> "P1: checkpoint " + id + " was reported before it committed");
+      case "checkpoint_aborted" -> {
+        abortedIds.add(id);
+        events.checkInvariant(
+            !objectNamesByCompletedId.containsKey(id),
+            () -> "C5: completed checkpoint " + id + " was aborted");
+      }
+      default -> {}
+    }
+  }
+
+  public void checkCommit(ClusterMetadata next) {
+    events.checkInvariant(
+        next.getLastCheckpointId() >= committed.getLastCheckpointId(),
+        () -> "C1: the checkpoint ID counter decreased");
+    long previousId = MetadataQueries.getLatestCheckpointId(committed);
+    if (MetadataQueries.getLatestCheckpointId(next) != previousId
+        || next.getCheckpointsCount() > committed.getCheckpointsCount()) {
+      checkCompletion(MetadataQueries.getLatestCheckpoint(next), previousId);
+    }
+    if (next.getAttempt().getNumber() != committed.getAttempt().getNumber()) {
+      long restoredId = next.getAttempt().getRestoreCheckpoint().getCheckpointId();
+      events.checkInvariant(
+          restoredId == previousId,
+          () ->
+              "C3: an attempt restores checkpoint %d, expected %d"
+                  .formatted(restoredId, previousId));
+    }
+    committed = next;
+  }
+
+  public void checkDeletion(String name) {
+    for (CompletedCheckpoint retained : committed.getCheckpointsList()) {
+      events.checkInvariant(
+          !objectNamesByCompletedId.get(retained.getCheckpointId()).contains(name),
+          () ->
+              "K4: %s was deleted, but retained checkpoint %d needs it"
+                  .formatted(name, retained.getCheckpointId()));
+    }
+  }
+
+  private void checkCompletion(CompletedCheckpoint checkpoint, long previousId) {
+    long id = checkpoint.getCheckpointId();
+    Attempt attempt = committed.getAttempt();
+    events.checkInvariant(
+        id > previousId, () -> "P2: checkpoint %d completed after %d".formatted(id, previousId));
+    events.checkInvariant(
+        !abortedIds.contains(id), () -> "C5: aborted checkpoint " + id + " completed");
+    events.checkInvariant(
+        checkpoint.getAttempt() == attempt.getNumber(),
+        () -> "C2: checkpoint " + id + " completed after its attempt ended");
+    events.checkInvariant(
+        acknowledgementCounts.getOrDefault(id, 0) == attempt.getAssignment().getWorkersCount(),
+        () -> "C2: checkpoint " + id + " completed without every acknowledgement");
+    Set<String> names = new HashSet<>(Set.of(checkpoint.getManifestName()));
+    contentChecker
+        .checkContent(checkpoint)
+        .getObjectsList()
+        .forEach(object -> names.add(object.getName()));
+    objectNamesByCompletedId.put(id, names);
+  }
+}

@@ -1,0 +1,103 @@
+package io.keyflow.tests.simulation.check;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.checkpoint.CheckpointReader;
+import io.keyflow.operators.StateExporter;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.routing.KeyGroupRange;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.workload.InputProducer;
+import io.keyflow.tests.simulation.workload.Totals;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Reads a checkpoint from the store and compares it with the input below its offsets (P1, P3, B2,
+ * K3, K6).
+ */
+record CheckpointContentChecker(EventQueue events, CheckpointStore store, InputProducer producer) {
+  /** Returns the manifest of a checkpoint that has passed the comparison. */
+  Manifest checkContent(CompletedCheckpoint checkpoint) {
+    long checkpointId = checkpoint.getCheckpointId();
+    try {
+      CheckpointReader reader =
+          CheckpointReader.openCheckpoint(store, checkpoint.getManifestName(), checkpointId);
+      Manifest manifest = reader.getManifest();
+      long[] offsets = new long[producer.getEndOffsets().length];
+      manifest
+          .getInput()
+          .getSplitsList()
+          .forEach(
+              split -> offsets[Integer.parseInt(split.getId().getSplit())] = split.getNextOffset());
+      for (StageSchema stage :
+          JobSchema.fromBytes(manifest.getJob().getSchema().toByteArray()).stages()) {
+        Map<String, Totals> stored = readTotals(reader, stage);
+        for (String key : producer.getKeys()) {
+          Totals actual = stored.getOrDefault(key, Totals.ZERO);
+          Totals expected = producer.computeTotals(stage.name(), key, offsets);
+          events.checkInvariant(
+              actual.equals(expected),
+              () ->
+                  "P1: checkpoint %d has %s for %s of stage %s, expected %s"
+                      .formatted(checkpointId, actual, key, stage.name(), expected));
+        }
+      }
+      long expectedRejectedCount = producer.countMalformedRecords(offsets);
+      events.checkInvariant(
+          manifest.getRejectedRecordCount() == expectedRejectedCount,
+          () ->
+              "P3: checkpoint %d counts %d rejected records, expected %d"
+                  .formatted(
+                      checkpointId, manifest.getRejectedRecordCount(), expectedRejectedCount));
+      return manifest;
+    } catch (IOException e) {
+      throw new AssertionError(
+          "C2: completed checkpoint %d is unreadable".formatted(checkpointId), e);
+    }
+  }
+
+  /** Counts each pending timer as fired. */
+  private static Map<String, Totals> readTotals(CheckpointReader reader, StageSchema stage)
+      throws IOException {
+    StateExporter exporter = new StateExporter(stage, 0);
+    Map<Integer, DetachedKeyGroup> keyGroups = new TreeMap<>();
+    Map<String, Totals> totalsByKey = new HashMap<>();
+    try {
+      reader.readState(
+          stage.name(),
+          KeyGroupRange.toBitSet(List.of(KeyGroupRange.ALL)),
+          (checkpointId, entry, content) ->
+              keyGroups
+                  .computeIfAbsent(entry.keyGroup(), exporter::createDetachedKeyGroup)
+                  .applyBlock(checkpointId, content, 0, entry.rawSizeBytes()));
+      for (DetachedKeyGroup keyGroup : keyGroups.values()) {
+        exporter.exportKeyGroup(
+            keyGroup,
+            line -> {
+              JsonNode entry = JsonMapper.shared().readTree(line);
+              totalsByKey.merge(
+                  entry.get("key").asString(),
+                  entry.has("timer") ? new Totals(0, 0, 1) : parseTotals(entry),
+                  Totals::add);
+            });
+      }
+    } finally {
+      keyGroups.values().forEach(DetachedKeyGroup::close);
+    }
+    return totalsByKey;
+  }
+
+  private static Totals parseTotals(JsonNode entry) {
+    byte[] json = JsonMapper.shared().writeValueAsBytes(entry.get("states").get("totals"));
+    return Totals.parseJson(json, 0, json.length);
+  }
+}

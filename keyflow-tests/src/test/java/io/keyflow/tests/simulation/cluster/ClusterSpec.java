@@ -1,0 +1,64 @@
+package io.keyflow.tests.simulation.cluster;
+
+import io.keyflow.protocol.config.CheckpointConfig;
+import io.keyflow.protocol.config.ClusterConfig;
+import io.keyflow.protocol.config.LeaseConfig;
+import io.keyflow.protocol.config.RecoveryConfig;
+import io.keyflow.protocol.config.Settings;
+import io.keyflow.tests.simulation.workload.JobShape;
+import io.keyflow.worker.WorkerConfig;
+import io.keyflow.worker.shuffle.ShuffleConfig;
+import io.keyflow.worker.task.SourceConfig;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The shape of a simulated cluster.
+ *
+ * @param settings configuration keys of the sections in {@link Sections} that differ from their
+ *     defaults
+ */
+public record ClusterSpec(
+    int workerCount,
+    int workersPerMachine,
+    int splitCount,
+    JobShape job,
+    Map<String, String> settings) {
+  private static final int MIN_KEY_GROUP_COUNT = 16;
+  private static final int KEY_GROUPS_PER_WORKER = 4;
+
+  /** The configuration that all nodes share. */
+  public record Sections(
+      ClusterConfig cluster,
+      LeaseConfig lease,
+      CheckpointConfig checkpoint,
+      RecoveryConfig recovery,
+      WorkerConfig worker,
+      ShuffleConfig shuffle,
+      SourceConfig source) {}
+
+  /** Returns far fewer than 16,384, because the cost of a run grows with the key group count. */
+  int getKeyGroupCount() {
+    return Math.max(MIN_KEY_GROUP_COUNT, KEY_GROUPS_PER_WORKER * workerCount);
+  }
+
+  Sections bindSections(Map<String, String> nodeSettings) {
+    Map<String, String> values =
+        new HashMap<>(
+            Map.of(
+                "cluster.coordinators",
+                "coordinator-0:7000,coordinator-1:7000,coordinator-2:7000",
+                "recovery.initial-worker-count",
+                Integer.toString(workerCount),
+                // The defaults of these three depend on the machine.
+                "worker.keyed-task-count",
+                "1",
+                "worker.source-task-count",
+                "1",
+                "worker.restore-parallelism",
+                "2"));
+    values.putAll(settings);
+    values.putAll(nodeSettings);
+    return Settings.bind(Sections.class, values);
+  }
+}

@@ -1,0 +1,245 @@
+package io.keyflow.tests.simulation.cluster;
+
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.events.EventLog;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.tests.simulation.check.AnswerChecker;
+import io.keyflow.tests.simulation.check.CheckpointChecker;
+import io.keyflow.tests.simulation.connector.SimulatedSink;
+import io.keyflow.tests.simulation.connector.SimulatedSource;
+import io.keyflow.tests.simulation.connector.SimulatedStore;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.runtime.SimulatedNetwork;
+import io.keyflow.tests.simulation.runtime.SimulatedProcess;
+import io.keyflow.tests.simulation.workload.InputProducer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** Three coordinators, workers, a producer and a client, with every safety check attached. */
+public final class SimulatedCluster implements AutoCloseable {
+  /** The host of the client, which partitions between nodes do not affect. */
+  public static final String CLIENT_HOST = "client";
+
+  static final int NODE_PORT = 7000;
+
+  private final EventQueue events;
+  private final ClusterSpec spec;
+  private final ClusterSpec.Sections sections;
+  private final SimulatedNetwork network;
+  private final SimulatedConsensus consensus;
+  private final SimulatedStore store;
+  private final SimulatedSource source;
+  private final SimulatedSink sink;
+  private final SimulatedSink deadLetterSink;
+  private final InputProducer producer;
+  private final CheckpointChecker checkpointChecker;
+  private final AnswerChecker answerChecker;
+  private final SimulatedClient client;
+  private final Map<String, SimulatedCoordinator> coordinators = new TreeMap<>();
+  private final Map<Integer, SimulatedWorker> workers = new TreeMap<>();
+  private final Map<Long, SimulatedWorker> incarnations = new LinkedHashMap<>();
+  private final Map<String, SimulatedQueryServer> queryServers = new HashMap<>();
+  private final List<EventLog> coordinatorEventListeners = new ArrayList<>();
+  private String jobFingerprint = "version-1";
+
+  /** Starts all nodes. Nothing runs until {@code events} does. */
+  public SimulatedCluster(EventQueue events, ClusterSpec spec) {
+    this.events = events;
+    this.spec = spec;
+    sections = spec.bindSections(Map.of());
+    network = new SimulatedNetwork(events);
+    consensus = new SimulatedConsensus(events, network);
+    store = new SimulatedStore(events);
+    source = new SimulatedSource(events);
+    sink = new SimulatedSink(events);
+    deadLetterSink = new SimulatedSink(events);
+    IntStream.range(0, spec.splitCount()).forEach(_ -> source.addSplit());
+    producer =
+        new InputProducer(
+            events, source, spec.job(), spec.getKeyGroupCount(), 2 * spec.getKeyGroupCount());
+    checkpointChecker = new CheckpointChecker(events, store.createFaultFreeView(), producer);
+    answerChecker = new AnswerChecker(events, producer);
+    store.setDeletionListener(checkpointChecker::checkDeletion);
+    consensus.getCommittedState().addListener(this::checkCommit);
+    coordinatorEventListeners.add(checkpointChecker::checkEvent);
+    sections.cluster().coordinators().forEach(address -> startCoordinator(address.host()));
+    IntStream.range(0, spec.workerCount()).forEach(this::startWorker);
+    client = new SimulatedClient(this, createProcess(CLIENT_HOST, List.of()));
+    events.scheduleRepeatedly(
+        () -> events.drawMillis(1, 50),
+        () ->
+            workers
+                .get(events.getRandom().nextInt(workers.size()))
+                .probeKey(
+                    events.drawElement(spec.job().getStageNames()),
+                    events.drawElement(producer.getKeys())));
+  }
+
+  public EventQueue getEvents() {
+    return events;
+  }
+
+  public ClusterSpec getSpec() {
+    return spec;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public SimulatedConsensus getConsensus() {
+    return consensus;
+  }
+
+  public SimulatedStore getStore() {
+    return store;
+  }
+
+  public SimulatedSource getSource() {
+    return source;
+  }
+
+  public SimulatedSink getSink() {
+    return sink;
+  }
+
+  public SimulatedSink getDeadLetterSink() {
+    return deadLetterSink;
+  }
+
+  public InputProducer getProducer() {
+    return producer;
+  }
+
+  public SimulatedClient getClient() {
+    return client;
+  }
+
+  public AnswerChecker getAnswerChecker() {
+    return answerChecker;
+  }
+
+  public CheckpointChecker getCheckpointChecker() {
+    return checkpointChecker;
+  }
+
+  /** Returns the state after all committed entries, which no coordinator may have seen yet. */
+  public ClusterMetadata getMetadata() {
+    return consensus.getCommittedState().getMetadata();
+  }
+
+  /** Returns the latest process of each worker, by index. */
+  public List<SimulatedWorker> getWorkers() {
+    return List.copyOf(workers.values());
+  }
+
+  public List<SimulatedCoordinator> getCoordinators() {
+    return List.copyOf(coordinators.values());
+  }
+
+  /** Returns the members of the current attempt, dead ones included. */
+  public List<SimulatedWorker> getMembers() {
+    return getMetadata().getAttempt().getAssignment().getWorkersList().stream()
+        .map(member -> getIncarnation(member.getWorker().getIncarnation()))
+        .toList();
+  }
+
+  /** Returns the coordinator that was elected last, or any before the first election. */
+  public SimulatedCoordinator getLeader() {
+    return consensus
+        .findLeader()
+        .map(process -> coordinators.get(process.getHost()))
+        .orElse(getCoordinators().getFirst());
+  }
+
+  public boolean isServing() {
+    return MetadataQueries.isServing(getMetadata())
+        && getMembers().stream().allMatch(SimulatedWorker::isServing);
+  }
+
+  public void addCoordinatorEventListener(EventLog listener) {
+    coordinatorEventListeners.add(listener);
+  }
+
+  /** Sets the job fingerprint of the nodes that start from now on. */
+  public void setJobFingerprint(String fingerprint) {
+    jobFingerprint = fingerprint;
+  }
+
+  /**
+   * Starts the worker with this index, or with the next unused one, unless its process is alive.
+   */
+  public void startWorker(int index) {
+    if (!workers.containsKey(index) || !workers.get(index).getProcess().isAlive()) {
+      SimulatedWorker worker =
+          new SimulatedWorker(this, createProcess("worker-" + index, List.of()), index);
+      workers.put(index, worker);
+      incarnations.put(worker.getIncarnation(), worker);
+      queryServers.put(worker.getName(), worker.getQueryServer());
+    }
+  }
+
+  /** Starts the coordinator on {@code host} unless its process is alive. */
+  public void startCoordinator(String host) {
+    if (!coordinators.containsKey(host) || !coordinators.get(host).getProcess().isAlive()) {
+      SimulatedCoordinator coordinator =
+          new SimulatedCoordinator(this, createProcess(host, coordinatorEventListeners));
+      coordinators.put(host, coordinator);
+      queryServers.put(host, coordinator.getQueryServer());
+    }
+  }
+
+  @Override
+  public void close() {
+    store.getStall().deactivate();
+    incarnations.values().forEach(SimulatedWorker::releaseMemory);
+  }
+
+  ClusterSpec.Sections getSections() {
+    return sections;
+  }
+
+  String getJobFingerprint() {
+    return jobFingerprint;
+  }
+
+  SimulatedWorker getIncarnation(long incarnation) {
+    return incarnations.get(incarnation);
+  }
+
+  SimulatedQueryServer getQueryServer(String host) {
+    return queryServers.get(host);
+  }
+
+  private SimulatedProcess createProcess(String host, List<EventLog> listeners) {
+    events.writeTrace(host + " starts");
+    return new SimulatedProcess(
+        events,
+        network,
+        host,
+        (type, fields) -> {
+          events.writeTrace(host + " " + type + " " + new TreeMap<>(fields));
+          listeners.forEach(listener -> listener.recordEvent(type, fields));
+        });
+  }
+
+  private void checkCommit(ClusterMetadata metadata) {
+    checkpointChecker.checkCommit(metadata);
+    if (answerChecker.recordCommit(metadata.getAttempt())) {
+      // No lease of the new attempt exists yet, so a worker that is ready holds one of an earlier
+      // attempt.
+      for (SimulatedWorker worker : workers.values()) {
+        events.checkInvariant(
+            !worker.getProcess().isAlive() || !worker.getController().getQueryBackend().isReady(),
+            () ->
+                "L3: attempt %d was activated while %s held an earlier lease"
+                    .formatted(metadata.getAttempt().getNumber(), worker.getName()));
+      }
+    }
+  }
+}

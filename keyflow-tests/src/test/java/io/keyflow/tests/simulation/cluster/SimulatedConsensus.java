@@ -1,0 +1,204 @@
+package io.keyflow.tests.simulation.cluster;
+
+import com.google.protobuf.ByteString;
+import io.keyflow.coordinator.log.LeadershipListener;
+import io.keyflow.coordinator.log.ReplicatedLog;
+import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import io.keyflow.coordinator.metadata.MetadataStateMachine;
+import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.runtime.FaultPeriod;
+import io.keyflow.tests.simulation.runtime.SimulatedNetwork;
+import io.keyflow.tests.simulation.runtime.SimulatedProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A model of what Raft guarantees: one order of committed entries, and commits only by the leader
+ * of the latest term while it reaches a majority. A deposed leader learns that late, and a failed
+ * append may still commit. Ratis and the start-up gate have their own tests with real disks and
+ * sockets.
+ */
+public final class SimulatedConsensus {
+  private static final Duration REPLICATION_INTERVAL = Duration.ofMillis(50);
+  private static final Duration APPEND_TIMEOUT = Duration.ofMillis(500);
+
+  private record Entry(long term, ByteString command) {}
+
+  private final EventQueue events;
+  private final SimulatedNetwork network;
+  private final MetadataStateMachine committedState = new MetadataStateMachine();
+  private final List<Entry> committedEntries = new ArrayList<>();
+  private final List<Entry> undecidedEntries = new ArrayList<>();
+  private final Map<String, Member> members = new TreeMap<>();
+  private final FaultPeriod unknownOutcomes;
+  private @Nullable Member leader;
+  private long term;
+  private long electionNanos;
+
+  SimulatedConsensus(EventQueue events, SimulatedNetwork network) {
+    this.events = events;
+    this.network = network;
+    this.unknownOutcomes = new FaultPeriod(events);
+    events.scheduleRepeatedly(() -> REPLICATION_INTERVAL, this::replicateOrElect);
+  }
+
+  /** While active, some appends fail at once and commit later. */
+  public FaultPeriod getUnknownOutcomes() {
+    return unknownOutcomes;
+  }
+
+  /** Elects a leader, possibly the same member, without telling the previous one. */
+  public void electLeader() {
+    List<Member> candidates = members.values().stream().filter(Member::hasQuorum).toList();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    undecidedEntries
+        .subList(0, events.getRandom().nextInt(undecidedEntries.size() + 1))
+        .forEach(this::commitEntry);
+    undecidedEntries.clear();
+    long newTerm = ++term;
+    Member elected = events.drawElement(candidates);
+    leader = elected;
+    elected.leaderTerm = newTerm;
+    elected.applyEntries(() -> elected.listener.onLeadershipAcquired(newTerm));
+    restartElectionTimeout();
+  }
+
+  MetadataStateMachine getCommittedState() {
+    return committedState;
+  }
+
+  Optional<SimulatedProcess> findLeader() {
+    return Optional.ofNullable(leader).map(member -> member.process);
+  }
+
+  private void replicateOrElect() {
+    if (leader != null && leader.leaderTerm == term && leader.hasQuorum()) {
+      restartElectionTimeout();
+      members.values().stream()
+          .filter(member -> member.canReach(leader))
+          .forEach(member -> member.applyEntries(() -> {}));
+    } else if (events.getNowNanos() >= electionNanos) {
+      electLeader();
+    }
+  }
+
+  /** The range is that of Ratis's measured failovers. */
+  private void restartElectionTimeout() {
+    electionNanos = events.getNowNanos() + events.drawMillis(200, 1100).toNanos();
+  }
+
+  private void commitEntry(Entry entry) {
+    committedEntries.add(entry);
+    committedState.applyCommand(entry.term(), entry.command().toByteArray());
+  }
+
+  /**
+   * The log of one coordinator process, which starts with an empty disk and receives a snapshot.
+   */
+  final class Member implements ReplicatedLog {
+    private final SimulatedProcess process;
+    private final ReplicatedStateMachine stateMachine;
+    private final Scheduler thread;
+    private LeadershipListener listener;
+    private Runnable onCaughtUp;
+    private int appliedCount;
+    private long leaderTerm;
+
+    Member(SimulatedProcess process, ReplicatedStateMachine stateMachine) {
+      this.process = process;
+      this.stateMachine = stateMachine;
+      this.thread = process.createScheduler("raft");
+    }
+
+    void joinGroup(LeadershipListener leadershipListener, Runnable caughtUpListener) {
+      listener = leadershipListener;
+      onCaughtUp = caughtUpListener;
+      members.put(process.getHost(), this);
+    }
+
+    @Override
+    public CompletableFuture<Void> appendCommand(byte[] command) {
+      CompletableFuture<Void> result = new CompletableFuture<>();
+      Entry entry = new Entry(leaderTerm, ByteString.copyFrom(command));
+      boolean failsEarly = unknownOutcomes.drawFailure(0.4);
+      if (failsEarly) {
+        result.completeExceptionally(new IOException("Injected fault: the outcome is unknown"));
+      }
+      events.schedule(
+          events.drawMillis(1, failsEarly ? 400 : 8), () -> finishAppend(entry, result));
+      return result;
+    }
+
+    private void finishAppend(Entry entry, CompletableFuture<Void> result) {
+      if (entry.term() == term && leaderTerm == term && hasQuorum()) {
+        commitEntry(entry);
+        applyEntries(() -> result.complete(null));
+        return;
+      }
+      if (entry.term() == term) {
+        undecidedEntries.add(entry);
+      }
+      thread.schedule(
+          APPEND_TIMEOUT,
+          () -> {
+            result.completeExceptionally(new IOException("The append did not commit"));
+            if (leaderTerm == entry.term()) {
+              leaderTerm = 0;
+              listener.onLeadershipLost();
+            }
+          });
+    }
+
+    private void applyEntries(Runnable onApplied) {
+      byte[] snapshot = appliedCount == 0 ? committedState.createSnapshot() : null;
+      List<Entry> entries =
+          snapshot != null
+              ? List.of()
+              : List.copyOf(committedEntries.subList(appliedCount, committedEntries.size()));
+      appliedCount = committedEntries.size();
+      thread.execute(
+          () -> {
+            if (snapshot != null) {
+              restoreSnapshot(snapshot);
+            }
+            entries.forEach(
+                entry -> stateMachine.applyCommand(entry.term(), entry.command().toByteArray()));
+            onCaughtUp.run();
+            onApplied.run();
+          });
+    }
+
+    private void restoreSnapshot(byte[] snapshot) {
+      try {
+        stateMachine.restoreSnapshot(snapshot);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    private boolean hasQuorum() {
+      return members.values().stream().anyMatch(this::canReach);
+    }
+
+    private boolean canReach(Member other) {
+      String host = process.getHost();
+      String otherHost = other.process.getHost();
+      return !host.equals(otherHost)
+          && process.isRunning()
+          && other.process.isRunning()
+          && network.canDeliver(host, otherHost)
+          && network.canDeliver(otherHost, host);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.keyflow.tests.simulation.cluster;
+
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.coordinator.Coordinator;
+import io.keyflow.coordinator.admin.RegistryBackend;
+import io.keyflow.coordinator.config.CoordinatorConfig;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.metadata.MetadataStateMachine;
+import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.output.OutputPublisher;
+import io.keyflow.protocol.transport.NodeAddress;
+import io.keyflow.tests.simulation.runtime.SimulatedProcess;
+import io.keyflow.tests.simulation.workload.CountingJob;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * One coordinator process: the production logic, output publisher and location table on the
+ * simulated log.
+ */
+public final class SimulatedCoordinator {
+  private final SimulatedProcess process;
+  private final Coordinator coordinator;
+  private final SimulatedQueryServer queryServer;
+
+  SimulatedCoordinator(SimulatedCluster cluster, SimulatedProcess process) {
+    this.process = process;
+    ClusterSpec.Sections sections = cluster.getSections();
+    JobGraph graph =
+        JobBuilder.buildGraph(new CountingJob(cluster.getSpec().job(), () -> {}, () -> {}));
+    MetadataStateMachine stateMachine = new MetadataStateMachine();
+    SimulatedConsensus.Member log = cluster.getConsensus().new Member(process, stateMachine);
+    int controlPort =
+        new NodeAddress(process.getHost(), SimulatedCluster.NODE_PORT).getInternalEndpoint().port();
+    coordinator =
+        new Coordinator(
+            new CoordinatorConfig(
+                process.getHost(),
+                controlPort,
+                sections.lease(),
+                sections.checkpoint(),
+                sections.recovery(),
+                cluster.getSpec().getKeyGroupCount()),
+            process,
+            new JobDeployment(
+                graph,
+                cluster.getJobFingerprint(),
+                Map.of(CountingJob.SOURCE, cluster.getSource()),
+                cluster.getStore()),
+            stateMachine,
+            log,
+            OutputPublisher.createFactory(
+                process,
+                cluster.getStore(),
+                Map.of(
+                    CountingJob.SINK,
+                    cluster.getSink(),
+                    OutputRecords.REJECTED_SINK,
+                    cluster.getDeadLetterSink())));
+    coordinator.start();
+    RegistryBackend backend =
+        new RegistryBackend(graph.getViewNames(), process.getClock(), sections.lease().timeout());
+    queryServer = new SimulatedQueryServer(process, backend, (_, _) -> Optional.empty());
+    log.joinGroup(coordinator, () -> backend.refreshStatus(true, stateMachine.getMetadata()));
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public CoordinatorOperations getOperations() {
+    return coordinator;
+  }
+
+  SimulatedQueryServer getQueryServer() {
+    return queryServer;
+  }
+}

@@ -1,0 +1,220 @@
+package io.keyflow.tests.simulation.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.protocol.config.NodeConfig;
+import io.keyflow.protocol.config.Settings;
+import io.keyflow.query.backend.ReadResult;
+import io.keyflow.query.backend.StateReader;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.tests.simulation.check.AnswerChecker;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.runtime.FaultPeriod;
+import io.keyflow.tests.simulation.runtime.SimulatedProcess;
+import io.keyflow.tests.simulation.workload.CountingJob;
+import io.keyflow.tests.simulation.workload.Totals;
+import io.keyflow.worker.Worker;
+import io.keyflow.worker.WorkerJob;
+import io.keyflow.worker.WorkerSettings;
+import io.keyflow.worker.control.WorkerController;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One production worker process, with faults that act inside its job's code. */
+public final class SimulatedWorker {
+  private static final Duration RECORD_COST = Duration.ofNanos(200_000);
+
+  /** At the simulation's low input rate, this keeps a task busy for most of the time. */
+  private static final Duration SLOW_RECORD_COST = Duration.ofMillis(80);
+
+  private final SimulatedCluster cluster;
+  private final SimulatedProcess process;
+  private final int index;
+  private final long incarnation;
+  private final FaultPeriod slowdown;
+  private final FaultPeriod taskHang;
+  private final FaultPeriod queryHang;
+  private final FaultPeriod userCodeFailure;
+  private final WorkerController controller;
+  private final StateReader serverReader;
+  private final StateReader probeReader;
+  private final SimulatedQueryServer queryServer;
+  private boolean isProbing;
+
+  SimulatedWorker(SimulatedCluster cluster, SimulatedProcess process, int index) {
+    this.cluster = cluster;
+    this.process = process;
+    this.index = index;
+    EventQueue events = cluster.getEvents();
+    incarnation = events.getRandom().nextLong() | 1;
+    slowdown = new FaultPeriod(events);
+    taskHang = new FaultPeriod(events);
+    queryHang = new FaultPeriod(events);
+    userCodeFailure = new FaultPeriod(events);
+    ClusterSpec.Sections sections =
+        cluster.getSpec().bindSections(Map.of("worker.machine", "machine-" + getMachineIndex()));
+    NodeConfig node =
+        Settings.bind(
+            NodeConfig.class,
+            Map.of(
+                "name",
+                getName(),
+                "listen-host",
+                getName(),
+                "port",
+                Integer.toString(SimulatedCluster.NODE_PORT)));
+    JobGraph graph =
+        JobBuilder.buildGraph(
+            new CountingJob(
+                cluster.getSpec().job(), this::injectEventFaults, this::injectViewFaults));
+    controller =
+        Worker.start(
+            process,
+            new WorkerSettings(
+                node,
+                sections.cluster(),
+                sections.lease(),
+                sections.recovery(),
+                sections.worker(),
+                sections.shuffle(),
+                sections.source()),
+            new WorkerJob(
+                graph,
+                cluster.getJobFingerprint(),
+                Map.of(CountingJob.SOURCE, cluster.getSource()),
+                cluster.getStore()),
+            incarnation,
+            this::isProvablyDead);
+    serverReader = controller.getQueryBackend().createReader();
+    probeReader = controller.getQueryBackend().createReader();
+    queryServer =
+        new SimulatedQueryServer(
+            process,
+            controller.getQueryBackend(),
+            (view, key) -> readAndCheck(serverReader, view, key));
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public int getMachineIndex() {
+    return index / cluster.getSpec().workersPerMachine();
+  }
+
+  public String getName() {
+    return process.getHost();
+  }
+
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  public SimulatedProcess getProcess() {
+    return process;
+  }
+
+  public WorkerController getController() {
+    return controller;
+  }
+
+  public FaultPeriod getSlowdown() {
+    return slowdown;
+  }
+
+  /** Suspends one task thread in the middle of an event, while heartbeats continue. */
+  public FaultPeriod getTaskHang() {
+    return taskHang;
+  }
+
+  /** Suspends the query thread between its read of a value and its lease check (L4). */
+  public FaultPeriod getQueryHang() {
+    return queryHang;
+  }
+
+  public FaultPeriod getUserCodeFailure() {
+    return userCodeFailure;
+  }
+
+  public boolean isServing() {
+    return process.isRunning() && controller.getQueryBackend().isReady();
+  }
+
+  SimulatedQueryServer getQueryServer() {
+    return queryServer;
+  }
+
+  /**
+   * Checks what this worker would answer at this instant, even if it is paused or no client would
+   * ask it.
+   */
+  void probeKey(String view, String key) {
+    if (process.isAlive()) {
+      isProbing = true;
+      var _ = readAndCheck(probeReader, view, key);
+      isProbing = false;
+    }
+  }
+
+  /** Frees the worker's off-heap memory after the run. */
+  void releaseMemory() {
+    List.of(taskHang, queryHang).forEach(FaultPeriod::deactivate);
+    process.loseMachine();
+    controller.requestStop();
+    process.drainThreads();
+    serverReader.close();
+    probeReader.close();
+  }
+
+  private Optional<ReadResult> readAndCheck(StateReader reader, String view, String key) {
+    byte[] keyBytes = key.getBytes(UTF_8);
+    ReadResult result = new ReadResult();
+    AnswerChecker.Answer previous = cluster.getAnswerChecker().getLatestAnswer(view, key);
+    if (!reader.read(
+            cluster.getSpec().job().getStageNames().indexOf(view),
+            KeyGroups.getKeyGroup(keyBytes),
+            keyBytes,
+            keyBytes.length,
+            result)
+        || !process.isAlive()) {
+      return Optional.empty();
+    }
+    cluster
+        .getAnswerChecker()
+        .checkAnswer(
+            incarnation,
+            previous,
+            new AnswerChecker.Answer(
+                view,
+                key,
+                result.getAttempt(),
+                result.getVersion(),
+                Totals.parseJson(result.getJson(), 0, result.getJsonLength())));
+    return Optional.of(result);
+  }
+
+  private void injectEventFaults() {
+    process.getClock().addTaskCost(slowdown.isActive() ? SLOW_RECORD_COST : RECORD_COST);
+    taskHang.suspendCaller();
+    if (userCodeFailure.isActive()) {
+      throw new IllegalStateException("Injected fault: the keyed function failed");
+    }
+  }
+
+  private void injectViewFaults() {
+    if (!isProbing) {
+      queryHang.suspendCaller();
+    }
+  }
+
+  private boolean isProvablyDead(long peerIncarnation) {
+    SimulatedWorker peer = cluster.getIncarnation(peerIncarnation);
+    return peer.getMachineIndex() == getMachineIndex()
+        && !peer.process.isAlive()
+        && !peer.process.hasLostMachine();
+  }
+}

@@ -1,0 +1,59 @@
+package io.keyflow.tests.simulation.connector;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.api.connector.Sink;
+import io.keyflow.api.connector.SinkBatch;
+import io.keyflow.api.connector.SinkPublisher;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.runtime.FaultPeriod;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * A transactional sink that, like the Kafka sink, commits its progress marker together with the
+ * records.
+ */
+public final class SimulatedSink implements Sink {
+  private final FaultPeriod intermittentErrors;
+  private final EventQueue events;
+  private final Set<String> values = new HashSet<>();
+  private long publishedCheckpointId = -1;
+
+  public SimulatedSink(EventQueue events) {
+    this.events = events;
+    this.intermittentErrors = new FaultPeriod(events);
+  }
+
+  public FaultPeriod getIntermittentErrors() {
+    return intermittentErrors;
+  }
+
+  /** Returns the published values. The job's are all distinct, so a duplicate fails the run. */
+  public Set<String> getValues() {
+    return values;
+  }
+
+  @Override
+  public SinkPublisher createPublisher(String clusterId, String sinkName) {
+    return this::publishBatch;
+  }
+
+  private void publishBatch(long checkpointId, SinkBatch batch) throws IOException {
+    List<String> transaction = new ArrayList<>();
+    batch.forEachRecord((_, value) -> transaction.add(new String(value, UTF_8)));
+    intermittentErrors.injectFailure(0.7, "the sink is unavailable");
+    if (checkpointId > publishedCheckpointId) {
+      publishedCheckpointId = checkpointId;
+      transaction.forEach(
+          value ->
+              events.checkInvariant(
+                  values.add(value),
+                  () -> "P3: checkpoint %d published %s again".formatted(checkpointId, value)));
+    }
+    intermittentErrors.injectFailure(0.7, "the reply to a committed transaction was lost");
+  }
+}

@@ -1,0 +1,152 @@
+package io.keyflow.tests.simulation.connector;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.ObjectUpload;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.runtime.FaultPeriod;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object store with outages, a full disk, stalls, corrupt reads, writes of unknown outcome and
+ * short pages.
+ */
+public final class SimulatedStore implements CheckpointStore {
+  private static final int PAGE_SIZE = 20;
+  private static final double ERROR_PROBABILITY = 0.15;
+
+  private final EventQueue events;
+  private final NavigableMap<String, byte[]> objects;
+  private final FaultPeriod outage;
+  private final FaultPeriod fullDisk;
+  private final FaultPeriod intermittentErrors;
+  private final FaultPeriod stall;
+  private Consumer<String> deletionListener = _ -> {};
+
+  public SimulatedStore(EventQueue events) {
+    this(events, new TreeMap<>());
+  }
+
+  private SimulatedStore(EventQueue events, NavigableMap<String, byte[]> objects) {
+    this.events = events;
+    this.objects = objects;
+    this.outage = new FaultPeriod(events);
+    this.fullDisk = new FaultPeriod(events);
+    this.intermittentErrors = new FaultPeriod(events);
+    this.stall = new FaultPeriod(events);
+  }
+
+  /** Returns a view of the same objects that this store's faults do not affect. */
+  public CheckpointStore createFaultFreeView() {
+    return new SimulatedStore(events, objects);
+  }
+
+  public Set<String> getObjectNames() {
+    return objects.keySet();
+  }
+
+  public FaultPeriod getOutage() {
+    return outage;
+  }
+
+  public FaultPeriod getFullDisk() {
+    return fullDisk;
+  }
+
+  public FaultPeriod getIntermittentErrors() {
+    return intermittentErrors;
+  }
+
+  public FaultPeriod getStall() {
+    return stall;
+  }
+
+  public void setDeletionListener(Consumer<String> listener) {
+    deletionListener = listener;
+  }
+
+  @Override
+  public ObjectUpload createObject(String name) {
+    ByteArrayOutputStream content = new ByteArrayOutputStream();
+    return new ObjectUpload() {
+      @Override
+      public void write(byte[] array, int offset, int length) throws IOException {
+        fullDisk.injectFailure(1, "no space left on device");
+        content.write(array, offset, length);
+      }
+
+      @Override
+      public void commit() throws IOException {
+        startRequest();
+        objects.put(name, content.toByteArray());
+        intermittentErrors.injectFailure(
+            ERROR_PROBABILITY, "the reply to a successful write was lost");
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public InputStream openRange(String name, long offset, long length) throws IOException {
+    byte[] content = getContent(name);
+    int start = (int) Math.min(offset, content.length);
+    byte[] range =
+        Arrays.copyOfRange(content, start, start + (int) Math.min(length, content.length - start));
+    if (range.length > 0 && intermittentErrors.drawFailure(ERROR_PROBABILITY)) {
+      range[events.getRandom().nextInt(range.length)] ^= 1;
+    }
+    return new ByteArrayInputStream(range);
+  }
+
+  @Override
+  public long getObjectSize(String name) throws IOException {
+    return getContent(name).length;
+  }
+
+  @Override
+  public ObjectPage listObjects(String prefix, @Nullable String pageToken) throws IOException {
+    startRequest();
+    List<ObjectInfo> page =
+        (pageToken == null ? objects.tailMap(prefix, true) : objects.tailMap(pageToken, false))
+            .entrySet().stream()
+                .takeWhile(entry -> entry.getKey().startsWith(prefix))
+                .limit(PAGE_SIZE)
+                .map(entry -> new ObjectInfo(entry.getKey(), entry.getValue().length))
+                .toList();
+    return new ObjectPage(page, page.size() == PAGE_SIZE ? page.getLast().name() : null);
+  }
+
+  @Override
+  public void deleteObject(String name) throws IOException {
+    startRequest();
+    deletionListener.accept(name);
+    objects.remove(name);
+  }
+
+  private byte[] getContent(String name) throws IOException {
+    startRequest();
+    byte[] content = objects.get(name);
+    if (content == null) {
+      throw new NoSuchFileException(name);
+    }
+    return content;
+  }
+
+  private void startRequest() throws IOException {
+    stall.suspendCaller();
+    outage.injectFailure(1, "the store is unavailable");
+    intermittentErrors.injectFailure(ERROR_PROBABILITY, "503 Slow Down");
+  }
+}

@@ -1,0 +1,201 @@
+package io.keyflow.tests.simulation.fault;
+
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.operation.PinnedCheckpoint;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.tests.simulation.cluster.SimulatedCluster;
+import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import io.keyflow.tests.simulation.runtime.SimulatedNetwork;
+import io.keyflow.tests.simulation.runtime.SimulatedProcess;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Injects one fault at a random target, and schedules its end. */
+public record FaultInjector(SimulatedCluster cluster) {
+  /** Injects a fault that ends, or whose killed nodes restart, after {@code duration}. */
+  public void injectFault(FaultKind kind, Duration duration) {
+    EventQueue events = cluster.getEvents();
+    SimulatedNetwork network = cluster.getNetwork();
+    SimulatedWorker worker = events.drawElement(cluster.getWorkers());
+    SimulatedProcess leader = cluster.getLeader().getProcess();
+    SimulatedProcess node = events.drawBoolean(0.3) ? leader : worker.getProcess();
+    String peer = events.drawElement(cluster.getWorkers()).getName();
+    boolean affectsAllPeers = events.drawBoolean(0.5);
+    events.writeTrace(
+        "FAULT %s for %d ms (worker %s, leader %s, node %s, peer %s)"
+            .formatted(
+                kind,
+                duration.toMillis(),
+                worker.getName(),
+                leader.getHost(),
+                node.getHost(),
+                affectsAllPeers ? "all" : peer));
+    switch (kind) {
+      case KILL_WORKER -> killWorker(worker, duration);
+      case TERMINATE_WORKER ->
+          terminateWorker(worker, worker.getController().requestDrain(), duration);
+      case PAUSE_WORKER -> worker.getProcess().pauseFor(duration);
+      case PAUSE_MOST_WORKERS ->
+          cluster.getWorkers().stream()
+              .filter(other -> !other.equals(worker))
+              .forEach(other -> other.getProcess().pauseFor(duration));
+      case LOSE_MACHINE -> loseMachine(worker.getMachineIndex(), duration);
+      case SLOW_WORKER -> worker.getSlowdown().activateFor(duration);
+      case HANG_TASK -> worker.getTaskHang().activateFor(duration);
+      case HANG_QUERY -> worker.getQueryHang().activateFor(duration);
+      case FAIL_USER_CODE -> worker.getUserCodeFailure().activateFor(duration);
+      case KILL_LEADER -> stopCoordinator(leader, SimulatedProcess::killProcess, duration);
+      case KILL_COORDINATOR ->
+          stopCoordinator(
+              events.drawElement(cluster.getCoordinators()).getProcess(),
+              SimulatedProcess::killProcess,
+              duration);
+      case PAUSE_LEADER -> leader.pauseFor(duration);
+      case SPURIOUS_ELECTION -> cluster.getConsensus().electLeader();
+      case UNKNOWN_LOG_OUTCOMES ->
+          cluster.getConsensus().getUnknownOutcomes().activateFor(duration);
+      case LOSE_MACHINE_AND_LEADER -> {
+        loseMachine(worker.getMachineIndex(), duration);
+        stopCoordinator(leader, SimulatedProcess::loseMachine, duration);
+      }
+      case RESTART_ALL_NODES -> {
+        cluster
+            .getWorkers()
+            .forEach(other -> killWorker(other, events.drawMillis(0, duration.toMillis())));
+        cluster
+            .getCoordinators()
+            .forEach(
+                other ->
+                    stopCoordinator(
+                        other.getProcess(),
+                        SimulatedProcess::killProcess,
+                        events.drawMillis(0, duration.toMillis())));
+      }
+      case ISOLATE_WORKER -> isolateNodes(Set.of(worker.getName()), duration);
+      case ISOLATE_LEADER -> isolateNodes(Set.of(leader.getHost()), duration);
+      case ISOLATE_LEADER_WITH_WORKER ->
+          isolateNodes(Set.of(leader.getHost(), worker.getName()), duration);
+      case PARTITION_WORKERS ->
+          network.isolateHost(
+              worker.getName(),
+              host -> affectsAllPeers ? host.startsWith("worker") : host.equals(peer),
+              duration);
+      case PARTITION_ONE_WAY -> {
+        BiPredicate<String, String> outbound =
+            (source, destination) ->
+                source.equals(node.getHost()) && (affectsAllPeers || destination.equals(peer));
+        network.blockPaths(
+            events.drawBoolean(0.5)
+                ? outbound
+                : (source, destination) -> outbound.test(destination, source),
+            duration);
+      }
+      case RESET_CONNECTIONS -> node.resetConnections(0.4);
+      case PACKET_LOSS -> network.getPacketLoss().activateFor(duration);
+      case WALL_CLOCK_JUMP -> {
+        node.getClock().setWallOffset(Duration.ofHours(events.getRandom().nextInt(-48, 49)));
+        events.schedule(duration, () -> node.getClock().setWallOffset(Duration.ZERO));
+      }
+      case SOURCE_OUTAGE -> cluster.getSource().getOutage().activateFor(duration);
+      case STORE_OUTAGE -> cluster.getStore().getOutage().activateFor(duration);
+      case STORE_FULL -> cluster.getStore().getFullDisk().activateFor(duration);
+      case STORE_ERRORS -> cluster.getStore().getIntermittentErrors().activateFor(duration);
+      case STORE_STALL -> cluster.getStore().getStall().activateFor(duration);
+      case SINK_ERRORS ->
+          events
+              .drawElement(List.of(cluster.getSink(), cluster.getDeadLetterSink()))
+              .getIntermittentErrors()
+              .activateFor(duration);
+      case ADD_WORKER -> cluster.startWorker(cluster.getWorkers().size());
+      case DRAIN_WORKER ->
+          terminateWorker(
+              worker, cluster.getLeader().getOperations().drainWorker(worker.getName()), duration);
+      case ADD_SPLIT -> cluster.getSource().addSplit();
+      case SUSPEND_JOB -> suspendJob(_ -> cluster.getLeader().getOperations().resumeJob());
+      case RESTORE_CHECKPOINT ->
+          suspendJob(
+              pin ->
+                  cluster
+                      .getLeader()
+                      .getOperations()
+                      .importCheckpoint(0, (_, _, _) -> readIfLatest(pin.checkpoint())));
+    }
+  }
+
+  public void loseMachine(int machineIndex, Duration restartDelay) {
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      if (worker.getMachineIndex() == machineIndex) {
+        worker.getProcess().loseMachine();
+        scheduleRestart(worker, restartDelay);
+      }
+    }
+  }
+
+  private void killWorker(SimulatedWorker worker, Duration restartDelay) {
+    worker.getProcess().killProcess();
+    scheduleRestart(worker, restartDelay);
+  }
+
+  /**
+   * Ends the process after its drain, or at {@code timeout} as a supervisor would, and then
+   * restarts it.
+   */
+  private void terminateWorker(
+      SimulatedWorker worker, CompletableFuture<?> drain, Duration timeout) {
+    var _ = drain.thenRun(worker.getProcess()::killProcess);
+    cluster.getEvents().schedule(timeout, () -> killWorker(worker, Duration.ZERO));
+  }
+
+  private void scheduleRestart(SimulatedWorker worker, Duration delay) {
+    cluster.getEvents().schedule(delay, () -> cluster.startWorker(worker.getIndex()));
+  }
+
+  private void stopCoordinator(
+      SimulatedProcess process, Consumer<SimulatedProcess> stopAction, Duration restartDelay) {
+    stopAction.accept(process);
+    cluster.getEvents().schedule(restartDelay, () -> cluster.startCoordinator(process.getHost()));
+  }
+
+  /** Separates {@code hosts} from all other nodes. The client still reaches both sides. */
+  private void isolateNodes(Set<String> hosts, Duration duration) {
+    hosts.forEach(
+        host ->
+            cluster
+                .getNetwork()
+                .isolateHost(
+                    host,
+                    peer -> !hosts.contains(peer) && !peer.equals(SimulatedCluster.CLIENT_HOST),
+                    duration));
+  }
+
+  private void suspendJob(Function<PinnedCheckpoint, CompletableFuture<?>> nextOperation) {
+    var _ =
+        cluster
+            .getLeader()
+            .getOperations()
+            .suspendJob()
+            .thenCompose(pin -> nextOperation.apply(pin).whenComplete((_, _) -> pin.close()));
+  }
+
+  /**
+   * Returning to an earlier checkpoint repeats output by design, which the sink check does not
+   * allow.
+   */
+  private Manifest readIfLatest(CompletedCheckpoint checkpoint) throws IOException {
+    if (MetadataQueries.getLatestCheckpointId(cluster.getMetadata())
+        != checkpoint.getCheckpointId()) {
+      throw new IOException(
+          "Checkpoint %d is no longer the latest".formatted(checkpoint.getCheckpointId()));
+    }
+    return new ManifestStore(cluster.getStore()).readManifest(checkpoint.getManifestName());
+  }
+}

@@ -1,0 +1,85 @@
+package io.keyflow.tests.simulation.fault;
+
+import io.keyflow.tests.simulation.cluster.SimulatedCluster;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Injects overlapping faults of a few kinds per run, so that rare combinations recur within it.
+ * Half of the faults wait for a protocol step, because random times seldom hit windows of a few
+ * milliseconds.
+ */
+public final class FaultSchedule {
+  private static final List<String> PROTOCOL_STEPS =
+      List.of(
+          "checkpoint_triggered",
+          "checkpoint_acknowledged",
+          "checkpoint_completed",
+          "worker_suspected",
+          "attempt_started",
+          "attempt_activated",
+          "leader_elected");
+
+  private final SimulatedCluster cluster;
+  private final EventQueue events;
+  private final List<FaultKind> kinds;
+  private final Set<String> awaitedSteps = new HashSet<>();
+  private long injectionEndNanos;
+  private long faultEndNanos;
+  private int faultCount;
+
+  public FaultSchedule(SimulatedCluster cluster) {
+    this.cluster = cluster;
+    this.events = cluster.getEvents();
+    this.kinds =
+        Stream.generate(() -> events.drawElement(List.of(FaultKind.values())))
+            .limit(events.getRandom().nextInt(2, 9))
+            .toList();
+  }
+
+  /** Injects faults for {@code duration}, waits until all have ended, and returns their count. */
+  public int runFaults(Duration duration) {
+    injectionEndNanos = events.getNowNanos() + duration.toNanos();
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (awaitedSteps.remove(type)) {
+            events.schedule(
+                Duration.ofNanos(events.getRandom().nextLong(20_000_000)), this::injectFault);
+          }
+        });
+    events.scheduleRepeatedly(
+        () -> events.drawMillis(10, 2000),
+        () -> {
+          if (events.drawBoolean(0.5)) {
+            injectFault();
+          } else {
+            awaitedSteps.add(events.drawElement(PROTOCOL_STEPS));
+          }
+        });
+    // An operator repeats a command that a failover interrupted.
+    events.scheduleRepeatedly(
+        () -> Duration.ofSeconds(3),
+        () -> {
+          var _ = cluster.getLeader().getOperations().resumeJob();
+        });
+    events.runFor(duration);
+    events.runFor(Duration.ofNanos(Math.max(0, faultEndNanos - events.getNowNanos())));
+    return faultCount;
+  }
+
+  private void injectFault() {
+    if (events.getNowNanos() < injectionEndNanos) {
+      // The three bounds lie below the eviction timeout, above the lease and above the unhealthy
+      // timeout.
+      Duration duration =
+          events.drawMillis(20, events.drawElement(List.of(1000, 3000, 3000, 8000)));
+      faultEndNanos = Math.max(faultEndNanos, events.getNowNanos() + duration.toNanos());
+      faultCount++;
+      new FaultInjector(cluster).injectFault(events.drawElement(kinds), duration);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.keyflow.tests.simulation.runtime;
+
+import io.keyflow.protocol.runtime.Clock;
+import java.time.Duration;
+
+/** A process's clock, with its own origin, rate and wall clock offset. */
+public final class SimulatedClock implements Clock {
+  /** Two clocks then diverge by just under the default lease.max-clock-drift during a lease. */
+  private static final double MAX_RATE_ERROR = 0.024;
+
+  private final EventQueue events;
+  private final long originNanos;
+  private final double rate;
+  private long wallOffsetMillis;
+  private long taskCostNanos;
+
+  SimulatedClock(EventQueue events) {
+    this.events = events;
+    this.originNanos = events.getRandom().nextLong(Duration.ofHours(1).toNanos());
+    this.rate = 1 + MAX_RATE_ERROR * events.getRandom().nextInt(-1, 2);
+  }
+
+  @Override
+  public long getElapsedNanos() {
+    return originNanos + (long) ((events.getNowNanos() + taskCostNanos) * rate);
+  }
+
+  @Override
+  public long getWallMillis() {
+    return events.getWallMillis() + wallOffsetMillis;
+  }
+
+  public void setWallOffset(Duration offset) {
+    wallOffsetMillis = offset.toMillis();
+  }
+
+  /**
+   * Makes the running task take longer: it sees the later time, and its thread stays busy until
+   * then.
+   */
+  public void addTaskCost(Duration cost) {
+    taskCostNanos += cost.toNanos();
+  }
+
+  long measureCost(Runnable task) {
+    long suspendedTaskCostNanos = taskCostNanos;
+    taskCostNanos = 0;
+    task.run();
+    long costNanos = taskCostNanos;
+    taskCostNanos = suspendedTaskCostNanos;
+    return costNanos;
+  }
+
+  Duration toTrueDuration(Duration duration) {
+    return Duration.ofNanos((long) (duration.toNanos() / rate) + 2);
+  }
+}

@@ -1,0 +1,133 @@
+package io.keyflow.tests.simulation.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.protocol.transport.Connection;
+import io.keyflow.protocol.transport.ConnectionHandler;
+import io.keyflow.routing.Endpoint;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** One end of a TCP connection. The peer receives a prefix of the sent frames. */
+final class SimulatedConnection implements Connection {
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+
+  private final SimulatedTransport transport;
+  private final Pipe outbound;
+  private @Nullable ConnectionHandler handler;
+  private @Nullable SimulatedConnection peer;
+  private boolean isOpen = true;
+  private boolean discardsFrames;
+
+  private SimulatedConnection(SimulatedTransport transport, String peerHost) {
+    this.transport = transport;
+    this.outbound = transport.network().createPipe(transport.process().getHost(), peerHost);
+    transport.process().getConnections().add(this);
+  }
+
+  static Connection openConnection(
+      SimulatedTransport transport, Endpoint endpoint, ConnectionHandler handler) {
+    SimulatedConnection client = new SimulatedConnection(transport, endpoint.host());
+    client.handler = handler;
+    client.outbound.sendPacket(
+        () ->
+            transport
+                .network()
+                .findListener(endpoint)
+                .ifPresentOrElse(client::acceptBy, client::resetConnection));
+    transport
+        .scheduler()
+        .schedule(
+            CONNECT_TIMEOUT,
+            () -> {
+              if (client.peer == null) {
+                client.resetConnection();
+              }
+            });
+    return client;
+  }
+
+  @Override
+  public void send(ByteBuf frame) {
+    byte[] bytes = ByteBufUtil.getBytes(frame);
+    frame.release();
+    if (isOpen && transport.process().isAlive()) {
+      outbound.sendPacket(() -> requireNonNull(peer).receiveFrame(bytes));
+    }
+  }
+
+  @Override
+  public long getQueuedBytes() {
+    return 0;
+  }
+
+  @Override
+  public void close() {
+    if (!isOpen) {
+      return;
+    }
+    isOpen = false;
+    transport.process().getConnections().remove(this);
+    outbound.sendPacket(
+        () -> {
+          if (peer != null) {
+            peer.close();
+          }
+        });
+    transport
+        .scheduler()
+        .execute(
+            () -> {
+              discardsFrames = true;
+              requireNonNull(handler).onClosed("the connection was closed");
+            });
+  }
+
+  void resetConnection() {
+    if (isOpen) {
+      outbound.discardPackets();
+      close();
+    } else if (peer == null) {
+      outbound.discardPackets();
+    }
+  }
+
+  private void acceptBy(SimulatedNetwork.Listener listener) {
+    SimulatedConnection server =
+        new SimulatedConnection(listener.transport(), transport.process().getHost());
+    server.peer = this;
+    peer = server;
+    listener
+        .transport()
+        .scheduler()
+        .execute(() -> server.handler = listener.acceptor().apply(server));
+  }
+
+  private void receiveFrame(byte[] bytes) {
+    if (!transport.process().isAlive()) {
+      // The machine has restarted, and its kernel does not know the connection.
+      resetConnection();
+      return;
+    }
+    transport
+        .scheduler()
+        .execute(
+            () -> {
+              ByteBuf frame = Unpooled.wrappedBuffer(bytes);
+              try {
+                if (!discardsFrames) {
+                  requireNonNull(handler).onFrame(frame);
+                }
+              } catch (IOException _) {
+                discardsFrames = true;
+                close();
+              } finally {
+                frame.release();
+              }
+            });
+  }
+}

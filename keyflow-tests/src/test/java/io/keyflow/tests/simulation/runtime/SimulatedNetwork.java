@@ -1,0 +1,88 @@
+package io.keyflow.tests.simulation.runtime;
+
+import io.keyflow.protocol.transport.Connection;
+import io.keyflow.protocol.transport.ConnectionHandler;
+import io.keyflow.routing.Endpoint;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+
+/** Hosts, the partitions between them and packet loss. */
+public final class SimulatedNetwork {
+  /** A bound port. */
+  record Listener(SimulatedTransport transport, Function<Connection, ConnectionHandler> acceptor) {}
+
+  private record Partition(BiPredicate<String, String> blocksPath, long endNanos) {}
+
+  private static final double LOSS_PROBABILITY = 0.1;
+
+  private final EventQueue events;
+  private final Map<String, SimulatedProcess> processesByHost = new HashMap<>();
+  private final Map<Endpoint, Listener> listeners = new HashMap<>();
+  private final List<Partition> partitions = new ArrayList<>();
+  private final FaultPeriod packetLoss;
+
+  public SimulatedNetwork(EventQueue events) {
+    this.events = events;
+    this.packetLoss = new FaultPeriod(events);
+  }
+
+  public FaultPeriod getPacketLoss() {
+    return packetLoss;
+  }
+
+  /** Drops packets for which {@code blocksPath(sourceHost, destinationHost)} holds. */
+  public void blockPaths(BiPredicate<String, String> blocksPath, Duration duration) {
+    partitions.add(new Partition(blocksPath, events.getNowNanos() + duration.toNanos()));
+    events.schedule(
+        duration,
+        () -> partitions.removeIf(partition -> partition.endNanos() <= events.getNowNanos()));
+  }
+
+  /**
+   * Drops packets, in both directions, between {@code host} and the hosts that match {@code peers}.
+   */
+  public void isolateHost(String host, Predicate<String> peers, Duration duration) {
+    blockPaths(
+        (source, destination) ->
+            (source.equals(host) && peers.test(destination))
+                || (destination.equals(host) && peers.test(source)),
+        duration);
+  }
+
+  public boolean canDeliver(String sourceHost, String destinationHost) {
+    for (Partition partition : partitions) {
+      if (partition.blocksPath().test(sourceHost, destinationHost)) {
+        return false;
+      }
+    }
+    SimulatedProcess destination = processesByHost.get(destinationHost);
+    return destination != null && !destination.hasLostMachine();
+  }
+
+  /** Creates one direction of a TCP connection. */
+  public Pipe createPipe(String sourceHost, String destinationHost) {
+    return new Pipe(
+        events,
+        () -> canDeliver(sourceHost, destinationHost) && !packetLoss.drawFailure(LOSS_PROBABILITY));
+  }
+
+  void addProcess(SimulatedProcess process) {
+    processesByHost.put(process.getHost(), process);
+  }
+
+  void addListener(Endpoint endpoint, Listener listener) {
+    listeners.put(endpoint, listener);
+  }
+
+  Optional<Listener> findListener(Endpoint endpoint) {
+    return Optional.ofNullable(listeners.get(endpoint))
+        .filter(listener -> listener.transport().process().isAlive());
+  }
+}

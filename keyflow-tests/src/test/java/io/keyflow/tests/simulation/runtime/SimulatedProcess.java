@@ -1,0 +1,174 @@
+package io.keyflow.tests.simulation.runtime;
+
+import io.keyflow.protocol.events.EventLog;
+import io.keyflow.protocol.runtime.NodeEnvironment;
+import io.keyflow.protocol.runtime.Scheduler;
+import io.keyflow.protocol.runtime.Tasklet;
+import io.keyflow.protocol.transport.Transport;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/** The environment of one process. A restarted node is a new instance with the same host. */
+public final class SimulatedProcess implements NodeEnvironment {
+  private static final long MAX_RESUME_DELAY_NANOS = 1_000_000;
+
+  private final EventQueue events;
+  private final SimulatedNetwork network;
+  private final String host;
+  private final EventLog eventLog;
+  private final SimulatedClock clock;
+  private final MeterRegistry meterRegistry = new CompositeMeterRegistry();
+  private final LinkedHashSet<SimulatedThread> activeThreads = new LinkedHashSet<>();
+  private final List<Runnable> resumeActions = new ArrayList<>();
+  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private int pauseCount;
+  private boolean isAlive = true;
+  private boolean hasLostMachine;
+
+  public SimulatedProcess(
+      EventQueue events, SimulatedNetwork network, String host, EventLog eventLog) {
+    this.events = events;
+    this.network = network;
+    this.host = host;
+    this.eventLog = eventLog;
+    this.clock = new SimulatedClock(events);
+    network.addProcess(this);
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  public boolean isAlive() {
+    return isAlive;
+  }
+
+  public boolean isRunning() {
+    return isAlive && pauseCount == 0;
+  }
+
+  /**
+   * Returns whether the process ended with its machine, so that no kernel has closed its sockets or
+   * locks.
+   */
+  public boolean hasLostMachine() {
+    return hasLostMachine;
+  }
+
+  /** Stops all threads, as SIGSTOP does, and resumes them in random order. */
+  public void pauseFor(Duration duration) {
+    pauseCount++;
+    events.schedule(
+        duration,
+        () -> {
+          pauseCount--;
+          resumeActions.forEach(
+              action ->
+                  events.schedule(
+                      Duration.ofNanos(events.getRandom().nextLong(MAX_RESUME_DELAY_NANOS)),
+                      action));
+          resumeActions.clear();
+        });
+  }
+
+  /** Ends the process as SIGKILL does. */
+  public void killProcess() {
+    isAlive = false;
+    resetConnections(1);
+  }
+
+  /** Ends the process without any packet. */
+  public void loseMachine() {
+    isAlive = false;
+    hasLostMachine = true;
+  }
+
+  /** Closes each connection with the given probability, discarding frames in flight. */
+  public void resetConnections(double probability) {
+    if (!hasLostMachine) {
+      List.copyOf(connections).stream()
+          .filter(_ -> events.drawBoolean(probability))
+          .forEach(SimulatedConnection::resetConnection);
+    }
+  }
+
+  /**
+   * Runs all queued tasks after the run has ended, so that a stopping worker frees its off-heap
+   * memory.
+   */
+  public void drainThreads() {
+    while (!activeThreads.isEmpty()) {
+      activeThreads.removeFirst().drainTasks();
+    }
+  }
+
+  @Override
+  public SimulatedClock getClock() {
+    return clock;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return events.getRandom();
+  }
+
+  @Override
+  public Scheduler createScheduler(String name) {
+    return new SimulatedThread(events, this);
+  }
+
+  @Override
+  public Executor getBlockingExecutor() {
+    return task -> {
+      Scheduler thread = createScheduler("blocking");
+      thread.execute(
+          () -> clock.addTaskCost(events.drawMillis(0, events.drawBoolean(0.05) ? 100 : 10)));
+      thread.execute(task);
+    };
+  }
+
+  @Override
+  public Tasklet.Handle startTasklet(String name, Tasklet tasklet) {
+    SimulatedTasklet handle = new SimulatedTasklet(createScheduler(name), tasklet);
+    handle.wakeUp();
+    return handle;
+  }
+
+  @Override
+  public Transport createTransport(String name) {
+    return new SimulatedTransport(network, this, createScheduler(name));
+  }
+
+  @Override
+  public EventLog getEventLog() {
+    return eventLog;
+  }
+
+  @Override
+  public MeterRegistry getMeterRegistry() {
+    return meterRegistry;
+  }
+
+  Set<SimulatedConnection> getConnections() {
+    return connections;
+  }
+
+  void addActiveThread(SimulatedThread thread) {
+    activeThreads.add(thread);
+  }
+
+  void removeActiveThread(SimulatedThread thread) {
+    activeThreads.remove(thread);
+  }
+
+  void runAfterResume(Runnable action) {
+    resumeActions.add(action);
+  }
+}

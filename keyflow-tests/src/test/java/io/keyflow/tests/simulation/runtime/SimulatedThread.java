@@ -1,0 +1,82 @@
+package io.keyflow.tests.simulation.runtime;
+
+import io.keyflow.protocol.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Runs tasks in order, after a random scheduling delay, while its process is running. */
+final class SimulatedThread implements Scheduler {
+  private static final long MAX_USUAL_DELAY_NANOS = 100_000;
+  private static final long MAX_PREEMPTION_NANOS = 20_000_000;
+  private static final double PREEMPTION_PROBABILITY = 0.005;
+  private static final long TASK_COST_NANOS = 2_000;
+
+  private final EventQueue events;
+  private final SimulatedProcess process;
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private boolean isActive;
+  private long busyUntilNanos;
+
+  SimulatedThread(EventQueue events, SimulatedProcess process) {
+    this.events = events;
+    this.process = process;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+    if (!isActive) {
+      isActive = true;
+      process.addActiveThread(this);
+      long maxDelayNanos =
+          events.drawBoolean(PREEMPTION_PROBABILITY) ? MAX_PREEMPTION_NANOS : MAX_USUAL_DELAY_NANOS;
+      events.scheduleAt(
+          Math.max(busyUntilNanos, events.getNowNanos())
+              + events.getRandom().nextLong(maxDelayNanos),
+          this::runNextTask);
+    }
+  }
+
+  @Override
+  public Scheduler.Cancellable schedule(Duration delay, Runnable task) {
+    AtomicBoolean isCancelled = new AtomicBoolean();
+    events.schedule(
+        process.getClock().toTrueDuration(delay),
+        () -> {
+          if (!isCancelled.get() && process.isAlive()) {
+            execute(
+                () -> {
+                  if (!isCancelled.get()) {
+                    task.run();
+                  }
+                });
+          }
+        });
+    return () -> isCancelled.set(true);
+  }
+
+  /** Runs the queued tasks at once, after the run has ended. */
+  void drainTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+    isActive = false;
+  }
+
+  private void runNextTask() {
+    if (!process.isRunning()) {
+      process.runAfterResume(this::runNextTask);
+      return;
+    }
+    long costNanos = process.getClock().measureCost(tasks.remove());
+    busyUntilNanos = events.getNowNanos() + TASK_COST_NANOS + costNanos;
+    if (tasks.isEmpty()) {
+      isActive = false;
+      process.removeActiveThread(this);
+    } else {
+      events.scheduleAt(busyUntilNanos, this::runNextTask);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.keyflow.tests.simulation.workload;
+
+import io.keyflow.api.Job;
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.KeyedStream;
+import io.keyflow.api.SourceStream;
+import io.keyflow.api.Stage;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.StateReader;
+import io.keyflow.api.state.ValueStateDescriptor;
+import io.keyflow.api.time.EventTime;
+import io.keyflow.api.time.TimeDomain;
+import java.time.Duration;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps {@link Totals} per key and, in a second stage, per group. Each event updates two states,
+ * with a hook between them, so that a read of a partly applied event is visible (K1).
+ *
+ * @param eventHook runs inside the keyed function; it may take time, hang or throw
+ * @param viewHook runs inside a query, after the state was read
+ */
+public record CountingJob(JobShape shape, Runnable eventHook, Runnable viewHook) implements Job {
+  public static final String SOURCE = "input";
+  public static final String SINK = "output";
+  public static final String KEY_STAGE = "keys";
+  public static final String GROUP_STAGE = "groups";
+
+  private static final int RECENT_EVENT_COUNT = 3;
+  private static final ValueStateDescriptor<Totals> TOTALS =
+      new ValueStateDescriptor<>("totals", Codecs.of(Totals.class));
+
+  /** The times of the last events by their ordinal, which makes deltas contain deletions. */
+  private static final MapStateDescriptor<Long, Long> RECENT =
+      new MapStateDescriptor<>("recent", Codecs.LONG, Codecs.LONG);
+
+  @Override
+  public void define(JobBuilder job) {
+    SourceStream<InputEvent> input = job.readJson(SOURCE, InputEvent.class);
+    if (shape.hasTimers()) {
+      input =
+          input.withEventTime(
+              EventTime.of(InputEvent::timeMillis, Duration.ofMillis(100))
+                  .withIdleTimeout(Duration.ofSeconds(2)));
+    }
+    Stage<InputEvent> keys = addStage(input.keyBy(InputEvent.class, InputEvent::key), KEY_STAGE);
+    if (shape.hasSink()) {
+      keys.writeJson(SINK, InputEvent.class, InputEvent::key);
+    }
+    if (shape.hasSecondStage()) {
+      var _ =
+          addStage(
+              keys.filter(event -> !event.isTimerOutput())
+                  .keyBy(InputEvent.class, InputEvent::group),
+              GROUP_STAGE);
+    }
+  }
+
+  private Stage<InputEvent> addStage(KeyedStream<InputEvent> input, String name) {
+    return input
+        .process(name, new Counter(eventHook))
+        .withState(TOTALS, RECENT)
+        .withView(name, Codecs.of(Totals.class), this::readTotals);
+  }
+
+  private @Nullable Totals readTotals(StateReader state) {
+    Totals totals = state.get(TOTALS).get();
+    long count = totals == null ? 0 : totals.count();
+    Set<Long> actual = state.get(RECENT).toMap().keySet();
+    Set<Long> expected =
+        LongStream.range(Math.max(0, count - RECENT_EVENT_COUNT), count)
+            .boxed()
+            .collect(Collectors.toSet());
+    if (!actual.equals(expected)) {
+      throw new AssertionError(
+          "K1: a key with count %d has the recent events %s".formatted(count, actual));
+    }
+    viewHook.run();
+    return totals;
+  }
+
+  private record Counter(Runnable eventHook) implements KeyedFunction<InputEvent, InputEvent> {
+    @Override
+    public void processEvent(InputEvent event, KeyedContext<InputEvent> context) {
+      Totals previous = addTotals(context, new Totals(1, event.computeChecksum(), 0));
+      eventHook.run();
+      context.get(RECENT).put(previous.count(), event.timeMillis());
+      context.get(RECENT).remove(previous.count() - RECENT_EVENT_COUNT);
+      if (event.timerDomain().isPresent()) {
+        context.registerTimer(
+            event.timerDomain().get(), event.timeMillis() + InputEvent.TIMER_DELAY_MILLIS);
+      }
+      context.emit(event);
+    }
+
+    @Override
+    public void onTimer(TimeDomain domain, long timestamp, KeyedContext<InputEvent> context) {
+      var _ = addTotals(context, new Totals(0, 0, 1));
+      context.emit(InputEvent.createTimerOutput(context.getKey(), timestamp));
+    }
+
+    /** Returns the totals before the addition. */
+    private static Totals addTotals(KeyedContext<InputEvent> context, Totals increment) {
+      Totals previous = context.get(TOTALS).getOrDefault(Totals.ZERO);
+      context.get(TOTALS).set(previous.add(increment));
+      return previous;
+    }
+  }
+}

@@ -1,0 +1,153 @@
+package io.keyflow.tests.simulation.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.tests.simulation.connector.SimulatedSource;
+import io.keyflow.tests.simulation.runtime.EventQueue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Appends skewed events and a few malformed records to the source, and remembers them as the
+ * oracle.
+ */
+public final class InputProducer {
+  private static final double MALFORMED_PROBABILITY = 0.02;
+
+  private record StageKey(String stage, String key) {}
+
+  private record Position(int split, int offset) {}
+
+  private final EventQueue events;
+  private final SimulatedSource source;
+  private final JobShape shape;
+  private final List<String> keys;
+  private final List<InputEvent> producedEvents = new ArrayList<>();
+  private final Map<StageKey, List<InputEvent>> eventsByKey = new HashMap<>();
+  private final List<Position> malformedRecords = new ArrayList<>();
+  private boolean isProducing = true;
+
+  /**
+   * Starts to produce events for {@code keyCount} keys, all in the first {@code keyGroupCount} key
+   * groups.
+   */
+  public InputProducer(
+      EventQueue events, SimulatedSource source, JobShape shape, int keyGroupCount, int keyCount) {
+    this.events = events;
+    this.source = source;
+    this.shape = shape;
+    this.keys =
+        IntStream.iterate(events.getRandom().nextInt(1_000_000), index -> index + 1)
+            .mapToObj(index -> "key-" + index)
+            .filter(key -> KeyGroups.getKeyGroup(key) < keyGroupCount)
+            .limit(keyCount)
+            .toList();
+    // Bursts put several records in flight while barriers are being aligned.
+    events.scheduleRepeatedly(
+        () -> events.drawMillis(1, events.drawBoolean(0.2) ? 150 : 4),
+        () -> {
+          if (isProducing) {
+            produceRecord(events.getRandom().nextInt(source.getSplitCount()));
+          }
+        });
+  }
+
+  public List<String> getKeys() {
+    return keys;
+  }
+
+  /** Stops the input after one last event per split, which moves the watermark past every timer. */
+  public void finishInput() {
+    isProducing = false;
+    events.runFor(Duration.ofMillis(2 * InputEvent.TIMER_DELAY_MILLIS));
+    for (int split = 0; split < source.getSplitCount(); split++) {
+      produceEvent(split, Optional.empty());
+      events.runFor(Duration.ofMillis(1));
+    }
+  }
+
+  /** Returns the current end offset of each split. */
+  public long[] getEndOffsets() {
+    return IntStream.range(0, source.getSplitCount()).mapToLong(source::getEndOffset).toArray();
+  }
+
+  /** Returns the totals of the key's events below {@code endOffsets}, which is indexed by split. */
+  public Totals computeTotals(String stage, String key, long[] endOffsets) {
+    return Totals.sumEvents(
+        eventsByKey.getOrDefault(new StageKey(stage, key), List.of()).stream()
+            .filter(event -> isBelow(event.split(), event.offset(), endOffsets))
+            .toList());
+  }
+
+  public long countMalformedRecords(long[] endOffsets) {
+    return malformedRecords.stream()
+        .filter(position -> isBelow(position.split(), position.offset(), endOffsets))
+        .count();
+  }
+
+  /** Returns every value that the sink must finally contain. */
+  public Set<String> computeExpectedOutput() {
+    Stream<InputEvent> timerOutputs =
+        producedEvents.stream()
+            .filter(event -> event.timerDomain().isPresent())
+            .map(
+                event ->
+                    InputEvent.createTimerOutput(
+                        event.key(), event.timeMillis() + InputEvent.TIMER_DELAY_MILLIS));
+    return shape.hasSink()
+        ? Stream.concat(producedEvents.stream(), timerOutputs)
+            .map(event -> new String(event.toJson(), UTF_8))
+            .collect(Collectors.toSet())
+        : Set.of();
+  }
+
+  private static boolean isBelow(int split, int offset, long[] endOffsets) {
+    return split < endOffsets.length && offset < endOffsets[split];
+  }
+
+  private void produceRecord(int split) {
+    if (events.drawBoolean(MALFORMED_PROBABILITY)) {
+      malformedRecords.add(new Position(split, source.getEndOffset(split)));
+      source.appendRecord(split, "{malformed".getBytes(UTF_8));
+    } else {
+      produceEvent(
+          split,
+          Optional.of(events.drawElement(List.of(TimeDomain.values())))
+              .filter(_ -> shape.hasTimers() && events.drawBoolean(0.7)));
+    }
+  }
+
+  private void produceEvent(int split, Optional<TimeDomain> timerDomain) {
+    InputEvent event =
+        new InputEvent(
+            drawSkewedKey(),
+            drawSkewedKey(),
+            split,
+            source.getEndOffset(split),
+            events.getWallMillis(),
+            timerDomain);
+    producedEvents.add(event);
+    eventsByKey
+        .computeIfAbsent(new StageKey(CountingJob.KEY_STAGE, event.key()), _ -> new ArrayList<>())
+        .add(event);
+    eventsByKey
+        .computeIfAbsent(
+            new StageKey(CountingJob.GROUP_STAGE, event.group()), _ -> new ArrayList<>())
+        .add(event);
+    source.appendRecord(split, event.toJson());
+  }
+
+  private String drawSkewedKey() {
+    return keys.get(events.getRandom().nextInt(1 + events.getRandom().nextInt(keys.size())));
+  }
+}
