@@ -74,16 +74,18 @@ class StockClientsIT {
   private static void verifyAllParcels(StockClient client, long minAttempt) {
     for (int index = 0; index < PARCEL_COUNT; index++) {
       String key = getParcelId(index);
-      String reply =
+      // Survivors answer from the previous attempt until the coordinator starts the next.
+      JsonNode envelope =
           await(client.name() + " reads " + key)
               .atMost(TIMEOUT)
               .pollDelay(Duration.ZERO)
               .ignoreExceptions()
-              .until(() -> client.reader().readKey(key), text -> text.contains("scan_checksum"));
-      JsonNode envelope = JsonMapper.shared().readTree(reply);
-      assertThat(envelope.at("/value/scan_checksum").asInt()).as(reply).isEqualTo(index);
-      assertThat(envelope.at("/value/scan_count").asInt()).as(reply).isEqualTo(1);
-      assertThat(envelope.get("attempt").asLong()).as(reply).isGreaterThanOrEqualTo(minAttempt);
+              .until(
+                  () -> JsonMapper.shared().readTree(client.reader().readKey(key)),
+                  reply ->
+                      reply.hasNonNull("value") && reply.get("attempt").asLong() >= minAttempt);
+      assertThat(envelope.at("/value/scan_checksum").asInt()).as("%s", envelope).isEqualTo(index);
+      assertThat(envelope.at("/value/scan_count").asInt()).as("%s", envelope).isEqualTo(1);
     }
   }
 
