@@ -58,7 +58,10 @@ final class ScanProducer implements AutoCloseable {
     properties.put(ProducerConfig.ENABLE_IDEMPOTENCE_CONFIG, true);
     properties.put(ProducerConfig.ENABLE_METRICS_PUSH_CONFIG, false);
     properties.put(ProducerConfig.COMPRESSION_TYPE_CONFIG, "lz4");
-    properties.put(ProducerConfig.LINGER_MS_CONFIG, mode == Mode.LIVE ? 5 : 100);
+    // Each new batch costs a system call, so the delay limits the rate of batches over all
+    // partitions.
+    int liveLingerMillis = Math.clamp(context.workload().partitionCount() / 8, 5, 25);
+    properties.put(ProducerConfig.LINGER_MS_CONFIG, mode == Mode.LIVE ? liveLingerMillis : 100);
     properties.put(ProducerConfig.BUFFER_MEMORY_CONFIG, BUFFER_BYTES);
     properties.put(
         ProducerConfig.BATCH_SIZE_CONFIG,
