@@ -4,6 +4,7 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.coordinator.admin.AdminApi;
 import io.keyflow.coordinator.admin.BackgroundOperations;
+import io.keyflow.coordinator.admin.ClusterMetrics;
 import io.keyflow.coordinator.admin.LeaderLocator;
 import io.keyflow.coordinator.admin.LeaderRoutes;
 import io.keyflow.coordinator.admin.RegistryBackend;
@@ -39,11 +40,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CoordinatorNode implements Closeable {
   private static final Duration READINESS_CHECK_INTERVAL = Duration.ofMillis(100);
+  private static final Duration METRICS_INTERVAL = Duration.ofSeconds(1);
 
   private final CoordinatorNodeConfig config;
   private final NodeEnvironment environment;
   private final MetadataStateMachine stateMachine = new MetadataStateMachine();
   private final RatisLog log;
+  private final Scheduler scheduler;
   private @Nullable QueryServer queryServer;
 
   private CoordinatorNode(CoordinatorNodeConfig config, NodeEnvironment environment)
@@ -51,6 +54,7 @@ public final class CoordinatorNode implements Closeable {
     this.config = config;
     this.environment = environment;
     this.log = new RatisLog(config.createRaftConfig(), stateMachine, FatalErrors::haltProcess);
+    this.scheduler = environment.createScheduler("status");
   }
 
   /**
@@ -87,6 +91,8 @@ public final class CoordinatorNode implements Closeable {
               node.createLeaderServices(deployment.store(), sinks, restoreFactory));
       coordinator.start();
       node.log.setLeadershipListener(coordinator);
+      var metrics = new ClusterMetrics(coordinator, environment.getMeterRegistry());
+      node.scheduler.scheduleRepeatedly(METRICS_INTERVAL, metrics::refreshSample);
       var adminApi =
           new AdminApi(
               coordinator,
@@ -151,7 +157,7 @@ public final class CoordinatorNode implements Closeable {
             server.notifyStatusChanged();
           }
         };
-    Scheduler scheduler = environment.createScheduler("location-table");
+
     stateMachine.addListener(_ -> scheduler.execute(refresh));
     scheduler.scheduleRepeatedly(READINESS_CHECK_INTERVAL, refresh);
   }

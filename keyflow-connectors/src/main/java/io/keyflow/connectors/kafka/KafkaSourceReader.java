@@ -46,6 +46,7 @@ final class KafkaSourceReader implements SourceReader {
   private final Map<TopicPartition, Integer> splitIndexes = new HashMap<>();
   private List<SplitPosition> splits = List.of();
   private List<TopicPartition> partitions = List.of();
+  private List<EndOffsetMonitor> monitors = List.of();
   private long[] positions = new long[0];
   private String topicId = "";
   private long topicIdUpdateCount = -1;
@@ -64,6 +65,8 @@ final class KafkaSourceReader implements SourceReader {
     }
     splits = List.copyOf(newSplits);
     partitions = newPartitions;
+    monitors =
+        partitions.stream().map(partition -> new EndOffsetMonitor(topic, partition)).toList();
     positions = splits.stream().mapToLong(SplitPosition::offset).toArray();
     identitiesChecked = false;
     if (splits.stream().anyMatch(split -> !split.identity().equals(topicId))) {
@@ -86,6 +89,7 @@ final class KafkaSourceReader implements SourceReader {
       int splitIndex = requireNonNull(splitIndexes.get(nextOffset.getKey()));
       deliverRecords(splitIndex, records.records(nextOffset.getKey()), handler);
       positions[splitIndex] = nextOffset.getValue().offset();
+      monitors.get(splitIndex).recordFetch();
     }
     return records.count();
   }
@@ -107,7 +111,8 @@ final class KafkaSourceReader implements SourceReader {
   @Override
   public long estimateLagRecords(int splitIndex) {
     try {
-      return Math.max(-1, consumer.currentLag(partitions.get(splitIndex)).orElse(-1));
+      long lag = consumer.currentLag(partitions.get(splitIndex)).orElse(0);
+      return lag > 0 ? lag : monitors.get(splitIndex).confirmLag(positions[splitIndex]);
     } catch (WakeupException _) {
       consumer.wakeup(); // The signal is for the next poll.
       return -1;

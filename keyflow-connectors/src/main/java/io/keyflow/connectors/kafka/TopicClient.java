@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
@@ -143,6 +144,18 @@ final class TopicClient implements Closeable {
 
   private boolean isTopicVisible() throws IOException {
     return awaitResult("look up", admin.listTopics().names()).contains(topicName);
+  }
+
+  /** Requests the last stable offset without blocking. */
+  CompletableFuture<Long> requestEndOffset(TopicPartition partition) {
+    return admin
+        .listOffsets(
+            Map.of(partition, OffsetSpec.latest()),
+            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+        .partitionResult(partition)
+        .toCompletionStage()
+        .thenApply(result -> result.offset())
+        .toCompletableFuture();
   }
 
   void commitOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets)

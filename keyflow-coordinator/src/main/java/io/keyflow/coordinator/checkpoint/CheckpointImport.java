@@ -15,6 +15,7 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.protocol.runtime.Failures;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -111,7 +112,7 @@ public final class CheckpointImport {
     context.callBlocking(
         call,
         value -> currentPhase = () -> nextPhase.accept(value),
-        failure -> failImport(failure.toString()));
+        failure -> failImport(Failures.describeFailure(failure)));
   }
 
   private long findIdAboveStoredObjects() throws IOException {

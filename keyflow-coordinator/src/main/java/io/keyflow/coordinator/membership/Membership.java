@@ -169,9 +169,21 @@ public final class Membership implements LeaderComponent {
               case KIND_CHECKPOINT_UNREADABLE -> WaitReason.Code.CHECKPOINT_UNREADABLE;
               case KIND_OUTPUT_BUFFER_FULL -> WaitReason.Code.OUTPUT_BUFFER_FULL;
             };
-        reasons.add(new WaitReason(code, member.getName(), condition.getMessage()));
+        reasons.add(
+            new WaitReason(
+                code, member.getName(), condition.getMessage() + getCorrectiveAction(code)));
       }
     }
+  }
+
+  private static String getCorrectiveAction(WaitReason.Code code) {
+    return switch (code) {
+      case SOURCE_DATA_LOST ->
+          ". To continue without that input, run `keyflow restore --skip-missing-input`.";
+      case CHECKPOINT_UNREADABLE ->
+          ". If the store cannot be repaired, run `keyflow restore` with an earlier --checkpoint or a savepoint.";
+      default -> "";
+    };
   }
 
   private static Heartbeat getControlFields(Heartbeat heartbeat) {

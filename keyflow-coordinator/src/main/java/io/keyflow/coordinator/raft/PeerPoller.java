@@ -57,7 +57,7 @@ final class PeerPoller implements Runnable {
         gate.applyLocalEntry(localPosition.get().lastEntry());
       }
     } catch (InterruptedException _) {
-      // The log is closing.
+      Thread.currentThread().interrupt();
     } finally {
       channels.values().forEach(ManagedChannel::shutdownNow);
     }

@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.logging.Level;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServer;
@@ -16,6 +17,10 @@ import org.apache.ratis.statemachine.StateMachine;
 
 /** Starts and stops a Ratis server together with its start-up gate and its storage directory. */
 final class RaftMember implements Closeable {
+  /** Referenced here because java.util.logging forgets the level of an unreferenced logger. */
+  private static final java.util.logging.Logger GRPC_LOG =
+      java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
+
   private final RaftMemberConfig config;
   private final StartupGate gate = new StartupGate();
   private final StorageDirectory storage;
@@ -26,6 +31,7 @@ final class RaftMember implements Closeable {
   RaftMember(RaftMemberConfig config, Supplier<StateMachine> stateMachineFactory)
       throws IOException {
     this.config = config;
+    GRPC_LOG.setLevel(Level.SEVERE);
     checkPortIsFree();
     this.storage = new StorageDirectory(config.storageDirectory());
     try {
@@ -35,7 +41,8 @@ final class RaftMember implements Closeable {
       throw e;
     }
     this.poller = new PeerPoller(config, gate, () -> MemberPosition.readPosition(division));
-    this.pollerThread = Thread.ofPlatform().daemon().name("raft-peer-poller").start(poller);
+    this.pollerThread =
+        Thread.ofPlatform().daemon().name("raft-peer-poller").start(this::contactPeers);
   }
 
   RaftServer.Division getDivision() {
@@ -59,6 +66,11 @@ final class RaftMember implements Closeable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void contactPeers() {
+    poller.run();
+    new ElectionProber(division).run();
   }
 
   private RaftServer.Division recoverServer(Supplier<StateMachine> stateMachineFactory)

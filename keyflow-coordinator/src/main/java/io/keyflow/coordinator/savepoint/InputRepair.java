@@ -5,6 +5,7 @@ import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitId;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,21 +14,21 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Input positions that the sources can serve, and a description of each change that was needed.
+ * A manifest whose positions the sources can serve, and a description of each change that was
+ * needed.
  *
- * @param skippedInput empty if {@code input} is the original
+ * @param skippedInput empty if {@code manifest} is the original
  */
-record InputRepair(InputPosition input, List<String> skippedInput) {
+record InputRepair(Manifest manifest, List<String> skippedInput) {
   /** Compares {@code original} with what the sources have now. Blocks. */
-  static InputRepair planRepair(InputPosition original, Map<String, Source> sources)
-      throws IOException {
+  static InputRepair planRepair(Manifest original, Map<String, Source> sources) throws IOException {
     Map<SplitId, AvailableRange> ranges = new HashMap<>();
     for (var source : sources.entrySet()) {
       ranges.putAll(fetchRanges(source.getKey(), source.getValue()));
     }
-    InputPosition.Builder repaired = original.toBuilder().clearSplits();
+    InputPosition.Builder repaired = original.getInput().toBuilder().clearSplits();
     List<String> changes = new ArrayList<>();
-    for (var position : original.getSplitsList()) {
+    for (var position : original.getInput().getSplitsList()) {
       SplitId id = position.getId();
       String prefix = "source %s, split %s: ".formatted(id.getSource(), id.getSplit());
       long offset = position.getNextOffset();
@@ -51,7 +52,7 @@ record InputRepair(InputPosition input, List<String> skippedInput) {
       repaired.addSplits(
           position.toBuilder().setIdentity(range.identity()).setNextOffset(newOffset));
     }
-    return new InputRepair(repaired.build(), changes);
+    return new InputRepair(original.toBuilder().setInput(repaired).build(), changes);
   }
 
   private record AvailableRange(String identity, long startOffset, long endOffset) {}

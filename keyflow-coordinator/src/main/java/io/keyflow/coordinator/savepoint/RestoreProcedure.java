@@ -19,8 +19,8 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -85,9 +85,12 @@ public final class RestoreProcedure {
     if (request.uri() != null) {
       return restoreSavepoint(request.uri(), request, progress);
     }
-    return operations.getMetadata().getCheckpointsCount() == 0
-        ? restoreWithoutLog(request, progress)
-        : restoreRetainedCheckpoint(request, progress);
+    if (operations.getMetadata().getCheckpointsCount() == 0) {
+      return restoreWithoutLog(request, progress);
+    }
+    return request.checkpointId() == null
+        ? restoreLatestCheckpoint(request)
+        : restoreRetainedCheckpoint(request.checkpointId(), request, progress);
   }
 
   private Result restoreSavepoint(String uri, RestoreRequest request, OperationProgress progress)
@@ -99,8 +102,8 @@ public final class RestoreProcedure {
                 .formatted(uri, Savepoints.MANIFEST_NAME));
       }
       Manifest manifest = new ManifestStore(source).readManifest(Savepoints.MANIFEST_NAME);
-      InputRepair repair = checkRestorable(source, manifest, request, progress);
-      return importState(manifest, repair, createCopyingImporter(source, manifest, progress));
+      checkState(source, manifest, progress);
+      return importCopy(source, checkInput(manifest, request), progress);
     }
   }
 
@@ -111,37 +114,44 @@ public final class RestoreProcedure {
   private Result restoreWithoutLog(RestoreRequest request, OperationProgress progress)
       throws IOException {
     Manifest manifest = manifests.readManifest(manifests.findManifestName(request.checkpointId()));
-    InputRepair repair = checkRestorable(deployment.store(), manifest, request, progress);
+    checkState(deployment.store(), manifest, progress);
+    InputRepair repair = checkInput(manifest, request);
     if (!request.discardUnpublishedOutput()) {
       progress.startPhase("publishing output");
       publishRemainingOutput(manifest);
     }
-    return importState(
-        manifest, repair, createCopyingImporter(deployment.store(), manifest, progress));
+    return importCopy(deployment.store(), repair, progress);
   }
 
-  private Result restoreRetainedCheckpoint(RestoreRequest request, OperationProgress progress)
-      throws IOException {
-    long checkpointId = Objects.requireNonNullElse(request.checkpointId(), getLatestCheckpointId());
+  private Result restoreRetainedCheckpoint(
+      long checkpointId, RestoreRequest request, OperationProgress progress) throws IOException {
     try (PinnedCheckpoint pin = operations.pinCheckpoint(checkpointId).join()) {
       Manifest manifest = manifests.readManifest(pin.checkpoint().getManifestName());
-      InputRepair repair = checkRestorable(deployment.store(), manifest, request, progress);
-      return importState(
-          manifest,
-          repair,
-          (_, _, _) -> {
-            // Returning to an earlier checkpoint repeats output, so it must be requested by ID.
-            if (request.checkpointId() == null && getLatestCheckpointId() != checkpointId) {
-              throw new IOException(
-                  "the job is running and has completed a checkpoint after " + checkpointId);
-            }
-            return manifest;
-          });
+      checkState(deployment.store(), manifest, progress);
+      InputRepair repair = checkInput(manifest, request);
+      return createResult(
+          operations.importCheckpoint(1, (_, _, _) -> repair.manifest()).join(), repair);
     }
   }
 
-  private InputRepair checkRestorable(
-      CheckpointStore source, Manifest manifest, RestoreRequest request, OperationProgress progress)
+  /**
+   * Keeps the state and changes only positions. Checkpoints continue while a split is unavailable,
+   * and returning to an earlier one would repeat output, so the latest is read again after the job
+   * has stopped.
+   */
+  private Result restoreLatestCheckpoint(RestoreRequest request) throws IOException {
+    checkInput(readLatestManifest(), request);
+    var repair = new CompletableFuture<InputRepair>();
+    CheckpointImporter importer =
+        (_, _, _) -> {
+          repair.complete(checkInput(readLatestManifest(), request));
+          return repair.join().manifest();
+        };
+    CompletedCheckpoint imported = operations.importCheckpoint(1, importer).join();
+    return createResult(imported, repair.join());
+  }
+
+  private void checkState(CheckpointStore source, Manifest manifest, OperationProgress progress)
       throws IOException {
     Optional<String> incompatibility = deployment.findIncompatibility(manifest.getJob());
     if (incompatibility.isPresent()) {
@@ -149,37 +159,34 @@ public final class RestoreProcedure {
     }
     progress.startPhase("verifying state");
     new CheckpointCopier(source, manifest, progress::addBytes).verifyObjects();
-    progress.startPhase("checking input");
-    InputRepair repair = InputRepair.planRepair(manifest.getInput(), deployment.sources());
+  }
+
+  private InputRepair checkInput(Manifest manifest, RestoreRequest request) throws IOException {
+    InputRepair repair = InputRepair.planRepair(manifest, deployment.sources());
     if (!repair.skippedInput().isEmpty() && !request.skipMissingInput()) {
       throw new IOException(
-          "Input after checkpoint %d is missing. Add --skip-missing-input to continue without it:\n  %s"
+          "Input after checkpoint %d is missing. `keyflow restore --skip-missing-input` continues without it:\n  %s"
               .formatted(manifest.getCheckpointId(), String.join("\n  ", repair.skippedInput())));
     }
     return repair;
   }
 
-  private Result importState(Manifest manifest, InputRepair repair, CheckpointImporter importer) {
-    CheckpointImporter repairingImporter =
+  private Result importCopy(
+      CheckpointStore source, InputRepair repair, OperationProgress progress) {
+    progress.startPhase("copying state");
+    var copier = new CheckpointCopier(source, repair.manifest(), progress::addBytes);
+    CheckpointImporter importer =
         (clusterId, attempt, checkpointId) ->
-            importer.importObjects(clusterId, attempt, checkpointId).toBuilder()
-                .setInput(repair.input())
-                .build();
-    CompletedCheckpoint imported =
-        operations.importCheckpoint(manifest.getCheckpointId() + 1, repairingImporter).join();
-    return new Result(
-        imported.getCheckpointId(), manifest.getCheckpointId(), repair.skippedInput());
+            copier.copyObjects(
+                deployment.store(),
+                index -> ObjectNames.getObjectName(clusterId, checkpointId, attempt, index));
+    long minimumId = repair.manifest().getCheckpointId() + 1;
+    return createResult(operations.importCheckpoint(minimumId, importer).join(), repair);
   }
 
-  private CheckpointImporter createCopyingImporter(
-      CheckpointStore source, Manifest manifest, OperationProgress progress) {
-    return (clusterId, attempt, checkpointId) -> {
-      progress.startPhase("copying state");
-      return new CheckpointCopier(source, manifest, progress::addBytes)
-          .copyObjects(
-              deployment.store(),
-              index -> ObjectNames.getObjectName(clusterId, checkpointId, attempt, index));
-    };
+  private static Result createResult(CompletedCheckpoint imported, InputRepair repair) {
+    return new Result(
+        imported.getCheckpointId(), repair.manifest().getCheckpointId(), repair.skippedInput());
   }
 
   /** Publishes under the former cluster ID, by which sinks recognize what they already have. */
@@ -198,7 +205,8 @@ public final class RestoreProcedure {
     }
   }
 
-  private long getLatestCheckpointId() {
-    return MetadataQueries.getLatestCheckpointId(operations.getMetadata());
+  private Manifest readLatestManifest() throws IOException {
+    return manifests.readManifest(
+        MetadataQueries.getLatestCheckpoint(operations.getMetadata()).getManifestName());
   }
 }

@@ -155,8 +155,26 @@ class KafkaSourceIT implements RecordHandler {
 
       assertThat(values).containsExactly("committed");
       assertThat(reader.getPosition(0)).as("two records and two markers").isEqualTo(4);
-      assertThat(reader.estimateLagRecords(0)).isZero();
+      pollUntil(() -> reader.estimateLagRecords(0) == 0);
     }
+  }
+
+  @Test
+  void lagIsUnknownDuringAnOutageAndReadingContinuesAfterIt() throws Exception {
+    topic.appendValues(0, List.of("before"));
+    readToEnd();
+    pollUntil(() -> reader.estimateLagRecords(0) == 0);
+
+    broker.close();
+    try {
+      pollUntil(() -> reader.estimateLagRecords(0) == -1);
+    } finally {
+      broker.startBroker();
+    }
+    topic.appendValues(0, List.of("after"));
+    readToEnd();
+
+    assertThat(values).containsExactly("before", "after");
   }
 
   @Test

@@ -1,0 +1,168 @@
+package io.keyflow.coordinator.admin;
+
+import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.RecoveryTimeline;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.status.WorkerStatus;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exposes the cluster's status as gauges. On a follower they are NaN, so aggregating over all
+ * coordinators with {@code max} gives the leader's value.
+ *
+ * <p>Thread ownership: thread-safe. A scrape reads the latest sample and never waits for the
+ * control thread.
+ */
+public final class ClusterMetrics {
+  private static final double MILLIS_PER_SECOND = 1000;
+
+  private record Sample(ClusterStatus status, List<CheckpointStatus> checkpoints) {}
+
+  private final CoordinatorOperations coordinator;
+  private final MeterRegistry registry;
+  private volatile @Nullable Sample latestSample;
+
+  public ClusterMetrics(CoordinatorOperations coordinator, MeterRegistry registry) {
+    this.coordinator = coordinator;
+    this.registry = registry;
+    Gauge.builder("keyflow.coordinator.leader", () -> latestSample == null ? 0 : 1)
+        .description("1 if this coordinator is the leader")
+        .register(registry);
+    registerStatusGauges();
+    registerCheckpointGauges();
+    registerConditionGauges();
+  }
+
+  /** Requests a new sample, without blocking. */
+  public void refreshSample() {
+    var _ =
+        coordinator
+            .getStatus()
+            .thenCombine(coordinator.getCheckpoints(), Sample::new)
+            .whenComplete((sample, _) -> latestSample = sample);
+  }
+
+  private void registerStatusGauges() {
+    registerGauge("attempt", "The current attempt", sample -> sample.status().attempt());
+    registerGauge("keys", "Keys that have state", sample -> sample.status().keyCount());
+    registerGauge("state.bytes", "Size of all keyed state", sample -> sample.status().stateBytes());
+    registerGauge(
+        "lag.records", "Unread input records", sample -> sample.status().sourceLagRecords());
+    registerGauge(
+        "lag.seconds",
+        "How far the job is behind its input",
+        sample -> sample.status().lagMs() / MILLIS_PER_SECOND);
+    registerGauge(
+        "rejected.records",
+        "Records that the job has rejected",
+        sample -> sample.status().rejectedRecordCount());
+    registerGauge(
+        "unpublished.records",
+        "Checkpointed output that has not reached its sink",
+        sample -> sample.status().unpublishedRecordCount());
+    registerGauge(
+        "recovery.seconds",
+        "Duration of the latest finished recovery or move",
+        ClusterMetrics::getRecoverySeconds);
+  }
+
+  private void registerCheckpointGauges() {
+    registerGauge(
+        "checkpoint.id",
+        "The latest completed checkpoint",
+        sample -> sample.status().completedCheckpointId());
+    registerGauge(
+        "checkpoint.age.seconds",
+        "Age of the latest completed checkpoint",
+        sample -> sample.status().checkpointAgeMs() / MILLIS_PER_SECOND);
+    registerGauge(
+        "checkpoint.duration.seconds",
+        "Duration of the latest completed checkpoint",
+        sample -> readLatestCompleted(sample, CheckpointStatus::durationMs) / MILLIS_PER_SECOND);
+    registerGauge(
+        "checkpoint.size.bytes",
+        "Bytes written for the latest completed checkpoint",
+        sample -> readLatestCompleted(sample, CheckpointStatus::sizeBytes));
+    registerGauge(
+        "checkpoint.consecutive.failures",
+        "Checkpoints aborted since the latest completed one",
+        ClusterMetrics::countConsecutiveFailures);
+  }
+
+  private void registerConditionGauges() {
+    for (ClusterStatus.State state : ClusterStatus.State.values()) {
+      registerGauge(
+          "state",
+          "1 for the job's current state",
+          sample -> sample.status().state() == state ? 1 : 0,
+          "state",
+          state.name());
+    }
+    for (WorkerStatus.State state : WorkerStatus.State.values()) {
+      registerGauge(
+          "workers",
+          "Workers by state",
+          sample ->
+              sample.status().workers().stream().filter(worker -> worker.state() == state).count(),
+          "state",
+          state.name());
+    }
+    for (WaitReason.Code code : WaitReason.Code.values()) {
+      registerGauge(
+          "wait.reasons",
+          "Conditions that the cluster waits for",
+          sample ->
+              sample.status().waitReasons().stream()
+                  .filter(reason -> reason.code() == code)
+                  .count(),
+          "code",
+          code.name());
+    }
+  }
+
+  private void registerGauge(
+      String name, String description, ToDoubleFunction<Sample> reader, String... tags) {
+    Supplier<Number> value =
+        () -> {
+          Sample sample = latestSample;
+          return sample == null ? Double.NaN : reader.applyAsDouble(sample);
+        };
+    Gauge.builder("keyflow.cluster." + name, value)
+        .description(description)
+        .tags(tags)
+        .register(registry);
+  }
+
+  private static double getRecoverySeconds(Sample sample) {
+    for (RecoveryTimeline recovery : sample.status().recoveries().reversed()) {
+      if (recovery.servingMs() != null) {
+        return recovery.servingMs() / MILLIS_PER_SECOND;
+      }
+    }
+    return Double.NaN;
+  }
+
+  private static double readLatestCompleted(
+      Sample sample, ToDoubleFunction<CheckpointStatus> reader) {
+    return sample.checkpoints().reversed().stream()
+        .filter(checkpoint -> checkpoint.status() == CheckpointStatus.Outcome.COMPLETED)
+        .mapToDouble(reader)
+        .findFirst()
+        .orElse(Double.NaN);
+  }
+
+  private static long countConsecutiveFailures(Sample sample) {
+    return sample.checkpoints().reversed().stream()
+        .map(CheckpointStatus::status)
+        .takeWhile(outcome -> outcome != CheckpointStatus.Outcome.COMPLETED)
+        .filter(outcome -> outcome == CheckpointStatus.Outcome.ABORTED)
+        .count();
+  }
+}

@@ -1,0 +1,52 @@
+# Example Prometheus alert rules. They assume one scrape job per Keyflow cluster.
+# Only the leader reports keyflow_cluster_* values; followers report NaN, which max() ignores.
+groups:
+  - name: keyflow
+    rules:
+      - alert: KeyflowNoLeader
+        expr: max by (job) (keyflow_coordinator_leader) == 0 or absent(keyflow_coordinator_leader)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No coordinator is the leader, so queries are refused.
+      - alert: KeyflowCoordinatorMissing
+        expr: count by (job) (keyflow_coordinator_leader) < 3
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Fewer than three coordinators run. A failure or restart of another stops the cluster.
+      - alert: KeyflowNotServing
+        expr: max by (job, state) (keyflow_cluster_state{state!~"RUNNING|SUSPENDED"}) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The job is {{ $labels.state }}. keyflow status shows the cause."
+      - alert: KeyflowWaiting
+        expr: max by (job, code) (keyflow_cluster_wait_reasons) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster reports {{ $labels.code }}. See docs/operations.md."
+      - alert: KeyflowCheckpointOverdue
+        expr: >
+          max by (job) (keyflow_cluster_checkpoint_age_seconds) > 120
+          unless max by (job) (keyflow_cluster_state{state="SUSPENDED"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: No checkpoint has completed for two minutes. Output is delayed and a recovery would be slow.
+      - alert: KeyflowLagging
+        expr: max by (job) (keyflow_cluster_lag_seconds) > 10
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The job is more than 10 s behind its input.
+      - alert: KeyflowFrequentRecoveries
+        expr: delta(max by (job) (keyflow_cluster_attempt >= 0)[15m:]) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: More than five attempts have started within 15 minutes.
+      - alert: KeyflowRejectingRecords
+        expr: delta(max by (job) (keyflow_cluster_rejected_records >= 0)[10m:]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: The job is rejecting input records. GET /v1/rejected shows the latest.

@@ -1,0 +1,61 @@
+package io.keyflow.tests.operations;
+
+import io.keyflow.api.Job;
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.state.ValueStateDescriptor;
+import java.util.function.BiFunction;
+
+/**
+ * Counts the events of each key and writes every event to a sink. {@code job.parameters.version}
+ * selects the schema of its state.
+ */
+public final class CounterJob implements Job {
+  public record Event(String key, long id) {}
+
+  public record Original(long count, String removed, long idSum) {}
+
+  public record Upgraded(long idSum, long added, long count) {}
+
+  public record Incompatible(String count) {}
+
+  @Override
+  public void define(JobBuilder job) {
+    switch (job.getParameter("version", "original")) {
+      case "original" ->
+          defineCounter(
+              job,
+              Original.class,
+              new Original(0, "", 0),
+              (state, event) ->
+                  new Original(state.count() + 1, "text", state.idSum() + event.id()));
+      case "upgraded" ->
+          defineCounter(
+              job,
+              Upgraded.class,
+              new Upgraded(0, 0, 0),
+              (state, event) ->
+                  new Upgraded(state.idSum() + event.id(), state.added() + 1, state.count() + 1));
+      default -> defineCounter(job, Incompatible.class, new Incompatible(""), (state, _) -> state);
+    }
+  }
+
+  private static <S> void defineCounter(
+      JobBuilder job, Class<S> stateType, S initialState, BiFunction<S, Event, S> update) {
+    var descriptor = new ValueStateDescriptor<>("counter", Codecs.of(stateType));
+    KeyedFunction<Event, Event> function =
+        (event, context) -> {
+          context
+              .get(descriptor)
+              .set(update.apply(context.get(descriptor).getOrDefault(initialState), event));
+          context.emit(event);
+        };
+    job.readJson("events", Event.class)
+        .keyBy(Event.class, Event::key)
+        .process("counters", function)
+        .withState(descriptor)
+        .withView("counter", descriptor)
+        .writeJson("copies", Event.class, Event::key);
+  }
+}

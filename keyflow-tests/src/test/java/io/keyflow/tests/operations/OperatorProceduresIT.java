@@ -1,0 +1,157 @@
+package io.keyflow.tests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.cli.local.LocalNode;
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.connectors.store.FileSystemStore;
+import io.keyflow.tests.connectors.TopicEditor;
+import io.keyflow.tests.process.KeyflowProgram;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Follows docs/operations.md for each state in which the cluster deliberately waits. */
+class OperatorProceduresIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  @Test
+  void lostQuorumIsRestoredFromTheStoreWithItsUnpublishedOutput() throws Exception {
+    try (var cluster = new CounterCluster(directory, 3, 1, Map.of());
+        var traffic = new CounterTraffic(cluster.getBootstrapServers());
+        var outputTopic = new TopicEditor(cluster.getBootstrapServers(), "copies")) {
+      traffic.produceEvents(0);
+      traffic.awaitExactOutput();
+      outputTopic.setMaxMessageBytes(1);
+      for (long batchCount = 1; batchCount <= 2; batchCount++) {
+        traffic.produceEvents(0);
+        long recordCount = batchCount * CounterTraffic.KEY_COUNT;
+        cluster.awaitStatus(
+            status -> status.path("unpublished_record_count").asLong() == recordCount);
+      }
+      assertThat(cluster.awaitWaitReason("SINK_UNAVAILABLE")).contains("sink 'copies'");
+      long completedId = cluster.awaitStatus(_ -> true).path("completed_checkpoint_id").asLong();
+      traffic.getInputTopic().deleteRecordsBefore(0, 3 * CounterTraffic.KEY_COUNT);
+
+      cluster.killNodes(NodeRole.COORDINATOR);
+      cluster.killNodes(NodeRole.WORKER);
+      outputTopic.setMaxMessageBytes(1 << 20);
+      for (LocalNode node : cluster.getProcesses().getNodes(NodeRole.COORDINATOR)) {
+        Files.move(Path.of(node.dataDirectory(), "raft"), Path.of(node.dataDirectory(), "lost"));
+      }
+      cluster.restartNodes(NodeRole.COORDINATOR);
+      cluster.restartNodes(NodeRole.WORKER);
+      assertThat(cluster.awaitWaitReason("STORE_NOT_EMPTY")).contains("keyflow restore");
+      cluster.runCommand("restore").assertSuccess();
+
+      traffic.produceEvents(1);
+      traffic.awaitExactState(cluster);
+      traffic.awaitExactOutput();
+      assertThat(cluster.awaitStatus(_ -> true).path("restored_checkpoint_id").asLong())
+          .isGreaterThan(completedId);
+    }
+  }
+
+  @Test
+  void corruptLatestCheckpointWaitsForAnEarlierOneOrAnEmptyState() throws Exception {
+    try (var cluster = new CounterCluster(directory, 1, 1, Map.of("checkpoint.interval", "1h"));
+        var traffic = new CounterTraffic(cluster.getBootstrapServers())) {
+      long intactId = checkpointNewEvents(cluster, traffic, 0);
+      long corruptId = checkpointNewEvents(cluster, traffic, 1);
+      cluster.killNodes(NodeRole.WORKER);
+      Path store = cluster.getStoreDirectory();
+      StoredObjects.corruptLatestObject(
+          store, new ManifestStore(new FileSystemStore(store)).findManifestName(corruptId));
+      cluster.restartNodes(NodeRole.WORKER);
+      assertThat(cluster.awaitWaitReason("CHECKPOINT_UNREADABLE"))
+          .contains("fails its checksum", "keyflow restore");
+      assertThat(KeyflowProgram.runKeyflow("inspect", store).exitCode()).isOne();
+      KeyflowProgram.runKeyflow("inspect", store, "--checkpoint", intactId).assertSuccess();
+
+      cluster.runCommand("restore", "--checkpoint", intactId).assertSuccess();
+
+      traffic.awaitExactState(cluster);
+      long restoredId = cluster.awaitStatus(_ -> true).path("restored_checkpoint_id").asLong();
+      assertThat(restoredId).isGreaterThan(corruptId);
+
+      cluster.runCommand("restore", "--empty", "--discard-unpublished-output").assertSuccess();
+
+      cluster.awaitStatus(status -> status.path("restored_checkpoint_id").asLong() > restoredId);
+      traffic.awaitExactState(cluster);
+    }
+  }
+
+  @Test
+  void missingInputIsSkippedOnlyOnRequest() throws Exception {
+    try (var cluster = new CounterCluster(directory, 1, 1, Map.of());
+        var traffic = new CounterTraffic(cluster.getBootstrapServers())) {
+      traffic.produceEvents(0);
+      traffic.awaitExactOutput();
+      cluster.killNodes(NodeRole.WORKER);
+      traffic.excludeEvents(traffic.produceEvents(0));
+      traffic.produceEvents(0);
+      traffic.getInputTopic().deleteRecordsBefore(0, 200);
+      cluster.restartNodes(NodeRole.WORKER);
+      String lostRange = "offsets 100 to 199 were deleted";
+      assertThat(cluster.awaitWaitReason("SOURCE_DATA_LOST"))
+          .contains("events-0", lostRange, "--skip-missing-input");
+      assertThat(cluster.runCommand("restore").exitCode()).isOne();
+
+      assertThat(cluster.runCommand("restore", "--skip-missing-input").assertSuccess())
+          .contains(lostRange);
+
+      traffic.awaitExactState(cluster);
+      traffic.awaitExactOutput();
+
+      traffic.getInputTopic().recreateTopic(1);
+      traffic.produceEvents(0);
+      cluster.awaitWaitReason("SOURCE_DATA_LOST");
+
+      assertThat(cluster.runCommand("restore", "--skip-missing-input").assertSuccess())
+          .contains("events-0: it was recreated", "events-1: it no longer exists");
+
+      traffic.awaitExactState(cluster);
+      traffic.awaitExactOutput();
+    }
+  }
+
+  @Test
+  void readsPartitionsAddedWhileRunningAndWhileStopped() throws Exception {
+    try (var cluster = new CounterCluster(directory, 1, 1, Map.of("checkpoint.interval", "1h"));
+        var traffic = new CounterTraffic(cluster.getBootstrapServers())) {
+      traffic.getInputTopic().increasePartitionCount(3);
+      traffic.produceEvents(2);
+      traffic.awaitExactState(cluster);
+      cluster.restartNodes(NodeRole.COORDINATOR);
+      cluster.restartNodes(NodeRole.WORKER);
+      traffic.awaitExactState(cluster);
+
+      cluster.runCommand("savepoint", "--stop", directory.resolve("savepoint")).assertSuccess();
+      await()
+          .atMost(CounterCluster.TIMEOUT)
+          .until(
+              () ->
+                  traffic.getInputTopic().fetchCommittedOffset("keyflow", 2)
+                      == CounterTraffic.KEY_COUNT);
+      traffic.getInputTopic().increasePartitionCount(4);
+      traffic.produceEvents(3);
+      cluster.runCommand("resume").assertSuccess();
+
+      traffic.awaitExactState(cluster);
+    }
+  }
+
+  private long checkpointNewEvents(CounterCluster cluster, CounterTraffic traffic, int partition)
+      throws Exception {
+    traffic.produceEvents(partition);
+    traffic.awaitExactState(cluster);
+    cluster.runCommand("savepoint", directory.resolve("savepoint-" + partition)).assertSuccess();
+    return cluster.awaitStatus(_ -> true).path("completed_checkpoint_id").asLong();
+  }
+}
