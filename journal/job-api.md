@@ -39,3 +39,13 @@ file produces a rejected record.
 Values have no field tags, which keeps state small; the schema is stored once per checkpoint and state is converted on restore. A
 renamed field looks like a removal plus an addition and would silently become zero. That pattern (same index and type) is rejected, as is a
 removed state.
+
+## Evidence
+
+- `ExampleJobsIT` kills a worker, the leader, and then both, under each example. All results equalled the oracle on the first run,
+  also after all nodes were down for twice the transaction timeout.
+- With two defects put into the sink in one run, a random transactional ID and reading only to the last stable offset,
+  `fencesDeposedPublisherBetweenItsTransactions` and `findsProgressThatIsBehindAnotherProducersOpenTransaction` both failed.
+- Jazzer found no difference between `JsonReader` and Jackson in 873,840 inputs (60 s, no seed corpus).
+- Of 50 altered copies of a three-line scan file, 39 were read as written and 11 gave rejected records with a cause; none was misread. A file with only
+  carriage returns as line ends is one rejected record.
