@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -96,9 +97,17 @@ public final class TestCluster implements AutoCloseable {
     return processes.getNode(nodeName).findProcess().isPresent();
   }
 
+  /** Also waits for the process to end, because its ports may be in another network namespace. */
+  public void killNode(String nodeName) {
+    Optional<ProcessHandle> process = processes.getNode(nodeName).findProcess();
+    processes.killNode(nodeName);
+    process.ifPresent(handle -> handle.onExit().join());
+  }
+
   /** Kills the node if it is running and starts it again, unless this cluster is closed. */
   public synchronized void restartNode(String nodeName) {
     if (!isClosed) {
+      killNode(nodeName);
       processes.restartNode(nodeName);
     }
   }

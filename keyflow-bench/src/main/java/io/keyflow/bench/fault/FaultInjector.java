@@ -5,7 +5,6 @@ import io.keyflow.bench.cluster.TestCluster;
 import io.keyflow.bench.load.LoadClock;
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.Polling;
-import io.keyflow.cli.local.LocalNode;
 import io.keyflow.coordinator.status.ClusterStatus;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 
 /**
@@ -59,7 +59,7 @@ public final class FaultInjector {
   }
 
   public void killNode(String node) {
-    cluster.getProcesses().killNode(node);
+    cluster.killNode(node);
     addUndoAction(node, () -> cluster.restartNode(node));
   }
 
@@ -79,13 +79,13 @@ public final class FaultInjector {
 
   /** Sends SIGTERM. Undoing it waits for the process to exit by itself. */
   public void terminateNode(String node) {
-    LocalNode terminated = cluster.getProcesses().getNode(node);
+    Optional<ProcessHandle> process = cluster.getProcesses().getNode(node).findProcess();
     cluster.getProcesses().sendSignal(node, "TERM");
     addUndoAction(
         node,
         () -> {
           if (!Polling.waitUntil(
-              AdminView.WAIT_TIMEOUT, () -> terminated.findProcess().isEmpty())) {
+              AdminView.WAIT_TIMEOUT, () -> process.filter(ProcessHandle::isAlive).isEmpty())) {
             throw new CommandException(
                 "%s did not exit within %d s of SIGTERM."
                     .formatted(node, AdminView.WAIT_TIMEOUT.toSeconds()));
