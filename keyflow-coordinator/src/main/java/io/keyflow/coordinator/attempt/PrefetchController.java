@@ -30,7 +30,8 @@ final class PrefetchController {
   private final LeaderContext context;
   private final Membership membership;
   private final Map<WorkerSession, Request> sentRequests = new LinkedHashMap<>();
-  private Assignment target = Assignment.getDefaultInstance();
+  private final SuccessorPlans successorPlans;
+  private List<Assignment> targets = List.of();
   private Map<Long, KeyGroupSet> gainedKeyGroups = Map.of();
   private long attempt;
   private long lastPrefetchId;
@@ -39,20 +40,24 @@ final class PrefetchController {
   PrefetchController(LeaderContext context, Membership membership) {
     this.context = context;
     this.membership = membership;
+    this.successorPlans = new SuccessorPlans(context);
     this.lastPrefetchId = context.getTerm() << Integer.SIZE;
   }
 
   /**
-   * Sends the requests that differ from those already sent. An empty {@code newTarget} cancels all.
+   * Sends the requests that differ from those already sent. An empty {@code newTarget} cancels all,
+   * except for warm successors.
    */
   void prefetchAssignment(Assignment newTarget) {
+    List<Assignment> newTargets =
+        newTarget.getWorkersCount() > 0 ? List.of(newTarget) : successorPlans.getAssignments();
     if (attempt != context.getAttemptNumber()) {
       // An attempt plan ends every prefetch.
       attempt = context.getAttemptNumber();
       sentRequests.clear();
-      setTarget(newTarget);
-    } else if (!target.equals(newTarget)) {
-      setTarget(newTarget);
+      setTargets(newTargets);
+    } else if (!targets.equals(newTargets)) {
+      setTargets(newTargets);
     }
     int completedCount = 0;
     for (WorkerSession worker : membership.getWorkers()) {
@@ -96,25 +101,29 @@ final class PrefetchController {
     }
   }
 
-  private void setTarget(Assignment newTarget) {
-    target = newTarget;
+  private void setTargets(List<Assignment> newTargets) {
+    targets = newTargets;
     completionNanos = OptionalLong.empty();
     gainedKeyGroups = new HashMap<>();
-    if (!context.getConfig().recovery().prefetch()) {
-      return;
+    if (context.getConfig().recovery().prefetch()) {
+      newTargets.forEach(target -> target.getWorkersList().forEach(this::addGainedKeyGroups));
     }
-    for (WorkerAssignment planned : newTarget.getWorkersList()) {
-      long incarnation = planned.getWorker().getIncarnation();
-      BitSet gained = KeyGroupSets.decode(planned.getKeyGroups());
-      membership
-          .findSession(incarnation)
-          .ifPresent(
-              worker ->
-                  gained.andNot(
-                      KeyGroupSets.decode(membership.getAssignment(worker).getKeyGroups())));
-      if (!gained.isEmpty()) {
-        gainedKeyGroups.put(incarnation, KeyGroupSets.encode(gained));
-      }
+  }
+
+  private void addGainedKeyGroups(WorkerAssignment planned) {
+    long incarnation = planned.getWorker().getIncarnation();
+    BitSet gained = KeyGroupSets.decode(planned.getKeyGroups());
+    membership
+        .findSession(incarnation)
+        .ifPresent(
+            worker ->
+                gained.andNot(
+                    KeyGroupSets.decode(membership.getAssignment(worker).getKeyGroups())));
+    if (!gained.isEmpty()) {
+      gained.or(
+          KeyGroupSets.decode(
+              gainedKeyGroups.getOrDefault(incarnation, KeyGroupSet.getDefaultInstance())));
+      gainedKeyGroups.put(incarnation, KeyGroupSets.encode(gained));
     }
   }
 

@@ -52,6 +52,12 @@ public record RecoveryConfig(
             defaultValue = "true",
             description = "Future owners load key groups before the attempt starts.")
         boolean prefetch,
+    // Off because it doubles the memory for state. See journal/recovery-time.md.
+    @Setting(
+            defaultValue = "false",
+            description =
+                "With up to 32 workers, keep each worker's latest checkpoint loaded on its successors. This removes the restore from a recovery and doubles the memory for state. Turn it on if the store cannot deliver one worker's state in about a second.")
+        boolean warmSuccessors,
     @Setting(
             defaultValue = "true",
             description =

@@ -1,5 +1,6 @@
 package io.keyflow.worker.dataflow;
 
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.worker.shuffle.AttemptChannels;
@@ -13,7 +14,10 @@ import io.keyflow.worker.task.SourceTask;
 import io.keyflow.worker.task.TaskAttempt;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -70,14 +74,36 @@ final class AttemptLauncher {
         plan.input().getSplitsList().stream()
             .filter(split -> split.getId().getSource().equals(sourceName))
             .toList();
+    List<List<SplitPosition>> splitsByTask = distributeSplits(splits, sourceTasks);
     for (int taskIndex = 0; taskIndex < sourceTasks.size(); taskIndex++) {
-      List<SplitPosition> taskSplits = new ArrayList<>();
-      for (int index = taskIndex; index < splits.size(); index += sourceTasks.size()) {
-        taskSplits.add(splits.get(index));
-      }
       SourceTask<?> task = sourceTasks.get(taskIndex);
-      task.startAttempt(attempt, taskSplits, getOutputs(task));
+      task.startAttempt(attempt, splitsByTask.get(taskIndex), getOutputs(task));
     }
+  }
+
+  /**
+   * A task keeps its splits, up to an even share, because its replay buffer holds their records.
+   */
+  private static List<List<SplitPosition>> distributeSplits(
+      List<SplitPosition> splits, List<SourceTask<?>> sourceTasks) {
+    Map<SplitId, SplitPosition> unassigned = new LinkedHashMap<>();
+    splits.forEach(split -> unassigned.put(split.getId(), split));
+    int maxSplitCount = Math.ceilDiv(splits.size(), sourceTasks.size());
+    List<List<SplitPosition>> splitsByTask = new ArrayList<>();
+    for (SourceTask<?> task : sourceTasks) {
+      List<SplitPosition> kept = new ArrayList<>();
+      for (SplitId split : task.getAssignedSplits()) {
+        if (kept.size() < maxSplitCount && unassigned.containsKey(split)) {
+          kept.add(unassigned.get(split));
+          unassigned.remove(split);
+        }
+      }
+      splitsByTask.add(kept);
+    }
+    for (SplitPosition split : unassigned.values()) {
+      Collections.min(splitsByTask, Comparator.comparingInt(List::size)).add(split);
+    }
+    return splitsByTask;
   }
 
   private void launchStage(

@@ -125,6 +125,7 @@ public final class TaskGraph implements Dataflow {
     if (current != null && checkpointId > completedCheckpointId) {
       completedCheckpointId = checkpointId;
       current.snapshots().releaseOutput(checkpointId);
+      tasks.listSourceTasks().forEach(task -> task.completeCheckpoint(checkpointId));
       tasks.listKeyedTasks().forEach(task -> task.completeCheckpoint(checkpointId));
     }
   }

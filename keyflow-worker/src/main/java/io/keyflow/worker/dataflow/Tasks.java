@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /** The tasks of one worker, by source index and by stage index. */
@@ -30,6 +31,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       JobGraph graph,
       Map<String, Source> connectors) {
     var tasks = new Tasks(new ArrayList<>(), new ArrayList<>());
+    var replayBufferBytes = new AtomicLong();
     var stagesWithEventTime = new BitSet();
     for (SourceNode<?> node : graph.sources()) {
       Source connector =
@@ -42,7 +44,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
               environment.getClock(),
               environment.getBlockingExecutor(),
               settings.sourceTaskCount(),
-              new AtomicInteger());
+              new AtomicInteger(),
+              replayBufferBytes);
       tasks.sources.add(
           startThreads(
               environment,

@@ -1,6 +1,7 @@
 package io.keyflow.worker.shuffle;
 
 import io.keyflow.api.codec.ByteWriter;
+import java.util.function.Consumer;
 
 /**
  * The sending end of a channel. It collects records into batches and never blocks: the caller
@@ -16,6 +17,7 @@ public final class ChannelWriter {
   private final Channel channel;
   private final BatchPool pool;
   private ByteWriter buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
+  private Consumer<RecordBatch> batchObserver = _ -> {};
   private long flushedBytes;
   private Progress progress = Progress.INITIAL;
   private boolean isProgressPending;
@@ -38,6 +40,19 @@ public final class ChannelWriter {
   /** Returns the open batch, to which the caller appends whole records. Valid until a flush. */
   public ByteWriter getBuffer() {
     return buffer;
+  }
+
+  /** Sets a callback that sees each batch before it is sent, and must not retain it. */
+  public void setBatchObserver(Consumer<RecordBatch> observer) {
+    batchObserver = observer;
+  }
+
+  /** Sends a batch of whole records, which {@code filler} writes to the start of an array. */
+  public void writeBatch(int sizeBytes, Consumer<byte[]> filler) {
+    flush();
+    RecordBatch batch = pool.allocateBatch(sizeBytes);
+    filler.accept(batch.getArray());
+    sendElement(batch);
   }
 
   /** Sends the open batch if it is full. */
@@ -107,6 +122,9 @@ public final class ChannelWriter {
   }
 
   private void sendElement(StreamElement element) {
+    if (element instanceof RecordBatch batch) {
+      batchObserver.accept(batch);
+    }
     flushedBytes += element.getSizeBytes();
     channel.addElement(element);
   }

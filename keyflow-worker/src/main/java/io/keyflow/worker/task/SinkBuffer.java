@@ -56,6 +56,10 @@ final class SinkBuffer {
     staged.drainBlocksTo(blocks);
   }
 
+  boolean isEmpty() {
+    return recordCount == 0 && blocks.isEmpty();
+  }
+
   void drainBlocksTo(List<OutputBlock> destination) {
     endBlock();
     destination.addAll(blocks);

@@ -1,7 +1,10 @@
 package io.keyflow.worker.task;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.time.EventTime;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.runtime.Clock;
 import io.keyflow.protocol.runtime.Tasklet;
@@ -12,6 +15,7 @@ import io.keyflow.worker.shuffle.Watermark;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,9 @@ final class SourceAttempt<T> {
   private final List<SplitState> splits = new ArrayList<>();
   private final TaskOutput<T> output;
   private final SourcePoller<T> poller;
+  private final Map<SplitId, SplitState> splitsById = new HashMap<>();
+  private final Map<Integer, ChannelWriter> channelsByStage;
+  private final ReplayBuffer replayBuffer;
   private final long startNanos;
 
   private @Nullable CatchUpTracker catchUp;
@@ -60,6 +67,13 @@ final class SourceAttempt<T> {
     }
     output = new TaskOutput<>(definition.node().outputs(), channelsByStage, attempt.outputQuota());
     poller = new SourcePoller<>(task, attempt, splits, output);
+    splits.forEach(split -> splitsById.put(split.getId(), split));
+    this.channelsByStage = channelsByStage;
+    replayBuffer = task.getReplayBuffer();
+    replayBuffer.startAttempt(positions, attempt.splits());
+    channelsByStage.forEach(
+        (stageIndex, channel) ->
+            channel.setBatchObserver(batch -> replayBuffer.recordBatch(stageIndex, batch)));
     publishLag(0, startNanos, 0);
   }
 
@@ -70,7 +84,7 @@ final class SourceAttempt<T> {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
     if (catchUp == null) {
-      reader.assignSplits(splits.stream().map(SplitState::getStartPosition).toList());
+      reader.assignSplits(listReaderPositions());
 
       status.setReadFailure(null);
       catchUp = new CatchUpTracker(reader, splits, clock, definition.config().catchUpLag());
@@ -80,6 +94,13 @@ final class SourceAttempt<T> {
       checkCatchUp(catchUp);
     }
     output.flush();
+    if (output.hasSinkRecords()) {
+      replayBuffer.stopRecording(); // It holds keyed records only.
+    }
+    replayBuffer.offerSegmentEnd(this::listPositions);
+    if (replayBuffer.hasPendingReplay()) {
+      return output.hasCredit() ? replaySegment() : Tasklet.WAIT_FOR_WAKE_UP;
+    }
     if (splits.isEmpty() || !output.hasCredit() || !poller.canPoll()) {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
@@ -94,10 +115,10 @@ final class SourceAttempt<T> {
       return;
     }
     long nowNanos = clock.getElapsedNanos();
-    List<SplitPosition> positions = new ArrayList<>();
+    List<SplitPosition> positions = listPositions();
     Watermark sourceTime = Watermark.NONE;
     for (SplitState split : splits) {
-      positions.add(split.createPosition());
+
       sourceTime = sourceTime.mergeWith(split.getSourceTime(nowNanos));
     }
     writeProgress(nowNanos);
@@ -105,6 +126,33 @@ final class SourceAttempt<T> {
     attempt
         .listener()
         .onSnapshot(new TaskSnapshot.OfSource(barrier, output.writeBarrier(barrier), positions));
+    replayBuffer.startInterval(checkpointId, positions);
+  }
+
+  private List<SplitPosition> listPositions() {
+    return splits.stream().map(SplitState::createPosition).toList();
+  }
+
+  /** The reader starts where the replay from memory ends. */
+  private List<io.keyflow.api.connector.SplitPosition> listReaderPositions() {
+    Map<SplitId, Long> replayEndOffsets = new HashMap<>();
+    replayBuffer
+        .getReplayEndPositions()
+        .forEach(end -> replayEndOffsets.put(end.getId(), end.getNextOffset()));
+    return splits.stream()
+        .map(
+            split ->
+                split.createReaderPosition(
+                    replayEndOffsets.getOrDefault(split.getId(), split.getNextOffset())))
+        .toList();
+  }
+
+  private long replaySegment() {
+    for (SplitPosition end :
+        replayBuffer.replaySegment(stageIndex -> requireNonNull(channelsByStage.get(stageIndex)))) {
+      requireNonNull(splitsById.get(end.getId())).advanceTo(end);
+    }
+    return Tasklet.RUN_AGAIN;
   }
 
   private long pollReader(SourceReader reader) throws IOException {

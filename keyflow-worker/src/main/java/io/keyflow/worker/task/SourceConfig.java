@@ -16,6 +16,11 @@ public record SourceConfig(
                 "After a rollback, queries are refused until every partition is less than this far behind its end.")
         Duration catchUpLag,
     @Setting(
+            defaultValue = "256MiB",
+            description =
+                "Limit of a worker's copy of the events since the last checkpoint, which a rollback replays without reading the source. It grows only as needed. 0B disables it.")
+        ByteSize replayBufferSize,
+    @Setting(
             defaultValue = "200ms",
             description = "Time between watermarks. Only jobs that use event time send them.")
         Duration watermarkInterval) {

@@ -4,6 +4,7 @@ import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.runtime.Clock;
 import io.keyflow.worker.shuffle.ChannelWriter;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,10 +34,16 @@ public final class SourceTask<T> extends MailboxTask {
       Clock clock,
       Executor decodeExecutor,
       int taskCount,
-      AtomicInteger backloggedTaskCount) {}
+      AtomicInteger backloggedTaskCount,
+      AtomicLong replayBufferBytes) {}
 
   private final Definition<T> definition;
   private final SourceStatus status;
+  private final ReplayBuffer replayBuffer;
+
+  /** Confined to the control thread. */
+  private List<SplitId> assignedSplits = List.of();
+
   private volatile @Nullable SourceReader reader;
   private @Nullable SourceAttempt<T> current;
   private @Nullable TaskListener listener;
@@ -44,6 +52,9 @@ public final class SourceTask<T> extends MailboxTask {
 
   public SourceTask(Definition<T> definition) {
     this.definition = definition;
+    this.replayBuffer =
+        new ReplayBuffer(
+            definition.config().replayBufferSize().bytes(), definition.replayBufferBytes());
     this.status = new SourceStatus(definition.node().name());
   }
 
@@ -60,6 +71,7 @@ public final class SourceTask<T> extends MailboxTask {
       TaskAttempt attempt,
       List<SplitPosition> splits,
       Map<Integer, ChannelWriter> channelsByStage) {
+    assignedSplits = splits.stream().map(SplitPosition::getId).toList();
     postCommand(
         () -> {
           clearAttempt();
@@ -71,6 +83,16 @@ public final class SourceTask<T> extends MailboxTask {
   /** Abandons the current attempt without starting another. */
   public void stopAttempt() {
     postCommand(this::clearAttempt);
+    postCommand(replayBuffer::clear);
+  }
+
+  /** Returns the splits of the latest attempt. Only the control thread may call this. */
+  public List<SplitId> getAssignedSplits() {
+    return assignedSplits;
+  }
+
+  public void completeCheckpoint(long checkpointId) {
+    postCommand(() -> replayBuffer.completeCheckpoint(checkpointId));
   }
 
   public void triggerCheckpoint(long checkpointId, long baseCheckpointId) {
@@ -88,6 +110,10 @@ public final class SourceTask<T> extends MailboxTask {
     return job == null || job.isDone()
         ? super.getStallNanos(nowNanos)
         : Math.max(0, nowNanos - job.getStartNanos());
+  }
+
+  ReplayBuffer getReplayBuffer() {
+    return replayBuffer;
   }
 
   void setOldestJob(@Nullable DecodeJob<T> job) {
@@ -145,6 +171,7 @@ public final class SourceTask<T> extends MailboxTask {
 
   @Override
   public void onStop() {
+    replayBuffer.clear();
     closeReader();
   }
 

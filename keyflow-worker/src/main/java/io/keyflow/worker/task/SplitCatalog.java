@@ -3,6 +3,7 @@ package io.keyflow.worker.task;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.SplitId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,7 +15,13 @@ public final class SplitCatalog {
     splits =
         assignment.getWorkersList().stream()
             .flatMap(worker -> worker.getSplitsList().stream())
+            .sorted(Comparator.comparing(SplitId::getSource).thenComparing(SplitId::getSplit))
             .toList();
+  }
+
+  /** Numbers depend on the set of splits only, not on their assignment. */
+  boolean hasSameNumbers(SplitCatalog other) {
+    return splits.equals(other.splits);
   }
 
   int getNumber(SplitId split) {

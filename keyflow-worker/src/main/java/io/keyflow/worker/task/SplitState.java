@@ -2,6 +2,7 @@ package io.keyflow.worker.task;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.worker.shuffle.Watermark;
 
@@ -19,8 +20,8 @@ final class SplitState {
   private final SplitPosition start;
   private final int number;
   private long nextOffset;
-  private long eventTimeMillis;
-  private long sourceTimeMillis;
+  private long eventTimeMillis = Long.MIN_VALUE;
+  private long sourceTimeMillis = Long.MIN_VALUE;
   private boolean hasNewRecords;
   private long lastSampleNanos;
   private long idleNanos;
@@ -30,8 +31,7 @@ final class SplitState {
     this.start = start;
     this.number = number;
     nextOffset = start.getNextOffset();
-    eventTimeMillis = start.hasEventTimeMillis() ? start.getEventTimeMillis() : Long.MIN_VALUE;
-    sourceTimeMillis = start.hasSourceTimeMillis() ? start.getSourceTimeMillis() : Long.MIN_VALUE;
+    advanceTo(start);
     lastSampleNanos = nowNanos;
   }
 
@@ -44,14 +44,24 @@ final class SplitState {
     return start.getId().getSplit();
   }
 
-  io.keyflow.api.connector.SplitPosition getStartPosition() {
-    return new io.keyflow.api.connector.SplitPosition(
-        getName(), start.getIdentity(), start.getNextOffset());
+  SplitId getId() {
+    return start.getId();
+  }
+
+  io.keyflow.api.connector.SplitPosition createReaderPosition(long offset) {
+    return new io.keyflow.api.connector.SplitPosition(getName(), start.getIdentity(), offset);
   }
 
   /** Returns the offset of the first record that is not in the task's output yet. */
   long getNextOffset() {
     return nextOffset;
+  }
+
+  void advanceTo(SplitPosition position) {
+    advanceTo(
+        position.getNextOffset(),
+        position.hasSourceTimeMillis() ? position.getSourceTimeMillis() : Long.MIN_VALUE,
+        position.hasEventTimeMillis() ? position.getEventTimeMillis() : Long.MIN_VALUE);
   }
 
   void advanceTo(long offset, long newSourceTimeMillis, long newEventTimeMillis) {

@@ -100,6 +100,16 @@ final class TaskOutput<T> {
     rejectedRecords.appendStagedRecords(staged.rejectedRecords);
   }
 
+  /** Returns whether a record has gone to a sink, or has been rejected, since the last barrier. */
+  boolean hasSinkRecords() {
+    for (SinkBuffer sink : sinks) {
+      if (!sink.isEmpty()) {
+        return true;
+      }
+    }
+    return !rejectedRecords.isEmpty();
+  }
+
   void rejectRecord(RejectedRecord record) {
     rejectedRecords.appendRecord(new ByteWriter(0), record.finishJson());
     rejectedRecords.commitRecords();

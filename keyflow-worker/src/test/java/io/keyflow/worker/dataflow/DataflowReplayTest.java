@@ -1,0 +1,93 @@
+package io.keyflow.worker.dataflow;
+
+import static io.keyflow.worker.dataflow.CountingJob.appendEvents;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.Job;
+import io.keyflow.state.memory.Allocator;
+import io.keyflow.worker.dataflow.CountingJob.Event;
+import io.keyflow.worker.task.OutputBlock;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The source tasks' replay buffers. */
+class DataflowReplayTest {
+  private static final int EVENT_COUNT = 3000;
+
+  private int decodedEventCount;
+
+  @Test
+  void replaysMostEventsWithoutDecodingThemAgain() {
+    assertThat(countEventsDecodedInTwoRollbacks("1MiB")).isLessThan(EVENT_COUNT / 2);
+  }
+
+  @Test
+  void readsWhatExceedsTheBufferFromTheSource() {
+    assertThat(countEventsDecodedInTwoRollbacks("16KiB"))
+        .isStrictlyBetween(EVENT_COUNT, 2 * EVENT_COUNT);
+  }
+
+  @Test
+  void readsEverythingFromTheSourceWhenDisabled() {
+    assertThat(countEventsDecodedInTwoRollbacks("0B")).isEqualTo(2 * EVENT_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1MiB", "2,1MiB", "3,1MiB", "4,32KiB", "5,32KiB", "6,8KiB"})
+  void appliesOrRejectsEachRecordOnceWithBarriersAndRollbacksDuringAReplay(
+      long seed, String bufferSize) {
+    long allocatedBytes = Allocator.INSTANCE.getAllocatedBytes();
+    var settings = Map.of("source.replay-buffer-size", bufferSize, "shuffle.buffer-size", "8KiB");
+    try (var cluster = new TestCluster(5, seed).startJob(new CountingJob(), 3, settings)) {
+      for (int round = 0; round < 100; round++) {
+        appendEvents(cluster, 100);
+        if (round % 5 == 0) {
+          cluster.source.appendRecord(cluster.random.nextInt(5), "malformed");
+        }
+        cluster.advanceMillis(cluster.random.nextInt(30));
+        switch (cluster.random.nextInt(6)) {
+          case 0 -> cluster.takeCheckpoint();
+          case 1 -> cluster.waitForSnapshots(cluster.triggerCheckpoint(cluster.members));
+          case 2 -> cluster.startAttempt(cluster.members);
+          case 3 -> cluster.startAttempt(cluster.workers.subList(0, 1 + cluster.random.nextInt(3)));
+          default -> {}
+        }
+      }
+      cluster.startAttempt(cluster.members);
+      cluster.waitUntilCaughtUp();
+      cluster.takeCheckpoint();
+
+      assertThat(cluster.sumCounts(0)).isEqualTo(10_000);
+      assertThat(cluster.sumCounts(1)).isEqualTo(20_000);
+      assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS)).hasSize(20);
+    }
+    assertThat(Allocator.INSTANCE.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
+  private int countEventsDecodedInTwoRollbacks(String bufferSize) {
+    Job job =
+        builder ->
+            CountingJob.countEvents(
+                "first",
+                CountingJob.readEvents(builder).filter(_ -> ++decodedEventCount > 0),
+                Event::key);
+    try (var cluster =
+        new TestCluster(2, 1).startJob(job, 2, Map.of("source.replay-buffer-size", bufferSize))) {
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.waitUntil(() -> cluster.sumCounts(0) == EVENT_COUNT);
+      cluster.takeCheckpoint();
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.waitUntil(() -> cluster.sumCounts(0) == 2 * EVENT_COUNT);
+      decodedEventCount = 0;
+
+      for (int count = 0; count < 2; count++) {
+        cluster.startAttempt(cluster.members);
+        cluster.waitUntilCaughtUp();
+        assertThat(cluster.sumCounts(0)).isEqualTo(2 * EVENT_COUNT);
+      }
+      return decodedEventCount;
+    }
+  }
+}
