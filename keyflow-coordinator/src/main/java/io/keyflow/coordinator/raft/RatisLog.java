@@ -146,7 +146,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   public String describeMissingLeader() {
     return member
         .getPollFailure()
-        .orElse("No coordinator is the leader. An election needs a majority of the coordinators");
+        .orElse(
+            "No coordinator is the leader. An election needs a majority that has the log. If it is lost for good, see docs/operations.md");
   }
 
   @Override

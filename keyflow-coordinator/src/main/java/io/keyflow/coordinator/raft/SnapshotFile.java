@@ -21,9 +21,7 @@ final class SnapshotFile {
   /** An intact snapshot that this release cannot read. It must not be treated as corruption. */
   static final class UnsupportedFormatException extends IOException {
     UnsupportedFormatException(Path file, @Nullable String cause) {
-      super(
-          "Cannot load the Raft snapshot %s: %s. Run the Keyflow release that wrote it."
-              .formatted(file, cause));
+      super("Cannot load the Raft snapshot %s: %s".formatted(file, cause));
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.apache.ratis.util.FileUtils;
@@ -120,14 +121,29 @@ class RatisLogTest {
     damaged.startMember();
     lagging.startMember();
 
-    await()
-        .during(OBSERVATION_PERIOD)
-        .atMost(TIMEOUT)
-        .failFast(() -> damaged.getLeaderTerm() + lagging.getLeaderTerm() > 0)
-        .until(() -> !damaged.getLog().isCaughtUp());
+    assertNoLeaderIsElected();
+    assertThat(damaged.getLog().isCaughtUp()).isFalse();
     assertThat(damaged.getLog().describeMissingLeader()).contains("coordinator-0");
     intact.startMember();
     awaitAllCommittedValues();
+  }
+
+  @Test
+  void electsNoLeaderWhenBothCopiesOfCommittedEntriesAreLost() throws IOException {
+    startGroup(3);
+    appendValues(5);
+    awaitAllCommittedValues();
+    members.getLast().stopMember();
+    appendValues(5);
+    stopMembers();
+
+    FileUtils.deleteFully(members.get(0).getDirectory());
+    FileUtils.deleteFully(members.get(1).getDirectory());
+    for (TestMember member : members) {
+      member.startMember();
+    }
+
+    assertNoLeaderIsElected();
   }
 
   @Test
@@ -244,6 +260,16 @@ class RatisLogTest {
     return members.stream().anyMatch(member -> member.tryAppend(value));
   }
 
+  private void assertNoLeaderIsElected() {
+    Callable<Boolean> hasLeader =
+        () -> members.stream().anyMatch(member -> member.getLeaderTerm() > 0);
+    await()
+        .during(OBSERVATION_PERIOD)
+        .atMost(TIMEOUT)
+        .failFast(hasLeader)
+        .until(() -> !hasLeader.call());
+  }
+
   private TestMember awaitLeader() {
     return await()
         .atMost(TIMEOUT)
@@ -293,7 +319,7 @@ class RatisLogTest {
   }
 
   /** Stays below the ephemeral range, where a connection could take a stopped member's port. */
-  private static List<Endpoint> findFreeEndpoints(int count) {
+  static List<Endpoint> findFreeEndpoints(int count) {
     return new Random()
         .ints(2_000, 7_000)
         .distinct()

@@ -1,0 +1,48 @@
+package io.keyflow.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.protocol.manifest.Manifest;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class CheckpointCopierTest {
+  private final InMemoryCheckpointStore source = new InMemoryCheckpointStore();
+  private final InMemoryCheckpointStore target = new InMemoryCheckpointStore();
+  private CheckpointCopier copier;
+
+  @BeforeEach
+  void writeCheckpoint() throws IOException {
+    SampleCheckpoint.writeCheckpoint(source);
+    copier =
+        new CheckpointCopier(
+            source,
+            new ManifestStore(source).readManifest(SampleCheckpoint.MANIFEST_NAME),
+            _ -> {});
+  }
+
+  @Test
+  void copyHasTheStateAndPositionsButNoOutput() throws IOException {
+    Manifest copy = copier.copyObjects(target, index -> "copy-" + index);
+    new ManifestStore(target).writeManifest(SampleCheckpoint.MANIFEST_NAME, copy);
+
+    assertThat(SampleCheckpoint.readContent(target))
+        .isEqualTo(
+            SampleCheckpoint.EXPECTED_CONTENT.stream()
+                .filter(line -> !line.startsWith("alerts"))
+                .toList());
+  }
+
+  @Test
+  void doesNotCommitACopyOfACorruptBlock() throws IOException {
+    byte[] content = source.readObject(SampleCheckpoint.BASE_OBJECT_NAME);
+    content[5] ^= 1;
+    source.writeObject(SampleCheckpoint.BASE_OBJECT_NAME, content);
+
+    assertThatThrownBy(() -> copier.copyObjects(target, index -> "copy-" + index))
+        .hasMessageContainingAll("key group 7", "fails its checksum");
+    assertThat(target.listAllObjects("")).isEmpty();
+  }
+}
