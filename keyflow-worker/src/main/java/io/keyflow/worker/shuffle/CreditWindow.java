@@ -10,7 +10,6 @@ import java.util.function.DoubleSupplier;
  * <p>Thread ownership: the exchange thread.
  */
 final class CreditWindow {
-  private static final long MEASUREMENT_PERIOD_NANOS = 250_000_000;
 
   private final ShuffleConfig config;
   private final DoubleSupplier taskBytesPerNano;
@@ -37,7 +36,9 @@ final class CreditWindow {
     }
     wasStalled = isStalled;
     lastTransferNanos = nowNanos;
-    if (nowNanos - periodStartNanos >= MEASUREMENT_PERIOD_NANOS) {
+    // A smaller window lowers the measured rate in turn, so only sustained backpressure may shrink
+    // it.
+    if (nowNanos - periodStartNanos >= 2 * config.bufferTime().toNanos()) {
       // A complete stop, as during a restore, says nothing about the rate after it.
       outputBytesPerNano =
           transferredBytes == 0

@@ -24,7 +24,7 @@ public record ShuffleConfig(
                 "Limit of the records queued at each step of a keyed stage's shuffle in one worker. The mesh has three steps and the two-hop exchange four.")
         ByteSize bufferSize,
     @Setting(
-            defaultValue = "250ms",
+            defaultValue = "1s",
             description =
                 "Each step also queues no more than it can pass on in this time, so that barriers reach a slow worker quickly.")
         Duration bufferTime,
