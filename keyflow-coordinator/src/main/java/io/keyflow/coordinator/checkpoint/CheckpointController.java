@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,9 @@ public final class CheckpointController implements LeaderComponent {
   private @Nullable CompletableFuture<CompletedCheckpoint> request;
   private @Nullable Manifest lastWrittenManifest;
   private String lastFailure = "";
+  private Optional<WorkerSession> lastFailingWorker = Optional.empty();
+  private boolean hasWorkerFailedRepeatedly;
+  private long lastFailureAttempt;
 
   public CheckpointController(LeaderContext context, Membership membership) {
     this.context = context;
@@ -76,6 +80,18 @@ public final class CheckpointController implements LeaderComponent {
         && membership.getSuspects().isEmpty()
         && membership.getMembers().stream()
             .allMatch(member -> member.isConnected() && member.isProcessing());
+  }
+
+  /**
+   * Returns the only worker that failed the last checkpoint, if it also failed the one before or
+   * delays the next.
+   */
+  public Optional<WorkerSession> findRepeatedlyFailingWorker() {
+    boolean isRepeated =
+        hasWorkerFailedRepeatedly
+            || (pending != null && pending.findSoleFailingWorker().equals(lastFailingWorker));
+    return lastFailingWorker.filter(
+        _ -> isRepeated && lastFailureAttempt == context.getAttemptNumber());
   }
 
   /** Returns the recent checkpoints, oldest first. */
@@ -121,16 +137,14 @@ public final class CheckpointController implements LeaderComponent {
             worker.getName(),
             "incarnation",
             worker.formatIncarnation()));
-    if (checkpoint.getMissingWorkers().isEmpty()) {
-      writeManifest(checkpoint);
-    }
+    finishIfAllAnswered(checkpoint);
   }
 
   public void recordDecline(WorkerSession worker, CheckpointDecline decline) {
     if (pending != null
         && pending.isWaitingFor(worker, decline.getAttempt(), decline.getCheckpointId())) {
-      abortCheckpoint(
-          pending, "%s declined it: %s".formatted(worker.getName(), decline.getMessage()));
+      pending.addDecline(worker, decline.getMessage());
+      finishIfAllAnswered(pending);
     }
   }
 
@@ -233,6 +247,7 @@ public final class CheckpointController implements LeaderComponent {
       CompletedCheckpoint completed = MetadataQueries.getLatestCheckpoint(metadata);
       pending = null;
       schedule.recordCompletion();
+      lastFailingWorker = Optional.empty();
       history.recordCompleted(checkpoint.createCompletedStatus(completed));
       checkpoint.getResult().complete(completed);
     } else if (metadata.getPendingCheckpointId() != checkpoint.getId()) {
@@ -253,6 +268,19 @@ public final class CheckpointController implements LeaderComponent {
                   abortCheckpoint(
                       checkpoint,
                       "the control connection of %s closed".formatted(worker.getName())));
+    }
+  }
+
+  /**
+   * A decline also waits for the other answers, which tell a fault of the store from a fault of one
+   * worker.
+   */
+  private void finishIfAllAnswered(PendingCheckpoint checkpoint) {
+    if (checkpoint.getMissingWorkers().isEmpty()) {
+      checkpoint
+          .findDeclineCause()
+          .ifPresentOrElse(
+              cause -> abortCheckpoint(checkpoint, cause), () -> writeManifest(checkpoint));
     }
   }
 
@@ -291,6 +319,9 @@ public final class CheckpointController implements LeaderComponent {
     pending = null;
     lastFailure = "Checkpoint %d was aborted because %s".formatted(checkpoint.getId(), cause);
     schedule.recordFailure();
+    hasWorkerFailedRepeatedly = lastFailingWorker.equals(checkpoint.findSoleFailingWorker());
+    lastFailingWorker = checkpoint.findSoleFailingWorker();
+    lastFailureAttempt = checkpoint.getAttempt();
     history.recordAborted(
         checkpoint.createIncompleteStatus(
             context.getMillisSince(checkpoint.getTriggerNanos()), cause));

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The acknowledgements of a triggered checkpoint (C2). Confined to the control thread. */
@@ -24,6 +25,7 @@ final class PendingCheckpoint {
   /** The value is the worker's connection count when it was triggered. */
   private final Map<WorkerSession, Integer> missingWorkers = new LinkedHashMap<>();
 
+  private final Map<WorkerSession, String> declines = new LinkedHashMap<>();
   private final List<CheckpointAcknowledgement> acknowledgements = new ArrayList<>();
   private CheckpointStatus.@Nullable SlowestWorker slowestWorker;
   private Optional<CompleteCheckpoint> completion = Optional.empty();
@@ -92,6 +94,32 @@ final class PendingCheckpoint {
             acknowledgement.getAlignmentMicros() / 1e3,
             acknowledgement.getSnapshotMicros() / 1e3,
             acknowledgement.getUploadMicros() / 1e3);
+  }
+
+  void addDecline(WorkerSession worker, String message) {
+    missingWorkers.remove(worker);
+    declines.put(worker, message);
+  }
+
+  /** Describes the first decline, if there is one. */
+  Optional<String> findDeclineCause() {
+    return declines.entrySet().stream()
+        .findFirst()
+        .map(
+            decline ->
+                "%s declined it: %s".formatted(decline.getKey().getName(), decline.getValue()));
+  }
+
+  /**
+   * Returns the only worker that has not acknowledged, provided that another has shown the store to
+   * be writable.
+   */
+  Optional<WorkerSession> findSoleFailingWorker() {
+    if (missingWorkers.size() + declines.size() != 1
+        || acknowledgements.stream().noneMatch(CheckpointAcknowledgement::hasObject)) {
+      return Optional.empty();
+    }
+    return Stream.concat(missingWorkers.keySet().stream(), declines.keySet().stream()).findFirst();
   }
 
   /** Returns a worker whose trigger or acknowledgement may have been lost with its connection. */

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.health;
 
+import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.leader.Backoff;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -19,7 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Selects at most one member at a time for removal because it is hung, unreachable or slow.
+ * Selects at most one member at a time for removal because it is hung, unreachable, slow or cut off
+ * from the store.
  *
  * <p>If the same symptom appears soon after a removal on a worker that inherited key groups or
  * splits, it has followed the data. The monitor then only reports it, and tries again after an
@@ -42,16 +44,19 @@ public final class HealthMonitor implements LeaderComponent {
   private final Quarantine quarantine;
   private final StragglerDetector stragglers = new StragglerDetector();
   private final ConnectivityDetector connectivity;
+  private final StoreAccessDetector storeAccess;
   private Optional<Symptom> sustainedSymptom = Optional.empty();
   private Optional<Removal> plannedRemoval = Optional.empty();
   private Optional<Removal> lastRemoval = Optional.empty();
 
-  public HealthMonitor(LeaderContext context, Membership membership) {
+  public HealthMonitor(
+      LeaderContext context, Membership membership, CheckpointController checkpoints) {
     this.context = context;
     this.config = context.getConfig().recovery();
     this.membership = membership;
     this.quarantine = new Quarantine(context);
     this.connectivity = new ConnectivityDetector(membership);
+    this.storeAccess = new StoreAccessDetector(membership, checkpoints);
   }
 
   /** Returns the symptom of the member that the next attempt should exclude. */
@@ -81,20 +86,21 @@ public final class HealthMonitor implements LeaderComponent {
                     .findSymptom(
                         MetadataQueries.getLatestCheckpointId(context.getMetadata()), nowNanos)
                     .filter(this::isSustained),
+                storeAccess.findSymptom(nowNanos).filter(this::isSustained),
                 stragglers.findSymptom(membership.getMembers(), nowNanos).filter(this::isSustained))
             .flatMap(Optional::stream)
             .findFirst();
     if (sustainedSymptom.isPresent()
         && !sustainedSymptom.map(Symptom::worker).equals(previousWorker)) {
-      context.recordEvent(
-          "worker_unhealthy",
-          Map.of(
-              "worker",
-              sustainedSymptom.get().worker().getName(),
-              "cause",
-              sustainedSymptom.get().getMessage()));
+      recordSymptom(sustainedSymptom.get());
     }
     plannedRemoval = sustainedSymptom.flatMap(this::planRemoval);
+    for (Symptom symptom : storeAccess.findFailingStandbys(nowNanos)) {
+      if (isSustained(symptom) && !isQuarantined(symptom.worker())) {
+        recordSymptom(symptom);
+        quarantine.recordUnhealthy(symptom.worker());
+      }
+    }
   }
 
   @Override
@@ -110,6 +116,12 @@ public final class HealthMonitor implements LeaderComponent {
                     WaitReason.Code.UNHEALTHY_WORKER,
                     symptom.worker().getName(),
                     symptom.getMessage() + ". " + consequence)));
+  }
+
+  private void recordSymptom(Symptom symptom) {
+    context.recordEvent(
+        "worker_unhealthy",
+        Map.of("worker", symptom.worker().getName(), "cause", symptom.getMessage()));
   }
 
   private boolean isSustained(Symptom symptom) {

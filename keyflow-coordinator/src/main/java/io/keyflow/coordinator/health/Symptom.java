@@ -12,6 +12,7 @@ public record Symptom(WorkerSession worker, Kind kind, String description, long 
   public enum Kind {
     HUNG,
     UNREACHABLE,
+    STORE_ACCESS,
     SLOW
   }
 

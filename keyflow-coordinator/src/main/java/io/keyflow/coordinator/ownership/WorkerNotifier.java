@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.ownership;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
@@ -13,11 +15,11 @@ import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.DrainState;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /** Sends each worker the current attempt's plan, followed by the cluster state and its lease. */
@@ -28,6 +30,7 @@ public final class WorkerNotifier implements LeaderComponent {
   private final BooleanSupplier isDrainBlocked;
   private ClusterMetadata notified;
   private AssignmentUpdate latestUpdate;
+  private Map<SplitId, SplitPosition> startPositions;
 
   /**
    * {@code isDrainBlocked} tells whether the remaining workers cannot take the draining members'
@@ -43,6 +46,7 @@ public final class WorkerNotifier implements LeaderComponent {
     this.leases = leases;
     this.isDrainBlocked = isDrainBlocked;
     this.notified = context.getMetadata();
+    this.startPositions = MetadataQueries.indexBySplit(notified.getInput());
     this.latestUpdate = AssignmentUpdates.createFullUpdate(context.getAssignment());
   }
 
@@ -52,6 +56,7 @@ public final class WorkerNotifier implements LeaderComponent {
     Attempt previous = notified.getAttempt();
     boolean isNewAttempt = previous.getNumber() != context.getAttemptNumber();
     if (isNewAttempt) {
+      startPositions = MetadataQueries.indexBySplit(metadata.getInput());
       latestUpdate =
           AssignmentUpdates.createUpdate(
               previous.getNumber(), previous.getAssignment(), context.getAssignment());
@@ -75,7 +80,7 @@ public final class WorkerNotifier implements LeaderComponent {
     // No checkpoint completes before every member has its plan, so the input is that of the restore
     // checkpoint.
     InputPosition input = context.getMetadata().getInput();
-    Set<SplitId> ownedSplits = new HashSet<>(membership.getAssignment(worker).getSplitsList());
+
     worker.sendMessage(
         CoordinatorMessage.newBuilder()
             .setAttemptPlan(
@@ -90,8 +95,8 @@ public final class WorkerNotifier implements LeaderComponent {
                         input.toBuilder()
                             .clearSplits()
                             .addAllSplits(
-                                input.getSplitsList().stream()
-                                    .filter(split -> ownedSplits.contains(split.getId()))
+                                membership.getAssignment(worker).getSplitsList().stream()
+                                    .map(split -> requireNonNull(startPositions.get(split)))
                                     .toList()))));
   }
 

@@ -64,7 +64,7 @@ public final class LeaderSession implements ControlServer.Listener {
     checkpoints = new CheckpointController(context, membership);
     CheckpointRetention retention = new CheckpointRetention(context);
     commands = new OperatorCommands(context, membership, checkpoints, retention);
-    HealthMonitor health = new HealthMonitor(context, membership);
+    HealthMonitor health = new HealthMonitor(context, membership, checkpoints);
     RecoveryTracker tracker = new RecoveryTracker(context, membership);
     AttemptController attempts =
         new AttemptController(

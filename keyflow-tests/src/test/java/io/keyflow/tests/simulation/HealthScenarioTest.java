@@ -56,6 +56,42 @@ class HealthScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void evictsWorkerThatAloneCannotWriteCheckpoints() {
+    startCluster(3);
+
+    getWorker(0).getStore().getOutage().activateFor(PERMANENT);
+
+    assertRemovedAsUnhealthy(getWorker(0), "is the only worker that does not acknowledge");
+  }
+
+  @Test
+  void drainsWorkerAlthoughJoiningWorkerCannotReadStore() {
+    startCluster(3);
+    cluster.startWorker(3);
+    getWorker(3).getStore().getOutage().activateFor(PERMANENT);
+    runForSeconds(1);
+
+    driver.callLeader(leader -> leader.drainWorker("worker-0"));
+
+    assertThat(cluster.getMembers()).containsExactly(getWorker(1), getWorker(2));
+  }
+
+  @Test
+  void removesNobodyWhenHotKeySaturatesOneWorker() {
+    startCluster(3);
+
+    cluster.getProducer().setHotKeyFraction(0.9);
+    cluster.getWorkers().forEach(worker -> worker.getSlowdown().activateFor(PERMANENT));
+    runForSeconds(60);
+
+    assertThat(getAttempt()).isEqualTo(1);
+    assertThat(driver.getStatus().sourceLagRecords())
+        .as("the backlog stays in the source")
+        .isGreaterThan(1_000);
+    assertThat(driver.getStatus().workers()).allMatch(worker -> worker.bufferedBytes() < 100_000);
+  }
+
+  @Test
   void stopsRemovingWorkersWhenSlownessFollowsKeyGroups() {
     startCluster(4);
 

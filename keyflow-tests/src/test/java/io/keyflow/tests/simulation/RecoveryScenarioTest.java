@@ -142,7 +142,7 @@ class RecoveryScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void waitsForAnotherWorkerInsteadOfExceedingDeclaredMemory() {
+  void waitsInsteadOfExceedingDeclaredMemory() {
     startCluster(2, 1, Map.of("worker.state-capacity", "100B"));
 
     getWorker(0).getProcess().killProcess();

@@ -5,6 +5,7 @@ import io.keyflow.coordinator.log.LeadershipListener;
 import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
+import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.runtime.Scheduler;
 import io.keyflow.tests.simulation.runtime.EventQueue;
 import io.keyflow.tests.simulation.runtime.FaultPeriod;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +42,9 @@ public final class SimulatedConsensus {
   private final List<Entry> undecidedEntries = new ArrayList<>();
   private final Map<String, Member> members = new TreeMap<>();
   private final FaultPeriod unknownOutcomes;
+  private final FaultPeriod lateStepDown;
+  private final Map<MetadataCommand.BodyCase, Long> delayEndNanos =
+      new EnumMap<>(MetadataCommand.BodyCase.class);
   private @Nullable Member leader;
   private long term;
   private long electionNanos;
@@ -48,12 +53,25 @@ public final class SimulatedConsensus {
     this.events = events;
     this.network = network;
     this.unknownOutcomes = new FaultPeriod(events);
+    this.lateStepDown = new FaultPeriod(events);
     events.scheduleRepeatedly(() -> REPLICATION_INTERVAL, this::replicateOrElect);
   }
 
   /** While active, some appends fail at once and commit later. */
   public FaultPeriod getUnknownOutcomes() {
     return unknownOutcomes;
+  }
+
+  /**
+   * While active, a leader whose appends fail does not step down. Safety must not depend on that.
+   */
+  public FaultPeriod getLateStepDown() {
+    return lateStepDown;
+  }
+
+  /** Holds commands of one type until {@code duration} has passed, while others overtake them. */
+  public void delayCommands(MetadataCommand.BodyCase type, Duration duration) {
+    delayEndNanos.put(type, events.getNowNanos() + duration.toNanos());
   }
 
   /** Elects a leader, possibly the same member, without telling the previous one. */
@@ -98,6 +116,16 @@ public final class SimulatedConsensus {
     electionNanos = events.getNowNanos() + events.drawMillis(200, 1100).toNanos();
   }
 
+  private long getEarliestAppendNanos(byte[] command) {
+    try {
+      return Math.max(
+          events.getNowNanos(),
+          delayEndNanos.getOrDefault(MetadataCommand.parseFrom(command).getBodyCase(), 0L));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void commitEntry(Entry entry) {
     committedEntries.add(entry);
     committedState.applyCommand(entry.term(), entry.command().toByteArray());
@@ -135,8 +163,9 @@ public final class SimulatedConsensus {
       if (failsEarly) {
         result.completeExceptionally(new IOException("Injected fault: the outcome is unknown"));
       }
-      events.schedule(
-          events.drawMillis(1, failsEarly ? 400 : 8), () -> finishAppend(entry, result));
+      events.scheduleAt(
+          getEarliestAppendNanos(command) + events.drawMillis(1, failsEarly ? 400 : 8).toNanos(),
+          () -> finishAppend(entry, result));
       return result;
     }
 
@@ -153,7 +182,7 @@ public final class SimulatedConsensus {
           APPEND_TIMEOUT,
           () -> {
             result.completeExceptionally(new IOException("The append did not commit"));
-            if (leaderTerm == entry.term()) {
+            if (leaderTerm == entry.term() && !lateStepDown.isActive()) {
               leaderTerm = 0;
               listener.onLeadershipLost();
             }

@@ -10,6 +10,7 @@ import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.StateReader;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.tests.simulation.check.AnswerChecker;
+import io.keyflow.tests.simulation.connector.SimulatedStore;
 import io.keyflow.tests.simulation.runtime.EventQueue;
 import io.keyflow.tests.simulation.runtime.FaultPeriod;
 import io.keyflow.tests.simulation.runtime.SimulatedProcess;
@@ -34,6 +35,7 @@ public final class SimulatedWorker {
   private final SimulatedCluster cluster;
   private final SimulatedProcess process;
   private final int index;
+  private final SimulatedStore store;
   private final long incarnation;
   private final FaultPeriod slowdown;
   private final FaultPeriod taskHang;
@@ -51,6 +53,7 @@ public final class SimulatedWorker {
     this.index = index;
     EventQueue events = cluster.getEvents();
     incarnation = events.getRandom().nextLong() | 1;
+    store = cluster.getStore().createNodeView();
     slowdown = new FaultPeriod(events);
     taskHang = new FaultPeriod(events);
     queryHang = new FaultPeriod(events);
@@ -86,7 +89,7 @@ public final class SimulatedWorker {
                 graph,
                 cluster.getJobFingerprint(),
                 Map.of(CountingJob.SOURCE, cluster.getSource()),
-                cluster.getStore()),
+                store),
             incarnation,
             this::isProvablyDead);
     serverReader = controller.getQueryBackend().createReader();
@@ -120,6 +123,10 @@ public final class SimulatedWorker {
 
   public WorkerController getController() {
     return controller;
+  }
+
+  public SimulatedStore getStore() {
+    return store;
   }
 
   public FaultPeriod getSlowdown() {

@@ -26,6 +26,7 @@ public final class SimulatedStore implements CheckpointStore {
   private static final double ERROR_PROBABILITY = 0.15;
 
   private final EventQueue events;
+  private final @Nullable SimulatedStore parent;
   private final NavigableMap<String, byte[]> objects;
   private final FaultPeriod outage;
   private final FaultPeriod fullDisk;
@@ -34,10 +35,12 @@ public final class SimulatedStore implements CheckpointStore {
   private Consumer<String> deletionListener = _ -> {};
 
   public SimulatedStore(EventQueue events) {
-    this(events, new TreeMap<>());
+    this(events, new TreeMap<>(), null);
   }
 
-  private SimulatedStore(EventQueue events, NavigableMap<String, byte[]> objects) {
+  private SimulatedStore(
+      EventQueue events, NavigableMap<String, byte[]> objects, @Nullable SimulatedStore parent) {
+    this.parent = parent;
     this.events = events;
     this.objects = objects;
     this.outage = new FaultPeriod(events);
@@ -48,7 +51,12 @@ public final class SimulatedStore implements CheckpointStore {
 
   /** Returns a view of the same objects that this store's faults do not affect. */
   public CheckpointStore createFaultFreeView() {
-    return new SimulatedStore(events, objects);
+    return new SimulatedStore(events, objects, null);
+  }
+
+  /** Returns one node's view, which has this store's faults and its own. */
+  public SimulatedStore createNodeView() {
+    return new SimulatedStore(events, objects, this);
   }
 
   public Set<String> getObjectNames() {
@@ -81,7 +89,7 @@ public final class SimulatedStore implements CheckpointStore {
     return new ObjectUpload() {
       @Override
       public void write(byte[] array, int offset, int length) throws IOException {
-        fullDisk.injectFailure(1, "no space left on device");
+        checkFreeSpace();
         content.write(array, offset, length);
       }
 
@@ -144,7 +152,17 @@ public final class SimulatedStore implements CheckpointStore {
     return content;
   }
 
+  private void checkFreeSpace() throws IOException {
+    if (parent != null) {
+      parent.checkFreeSpace();
+    }
+    fullDisk.injectFailure(1, "no space left on device");
+  }
+
   private void startRequest() throws IOException {
+    if (parent != null) {
+      parent.startRequest();
+    }
     stall.suspendCaller();
     outage.injectFailure(1, "the store is unavailable");
     intermittentErrors.injectFailure(ERROR_PROBABILITY, "503 Slow Down");

@@ -5,6 +5,7 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.runtime.EventQueue;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Injects one fault at a random target, and schedules its end. */
 public record FaultInjector(SimulatedCluster cluster) {
@@ -63,6 +65,10 @@ public record FaultInjector(SimulatedCluster cluster) {
       case SPURIOUS_ELECTION -> cluster.getConsensus().electLeader();
       case UNKNOWN_LOG_OUTCOMES ->
           cluster.getConsensus().getUnknownOutcomes().activateFor(duration);
+      case DELAY_LOG_COMMANDS ->
+          Stream.of(MetadataCommand.BodyCase.values())
+              .filter(_ -> events.drawBoolean(0.3))
+              .forEach(type -> cluster.getConsensus().delayCommands(type, duration));
       case LOSE_MACHINE_AND_LEADER -> {
         loseMachine(worker.getMachineIndex(), duration);
         stopCoordinator(leader, SimulatedProcess::loseMachine, duration);
@@ -99,6 +105,12 @@ public record FaultInjector(SimulatedCluster cluster) {
                 : (source, destination) -> outbound.test(destination, source),
             duration);
       }
+      case DELAY_CLIENT_REPLIES ->
+          network.blockPaths(
+              (source, destination) ->
+                  source.equals(worker.getName())
+                      && destination.equals(SimulatedCluster.CLIENT_HOST),
+              duration);
       case RESET_CONNECTIONS -> node.resetConnections(0.4);
       case PACKET_LOSS -> network.getPacketLoss().activateFor(duration);
       case WALL_CLOCK_JUMP -> {
@@ -108,6 +120,7 @@ public record FaultInjector(SimulatedCluster cluster) {
       case SOURCE_OUTAGE -> cluster.getSource().getOutage().activateFor(duration);
       case STORE_OUTAGE -> cluster.getStore().getOutage().activateFor(duration);
       case STORE_FULL -> cluster.getStore().getFullDisk().activateFor(duration);
+      case WORKER_STORE_OUTAGE -> worker.getStore().getOutage().activateFor(duration);
       case STORE_ERRORS -> cluster.getStore().getIntermittentErrors().activateFor(duration);
       case STORE_STALL -> cluster.getStore().getStall().activateFor(duration);
       case SINK_ERRORS ->

@@ -3,6 +3,7 @@ package io.keyflow.tests.simulation.fault;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
 import io.keyflow.tests.simulation.runtime.EventQueue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,19 @@ public final class FaultSchedule {
           "attempt_activated",
           "leader_elected");
 
+  private static final List<FaultKind> OWNERSHIP_FAULTS =
+      List.of(
+          FaultKind.PAUSE_WORKER,
+          FaultKind.ISOLATE_WORKER,
+          FaultKind.KILL_WORKER,
+          FaultKind.RESET_CONNECTIONS);
+  private static final List<FaultKind> LEADERSHIP_FAULTS =
+      List.of(
+          FaultKind.SPURIOUS_ELECTION,
+          FaultKind.KILL_LEADER,
+          FaultKind.ISOLATE_LEADER_WITH_WORKER,
+          FaultKind.DELAY_LOG_COMMANDS);
+
   private final SimulatedCluster cluster;
   private final EventQueue events;
   private final List<FaultKind> kinds;
@@ -36,14 +50,24 @@ public final class FaultSchedule {
     this.cluster = cluster;
     this.events = cluster.getEvents();
     this.kinds =
-        Stream.generate(() -> events.drawElement(List.of(FaultKind.values())))
-            .limit(events.getRandom().nextInt(2, 9))
-            .toList();
+        new ArrayList<>(
+            Stream.generate(() -> events.drawElement(List.of(FaultKind.values())))
+                .limit(events.getRandom().nextInt(1, 7))
+                .toList());
+    // Most invariants matter only when ownership and leadership both change.
+    for (List<FaultKind> family : List.of(OWNERSHIP_FAULTS, LEADERSHIP_FAULTS)) {
+      if (events.drawBoolean(0.6)) {
+        kinds.add(events.drawElement(family));
+      }
+    }
   }
 
   /** Injects faults for {@code duration}, waits until all have ended, and returns their count. */
   public int runFaults(Duration duration) {
     injectionEndNanos = events.getNowNanos() + duration.toNanos();
+    if (events.drawBoolean(0.5)) {
+      cluster.getConsensus().getLateStepDown().activateFor(duration);
+    }
     cluster.addCoordinatorEventListener(
         (type, _) -> {
           if (awaitedSteps.remove(type)) {

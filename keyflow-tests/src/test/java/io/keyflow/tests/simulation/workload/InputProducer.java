@@ -36,6 +36,7 @@ public final class InputProducer {
   private final Map<StageKey, List<InputEvent>> eventsByKey = new HashMap<>();
   private final List<Position> malformedRecords = new ArrayList<>();
   private boolean isProducing = true;
+  private double hotKeyFraction;
 
   /**
    * Starts to produce events for {@code keyCount} keys, all in the first {@code keyGroupCount} key
@@ -60,6 +61,11 @@ public final class InputProducer {
             produceRecord(events.getRandom().nextInt(source.getSplitCount()));
           }
         });
+  }
+
+  /** Gives this fraction of all further events to one key. */
+  public void setHotKeyFraction(double fraction) {
+    hotKeyFraction = fraction;
   }
 
   public List<String> getKeys() {
@@ -148,6 +154,9 @@ public final class InputProducer {
   }
 
   private String drawSkewedKey() {
+    if (events.drawBoolean(hotKeyFraction)) {
+      return keys.getFirst();
+    }
     return keys.get(events.getRandom().nextInt(1 + events.getRandom().nextInt(keys.size())));
   }
 }

@@ -1,0 +1,70 @@
+package io.keyflow.coordinator.health;
+
+import io.keyflow.coordinator.checkpoint.CheckpointController;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds workers that cannot use the checkpoint store although others can. Confined to the control
+ * thread.
+ */
+final class StoreAccessDetector {
+  private final Membership membership;
+  private final CheckpointController checkpoints;
+  private final Map<WorkerSession, Symptom> prefetchFailures = new LinkedHashMap<>();
+  private Optional<Symptom> checkpointFailure = Optional.empty();
+
+  StoreAccessDetector(Membership membership, CheckpointController checkpoints) {
+    this.membership = membership;
+    this.checkpoints = checkpoints;
+  }
+
+  /** Returns the member that alone keeps consecutive checkpoints from completing. */
+  Optional<Symptom> findSymptom(long nowNanos) {
+    checkpointFailure =
+        checkpoints
+            .findRepeatedlyFailingWorker()
+            .filter(membership::isMember)
+            .map(
+                worker ->
+                    checkpointFailure
+                        .filter(known -> known.worker().equals(worker))
+                        .orElse(
+                            new Symptom(
+                                worker,
+                                Symptom.Kind.STORE_ACCESS,
+                                "is the only worker that does not acknowledge checkpoints",
+                                nowNanos)));
+    return checkpointFailure;
+  }
+
+  /**
+   * Returns the standbys whose prefetch is failing. Each of them delays every planned move that
+   * includes it.
+   */
+  List<Symptom> findFailingStandbys(long nowNanos) {
+    List<WorkerSession> failing =
+        membership.getStandbys().stream()
+            .filter(worker -> !worker.getAttemptReport().getPrefetch().getError().isEmpty())
+            .toList();
+    prefetchFailures.keySet().retainAll(new HashSet<>(failing));
+    return failing.stream()
+        .map(
+            worker ->
+                prefetchFailures.computeIfAbsent(
+                    worker,
+                    _ ->
+                        new Symptom(
+                            worker,
+                            Symptom.Kind.STORE_ACCESS,
+                            "cannot prefetch: "
+                                + worker.getAttemptReport().getPrefetch().getError(),
+                            nowNanos)))
+        .toList();
+  }
+}
