@@ -42,3 +42,20 @@ replay needs them.
 - Forwarding idleness through a keyed stage is wrong. Its tasks become active one by one, and the first would advance the next
   stage's watermark past the timer output of the others, which would be dropped as late. Such a stage is never idle. The cost: a
   two-input stage waits for an upstream stage whose sources are all idle.
+
+## Evidence that the tests can fail
+
+Each mutation was compiled by itself and run against the `Dataflow*Test` classes.
+
+| Mutation | Invariant | A test that failed |
+|---|---|---|
+| Accept frames of an older attempt | B1 | `appliesEachEventOnceAcrossAbortsResetsAndRescaling` |
+| Drop frames of a newer attempt | B1 | the same |
+| Continue a link on a new connection | B1 | At first none: with small windows, the lost frames exhausted the credit. `failsTheAttemptWhenAConnectionIsLost` now uses large windows and fails |
+| Do not block an input at its barrier | B2 | `snapshotReflectsExactlyTheEventsBeforeTheBarrier` |
+| Route without credit | B3 | `leavesTheBacklogInTheSourceWhileOneWorkerIsPaused` |
+| Forward the first catch-up marker; do not resample end offsets | R2 | `reportsNoCatchUpUntilEverySourceHasPassedItsEndOffsets` |
+| Drop the output of an aborted checkpoint | exactly-once output | `appliesEachEventOnceAcrossAbortsResetsAndRescaling` |
+| Forward a watermark before its timers fire | no late timer output | `deliversTimerOutputBeforeTheWatermarkUnderBackpressure` |
+
+Jazzer ran 2.0 million inputs against the frame decoder and found nothing.

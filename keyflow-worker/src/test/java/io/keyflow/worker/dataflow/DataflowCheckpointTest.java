@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.WaitCondition;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -101,8 +102,28 @@ record DataflowCheckpointTest(String exchange) {
   }
 
   @Test
-  void failsTheAttemptWhenAConnectionIsLost() {
+  void reportsPeersThatDoNotAnswerWithoutFailingTheAttempt() {
     try (TestCluster cluster = startCluster(1)) {
+      cluster.waitUntilCaughtUp();
+      TestWorker worker = cluster.workers.getFirst();
+
+      cluster.network.delayFramesFor(Duration.ofSeconds(5));
+      cluster.advanceMillis(3000);
+      assertThat(worker.dataflow.sampleStatistics().getUnreachableIncarnationsList())
+          .contains(cluster.workers.get(1).descriptor.getIncarnation());
+
+      cluster.advanceMillis(3000);
+      assertThat(worker.dataflow.sampleStatistics().getUnreachableIncarnationsList()).isEmpty();
+      assertThat(worker.failure).isNull();
+    }
+  }
+
+  @Test
+  void failsTheAttemptWhenAConnectionIsLost() {
+    // With large windows, lost frames do not stop a channel by exhausting its credit.
+    try (var cluster =
+        new TestCluster(9, 1)
+            .startJob(new CountingJob(), 7, Map.of("shuffle.exchange", exchange))) {
       appendEvents(cluster, EVENT_COUNT);
       cluster.advanceMillis(30);
 

@@ -27,6 +27,7 @@ final class VirtualNetwork implements Transport {
   private final Map<Integer, Function<Connection, ConnectionHandler>> acceptors = new HashMap<>();
   private final List<Socket> openedSockets = new ArrayList<>();
   private long messageCount;
+  private long outageEndNanos;
 
   VirtualNetwork(ManualEnvironment time, RandomGenerator random) {
     this.time = time;
@@ -39,6 +40,11 @@ final class VirtualNetwork implements Transport {
 
   int getOpenedConnectionCount() {
     return openedSockets.size();
+  }
+
+  /** Holds back new frames, as a network partition does to TCP. */
+  void delayFramesFor(Duration outage) {
+    outageEndNanos = time.getElapsedNanos() + outage.toNanos();
   }
 
   /** Closes every connection and loses the frames in transit. */
@@ -83,7 +89,10 @@ final class VirtualNetwork implements Transport {
     public void send(ByteBuf frame) {
       messageCount++;
       long nowNanos = time.getElapsedNanos();
-      lastArrivalNanos = Math.max(lastArrivalNanos, nowNanos + random.nextInt(MAX_DELAY_NANOS));
+      lastArrivalNanos =
+          Math.max(
+              lastArrivalNanos,
+              Math.max(nowNanos, outageEndNanos) + random.nextInt(MAX_DELAY_NANOS));
       time.schedule(Duration.ofNanos(lastArrivalNanos - nowNanos), () -> peer.receiveFrame(frame));
     }
 

@@ -3,6 +3,7 @@ package io.keyflow.worker.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.worker.shuffle.ShuffleMessage.Credit;
@@ -15,12 +16,14 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ShuffleCodecTest {
-  private final ShuffleCodec codec =
+  private static final ShuffleCodec CODEC =
       new ShuffleCodec(UnpooledByteBufAllocator.DEFAULT, new BatchPool());
 
   @Test
@@ -55,6 +58,32 @@ class ShuffleCodecTest {
         .withMessageContaining("Malformed record");
   }
 
+  @MethodSource("createSeeds")
+  @FuzzTest(maxDuration = "30s")
+  void rejectsAFrameOrDecodesItToAStableMessage(byte[] frame) throws IOException {
+    byte[] canonicalFrame;
+    try {
+      canonicalFrame = encodeMessage(decodeMessage(frame));
+    } catch (IOException _) {
+      return;
+    }
+
+    assertThat(canonicalFrame.length).isLessThanOrEqualTo(frame.length);
+    assertThat(encodeMessage(decodeMessage(canonicalFrame))).isEqualTo(canonicalFrame);
+  }
+
+  static Stream<byte[]> createSeeds() {
+    var records = new byte[RecordLayout.HEADER_BYTES + 4];
+    RecordLayout.writeHeader(records, 0, 7, 0, 2, 2, new RecordMetadata());
+    return Stream.of(
+            new ShuffleMessage.Hello(1, 2),
+            createTransfer(
+                new RecordBatch(records, records.length),
+                new Barrier(2, 1, Watermark.NONE),
+                Progress.INITIAL))
+        .map(ShuffleCodecTest::encodeMessage);
+  }
+
   private static Transfer createTransfer(StreamElement... elements) {
     return new Transfer(
         3,
@@ -63,14 +92,14 @@ class ShuffleCodecTest {
         Arrays.stream(elements).map(element -> new Delivery(2, element)).toList());
   }
 
-  private byte[] encodeMessage(ShuffleMessage message) {
-    ByteBuf frame = codec.encodeMessage(message);
+  private static byte[] encodeMessage(ShuffleMessage message) {
+    ByteBuf frame = CODEC.encodeMessage(message);
     byte[] bytes = ByteBufUtil.getBytes(frame);
     frame.release();
     return bytes;
   }
 
-  private ShuffleMessage decodeMessage(byte[] frame) throws IOException {
-    return codec.decodeMessage(Unpooled.wrappedBuffer(frame));
+  private static ShuffleMessage decodeMessage(byte[] frame) throws IOException {
+    return CODEC.decodeMessage(Unpooled.wrappedBuffer(frame));
   }
 }
