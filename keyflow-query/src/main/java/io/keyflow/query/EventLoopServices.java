@@ -12,6 +12,8 @@ import io.keyflow.query.limits.OverloadDetector;
 import io.keyflow.query.resp.RespService;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.EventExecutor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The objects that one event loop's connections share, so that a query needs no other thread.
@@ -28,6 +30,8 @@ final class EventLoopServices implements AutoCloseable {
       HttpRouter router,
       QueryMetrics metrics) {}
 
+  private static final Logger logger = LoggerFactory.getLogger(EventLoopServices.class);
+
   private final Shared shared;
   private final QueryExecutor executor;
   private final RespService respService;
@@ -35,6 +39,9 @@ final class EventLoopServices implements AutoCloseable {
 
   EventLoopServices(Shared shared, EventExecutor eventLoop) {
     QueryConfig config = shared.config();
+    if (config.shortTimeSlice() && !TimeSlice.requestShortSlice()) {
+      logger.info("query.short-time-slice has no effect on this platform");
+    }
     this.shared = shared;
     this.executor =
         new QueryExecutor(

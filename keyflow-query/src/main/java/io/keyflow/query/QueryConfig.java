@@ -21,6 +21,11 @@ public record QueryConfig(
                 "Socket interface: `io-uring`, `epoll` or `nio`. If one is unavailable, the next is used.")
         SocketApi socketApi,
     @Setting(
+            defaultValue = "true",
+            description =
+                "Asks Linux 6.12 or later to run a query thread as soon as it wakes up, ahead of busy threads.")
+        boolean shortTimeSlice,
+    @Setting(
             defaultValue = "10000",
             description =
                 "Open RESP and HTTP connections per node. Further ones get a retryable error.")
@@ -83,6 +88,7 @@ public record QueryConfig(
     return new QueryConfig(
         threadCount,
         socketApi,
+        shortTimeSlice,
         maxConnections,
         maxBufferedSize,
         maxQueueDelay,

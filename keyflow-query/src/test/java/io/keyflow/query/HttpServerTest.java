@@ -151,6 +151,8 @@ class HttpServerTest {
 
     assertThat(executeHttp("GET /v1/state/length/bar", "Origin: " + ALLOWED_ORIGIN))
         .contains("200 OK", allowHeader);
+    assertThat(executeHttp("GET /v1/locations/bar", "Origin: " + ALLOWED_ORIGIN))
+        .contains("200 OK", allowHeader);
     assertThat(executeHttp("OPTIONS /v1/state/length/bar", "Origin: " + ALLOWED_ORIGIN))
         .contains("204", allowHeader, "Authorization");
     assertThat(executeHttp("GET /v1/state/length/bar", "Origin: https://other.example"))

@@ -41,6 +41,11 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_HEADER_BYTES = 32 * 1024;
   private static final int MAX_BODY_BYTES = 64 * 1024;
 
+  /**
+   * Reached only when epoll delivers a whole socket buffer, after the client shut down its output.
+   */
+  private static final int MAX_QUEUED_REQUESTS = 4_096;
+
   private final HttpRouter router;
   private final AccessPolicy policy;
   private final StateEndpoint stateEndpoint;
@@ -88,6 +93,10 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     requests.add((FullHttpRequest) message);
+    if (requests.size() > MAX_QUEUED_REQUESTS) {
+      closing = true;
+      var _ = context.close();
+    }
     processRequests(context);
   }
 
@@ -215,8 +224,8 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   /** Only state and locations can be opened to other origins. */
   private static boolean isCorsEnabled(HttpRequest request) {
-    String path = new QueryStringDecoder(request.uri()).rawPath();
-    return path.startsWith(StateEndpoint.PATH_PREFIX) || path.equals(StandardRoutes.LOCATIONS_PATH);
+    return request.uri().startsWith(StateEndpoint.PATH_PREFIX)
+        || StandardRoutes.isLocationsTarget(request.uri());
   }
 
   private static FullHttpResponse describeMalformedRequest(Throwable cause) {

@@ -12,6 +12,7 @@ import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.WorkerLocation;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,7 +28,7 @@ import tools.jackson.core.json.JsonFactory;
 
 /** The routes that every node serves, besides state queries. */
 public final class StandardRoutes {
-  static final String LOCATIONS_PATH = "/v1/locations";
+  private static final String LOCATIONS_PATH = "/v1/locations";
   private static final String ETAG = "ETag";
   private static final ApiResponse OK =
       ApiResponse.ofJson(200, "{\"status\":\"ok\"}".getBytes(UTF_8));
@@ -51,6 +52,10 @@ public final class StandardRoutes {
         HttpRoute.get("/readyz", Permission.NONE, _ -> completedFuture(getReadiness(readiness))),
         HttpRoute.get(
             "/openapi.json", Permission.NONE, _ -> completedFuture(getOpenApiDescription())));
+  }
+
+  static boolean isLocationsTarget(String target) {
+    return (new QueryStringDecoder(target).rawPath() + "/").startsWith(LOCATIONS_PATH + "/");
   }
 
   private static ApiResponse getReadiness(BooleanSupplier readiness) {
