@@ -36,6 +36,9 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
     }
   }
 
+  /** Nodes live for seconds, in which the optimizing compiler would take most of their CPU time. */
+  private static final String FAST_START_OPTION = "-XX:TieredStopAtLevel=1";
+
   private final boolean usesFileStore;
   private final @Nullable VirtualNetwork network;
   private final @Nullable WallClocks clocks;
@@ -94,8 +97,8 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
   @Override
   public List<String> getJvmOptions(LocalNode node) {
     return network != null && node.role() == NodeRole.WORKER
-        ? List.of(ThreadSuspender.getJvmOption(node))
-        : List.of();
+        ? List.of(FAST_START_OPTION, ThreadSuspender.getJvmOption(node))
+        : List.of(FAST_START_OPTION);
   }
 
   @Override
