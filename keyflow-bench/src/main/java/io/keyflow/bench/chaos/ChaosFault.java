@@ -13,7 +13,7 @@ public enum ChaosFault {
   PAUSE_ALL_WORKERS,
   DRAIN_WORKER,
   SLOW_WORKER,
-  /** One task thread stops while heartbeats continue. */
+  /** One task thread stops while heartbeats continue, at least until the cluster reacts. */
   HANG_TASK(Requirement.NAMESPACES),
   KILL_LEADER,
   TERMINATE_LEADER,
@@ -29,6 +29,11 @@ public enum ChaosFault {
   EMPTY_COORDINATOR_DISK,
   CORRUPT_COORDINATOR_DISK,
   FULL_COORDINATOR_DISK,
+  /**
+   * Only a coordinator that missed a checkpoint and one with an empty disk run. They must elect
+   * nobody.
+   */
+  STALE_MAJORITY,
   /** SIGKILL of every coordinator and worker. */
   KILL_ALL,
   /**

@@ -46,7 +46,7 @@ final class ChaosInjector {
     allNodes = Stream.concat(coordinators.stream(), workers.stream()).toList();
   }
 
-  void injectFault(ChaosFault fault) throws IOException {
+  void injectFault(ChaosFault fault) throws IOException, InterruptedException {
     String leader = injector.getLeader();
     Path store = cluster.getProcesses().getDirectory().resolve("checkpoints");
     switch (fault) {
@@ -72,6 +72,7 @@ final class ChaosInjector {
       case EMPTY_COORDINATOR_DISK -> replaceDisk(selectElement(coordinators), Map.of());
       case CORRUPT_COORDINATOR_DISK -> corruptDisk(selectElement(coordinators));
       case FULL_COORDINATOR_DISK -> fillCoordinatorDisk(selectElement(coordinators));
+      case STALE_MAJORITY -> leaveStaleMajority(leader);
       case KILL_ALL -> allNodes.forEach(injector::killNode);
       case ISOLATE_WORKER -> cutLinks(injector.selectWorker(), allNodes);
       case ISOLATE_LEADER -> cutLinks(leader, allNodes);
@@ -118,6 +119,7 @@ final class ChaosInjector {
   private void hangTask(String worker) {
     injector.addUndoAction(
         worker, ThreadSuspender.suspendTask(cluster.getProcesses().getNode(worker), random));
+    injector.waitForNewAttempt();
   }
 
   private void stopLeaderAtEvent(String type, int occurrenceCount) throws IOException {
@@ -160,6 +162,17 @@ final class ChaosInjector {
     DiskFaults.replaceFiles(getDataDirectory(coordinator), files);
   }
 
+  private void leaveStaleMajority(String leader) throws IOException {
+    List<String> followers = coordinators.stream().filter(node -> !node.equals(leader)).toList();
+    cluster.killNode(followers.getFirst());
+    cluster.getAdmin().waitForNewCheckpoint();
+    injector.killNode(leader);
+    cluster.killNode(followers.getLast());
+    DiskFaults.replaceFiles(getDataDirectory(followers.getLast()), Map.of());
+    followers.forEach(cluster::restartNode);
+    followers.forEach(follower -> cluster.waitForProbe(follower, "/healthz"));
+  }
+
   private void corruptDisk(String coordinator) throws IOException {
     injector.killNode(coordinator);
     var _ = DiskFaults.corruptFiles(getDataDirectory(coordinator), random.nextInt(200));
@@ -199,11 +212,12 @@ final class ChaosInjector {
     injector.addUndoAction("store", () -> proxy.setMode(S3FaultProxy.Mode.FORWARD));
   }
 
-  private void shiftClock(String node) {
+  private void shiftClock(String node) throws InterruptedException {
     WallClocks clocks = environment.getClocks();
     clocks.setOffset(
         node, selectElement(CLOCK_OFFSETS).multipliedBy(random.nextBoolean() ? 1 : -1));
     injector.addUndoAction(node, () -> clocks.setOffset(node, Duration.ZERO));
+    Thread.sleep(WallClocks.MAX_DELAY);
   }
 
   private String selectWorkerOrLeader() {

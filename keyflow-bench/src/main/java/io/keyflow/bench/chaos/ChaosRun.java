@@ -1,15 +1,11 @@
 package io.keyflow.bench.chaos;
 
 import io.keyflow.bench.StepLog;
-import io.keyflow.bench.cluster.AdminView;
 import io.keyflow.bench.cluster.TestCluster;
 import io.keyflow.bench.load.LoadClock;
 import io.keyflow.bench.load.LoadGenerator;
 import io.keyflow.bench.report.Counter;
 import io.keyflow.bench.report.Interval;
-import io.keyflow.cli.CommandException;
-import io.keyflow.cli.Polling;
-import io.keyflow.cli.local.LocalNode;
 import io.keyflow.cli.local.NodeRole;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WorkerStatus;
@@ -78,21 +74,17 @@ public final class ChaosRun {
   private ClusterStatus waitUntilHealthy() {
     long startMillis = LoadClock.getMillis();
     // Until it has caught up, a coordinator counts as the one disk that may be lost.
-    for (LocalNode coordinator : cluster.getProcesses().getNodes(NodeRole.COORDINATOR)) {
-      if (!Polling.waitUntil(AdminView.WAIT_TIMEOUT, () -> isReady(coordinator))) {
-        throw new CommandException(
-            "%s did not become ready. Its log is %s"
-                .formatted(coordinator.name(), coordinator.getLogFile()));
-      }
-    }
+    cluster
+        .getNodeNames(NodeRole.COORDINATOR)
+        .forEach(node -> cluster.waitForProbe(node, "/readyz"));
     long previousCheckpointId = cluster.getAdmin().waitForLeader().completedCheckpointId();
-    List<LocalNode> workers = cluster.getProcesses().getNodes(NodeRole.WORKER);
+    List<String> workers = cluster.getNodeNames(NodeRole.WORKER);
     return cluster
         .getAdmin()
         .waitForStatus(
             "every worker to serve, a new checkpoint and good answers",
             status ->
-                workers.stream().allMatch(this::isReady)
+                workers.stream().allMatch(worker -> cluster.passesProbe(worker, "/readyz"))
                     && status.state() == ClusterStatus.State.RUNNING
                     && status.workers().stream()
                             .filter(worker -> worker.state() == WorkerStatus.State.SERVING)
@@ -106,21 +98,5 @@ public final class ChaosRun {
   private boolean hasCountedSince(Counter counter, long startMillis) {
     return load.getTimeline().getValue(counter, new Interval(startMillis, LoadClock.getMillis()))
         > 0;
-  }
-
-  private boolean isReady(LocalNode node) {
-    if (node.findProcess().isEmpty()) {
-      throw new CommandException(
-          "%s exited by itself. Its log is %s".formatted(node.name(), node.getLogFile()));
-    }
-    try {
-      cluster
-          .getProcesses()
-          .getAdminClient()
-          .getText(node.getAddress().getHttpEndpoint(), "/readyz");
-      return true;
-    } catch (CommandException _) {
-      return false;
-    }
   }
 }

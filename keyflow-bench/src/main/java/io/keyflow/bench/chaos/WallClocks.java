@@ -11,6 +11,9 @@ import java.util.Locale;
 
 /** Shifts the wall clock of single processes with libfaketime. Monotonic clocks are unaffected. */
 record WallClocks(Path library, Path directory) {
+  /** libfaketime caches the offset for up to this long. */
+  static final Duration MAX_DELAY = Duration.ofSeconds(2);
+
   List<String> getCommandPrefix(String node) {
     setOffset(node, Duration.ZERO);
     return List.of(
@@ -23,7 +26,7 @@ record WallClocks(Path library, Path directory) {
         "NO_FAKE_STAT=1");
   }
 
-  /** Takes effect within two seconds. */
+  /** Takes effect within {@link #MAX_DELAY}. */
   void setOffset(String node, Duration offset) {
     try {
       Path pendingFile =

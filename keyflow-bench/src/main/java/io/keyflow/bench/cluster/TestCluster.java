@@ -5,6 +5,8 @@ import io.keyflow.bench.check.EventLogChecker;
 import io.keyflow.bench.check.StoreChecker;
 import io.keyflow.bench.check.Violations;
 import io.keyflow.bench.load.LoadTarget;
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Polling;
 import io.keyflow.cli.admin.ClusterAccess;
 import io.keyflow.cli.local.ClusterFile;
 import io.keyflow.cli.local.LocalCluster;
@@ -95,6 +97,33 @@ public final class TestCluster implements AutoCloseable {
 
   public boolean isRunning(String nodeName) {
     return processes.getNode(nodeName).findProcess().isPresent();
+  }
+
+  /** Returns whether a GET of {@code path} succeeds. Throws if the node is not running. */
+  public boolean passesProbe(String nodeName, String path) {
+    LocalNode node = processes.getNode(nodeName);
+    if (!isRunning(nodeName)) {
+      throw new CommandException(
+          "%s exited by itself. Its log is %s".formatted(nodeName, node.getLogFile()));
+    }
+    try {
+      processes.getAdminClient().getText(node.getAddress().getHttpEndpoint(), path);
+      return true;
+    } catch (CommandException _) {
+      return false;
+    }
+  }
+
+  public void waitForProbe(String nodeName, String path) {
+    if (!Polling.waitUntil(AdminView.WAIT_TIMEOUT, () -> passesProbe(nodeName, path))) {
+      throw new CommandException(
+          "%s of %s did not succeed within %d s. Its log is %s"
+              .formatted(
+                  path,
+                  nodeName,
+                  AdminView.WAIT_TIMEOUT.toSeconds(),
+                  processes.getNode(nodeName).getLogFile()));
+    }
   }
 
   /** Also waits for the process to end, because its ports may be in another network namespace. */
