@@ -86,6 +86,10 @@ public final class RecordLayout {
     return (char) UINT16.get(batch, start + DESTINATION_OFFSET) & ((1 << INPUT_SHIFT) - 1);
   }
 
+  public static int getSplit(byte[] batch, int start) {
+    return (int) INT32.get(batch, start + SPLIT_OFFSET);
+  }
+
   public static int getInputIndex(byte[] batch, int start) {
     return (char) UINT16.get(batch, start + DESTINATION_OFFSET) >>> INPUT_SHIFT;
   }

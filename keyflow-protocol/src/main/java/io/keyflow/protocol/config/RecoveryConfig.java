@@ -49,6 +49,11 @@ public record RecoveryConfig(
                 "Surviving workers undo their changes in memory instead of reading the checkpoint.")
         boolean inMemoryRollback,
     @Setting(
+            defaultValue = "false",
+            description =
+                "Surviving workers keep the effects of events that the replay is verified to repeat, instead of undoing and reapplying them. Applies to stages that read only sources, have no output and use no event time.")
+        boolean rollbackElision,
+    @Setting(
             defaultValue = "true",
             description = "Future owners load key groups before the attempt starts.")
         boolean prefetch,

@@ -39,6 +39,7 @@ import io.keyflow.worker.lease.OwnershipLease;
 import io.keyflow.worker.restore.KeyGroupLoader;
 import io.keyflow.worker.serving.ServingState;
 import io.keyflow.worker.serving.WorkerQueryBackend;
+import io.keyflow.worker.task.RollbackMode;
 import io.keyflow.worker.upload.SnapshotUploader;
 import java.util.BitSet;
 import java.util.List;
@@ -218,7 +219,7 @@ public final class WorkerController {
             progress.assignment,
             progress.restoreCheckpointId,
             plan.getInput(),
-            settings.recovery().inMemoryRollback()));
+            RollbackMode.selectMode(settings.recovery())));
     prefetchId = 0;
     loader.startAttempt(progress.attempt, plan.getRestoreCheckpoint(), progress.ownedKeyGroups);
     deathMonitor.startAttempt(progress);

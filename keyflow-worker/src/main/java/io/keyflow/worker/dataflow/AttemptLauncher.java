@@ -118,7 +118,7 @@ final class AttemptLauncher {
           new KeyedTaskPlan(
               attempt,
               plan.restoreCheckpointId(),
-              plan.inMemoryRollback(),
+              plan.rollbackMode(),
               keyGroupsByTask.get(taskIndex),
               clocks,
               inputs.get(taskIndex),

@@ -7,6 +7,7 @@ import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.OperatorOutput;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.RecordMetadata;
+import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.runtime.Clock;
 import io.keyflow.protocol.runtime.Tasklet;
@@ -15,6 +16,7 @@ import io.keyflow.worker.shuffle.ChannelReader;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.RecordBatch;
 import io.keyflow.worker.shuffle.Watermark;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt of a keyed task that has its key groups: it feeds the aligned input to the operator,
@@ -45,12 +47,15 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
   private boolean isInputCaughtUp;
   private boolean isCaughtUp;
   private boolean hasFailed;
+  private @Nullable RollbackElision elision;
 
   KeyedAttempt(
       KeyedTask.Definition<O> definition,
       KeyedOperator operator,
       KeyedTaskStatistics statistics,
-      KeyedTaskPlan plan) {
+      KeyedTaskPlan plan,
+      @Nullable RollbackElision elision) {
+    this.elision = elision;
     this.definition = definition;
     this.clock = definition.clock();
     this.operator = operator;
@@ -63,6 +68,11 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
     this.clocks = plan.clocks().toBuilder();
     operator.advanceWatermark(clocks.getEventTimeMillis());
     operator.advanceSourceTime(clocks.getSourceTimeMillis());
+  }
+
+  /** Returns null if the task does not use rollback elision. */
+  @Nullable RollbackElision getElision() {
+    return elision;
   }
 
   /** Fires due timers or handles one element, and returns the result of {@link Tasklet#runStep}. */
@@ -79,7 +89,15 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
       long waitNanos = runOperator();
       output.flush();
       return waitNanos;
+    } catch (RollbackElision.VerificationException e) {
+      hasFailed = true;
+      attempt
+          .listener()
+          .onFailure(
+              AttemptFailure.newBuilder().setMessage(String.valueOf(e.getMessage())).build());
+      return Tasklet.WAIT_FOR_WAKE_UP;
     } catch (KeyedFunctionException e) {
+      requireRollback();
       hasFailed = true;
       TaskFailures.reportFailure(
           attempt, String.valueOf(e.getMessage()), e.getSplit(), e.getSourceOffset(), e);
@@ -100,12 +118,19 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
 
   @Override
   public void rejectEvent(String key, byte[] eventJson, String cause, RecordMetadata metadata) {
+    requireRollback(); // The next attempt must reject the event again.
     output.rejectRecord(createRejection(cause, metadata).addText("key", key).addContent(eventJson));
   }
 
   @Override
   public boolean isFull() {
     return !output.hasCredit();
+  }
+
+  private void requireRollback() {
+    if (elision != null) {
+      elision.requireRollback();
+    }
   }
 
   private long runOperator() {
@@ -152,12 +177,20 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
       }
     }
     long startNanos = clock.getElapsedNanos();
-    int processedEnd = operator.processBatch(records, start, end);
-    statistics.addRecords(records, start, processedEnd, clock.getElapsedNanos() - startNanos);
-    input.consumeUpTo(processedEnd);
+    int filteredEnd = elision == null ? end : elision.filterRecords(records, start, end);
+    int processedEnd = operator.processBatch(records, start, filteredEnd);
+    if (filteredEnd == end) {
+      statistics.addRecords(records, start, processedEnd, clock.getElapsedNanos() - startNanos);
+    }
+    // A stage that skips records has no output that could have stopped the batch early.
+    input.consumeUpTo(processedEnd == filteredEnd ? end : processedEnd);
   }
 
   private void takeSnapshot(Barrier barrier) {
+    if (elision != null) {
+      elision.checkVerified("a barrier");
+      elision = new RollbackElision(barrier.checkpointId(), attempt.splits());
+    }
     input.consumeElement();
     long startNanos = clock.getElapsedNanos();
     clocks.setSourceTimeMillis(
@@ -188,6 +221,9 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
   }
 
   private void applyProgress(Progress progress) {
+    if (elision != null && progress.isCaughtUp()) {
+      elision.checkVerified("the end of the input");
+    }
     input.consumeElement();
     isInputCaughtUp = progress.isCaughtUp();
     if (progress.eventTime().millis() > clocks.getEventTimeMillis()) {

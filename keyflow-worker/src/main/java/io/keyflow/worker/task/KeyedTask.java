@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Owns the operator of one stage for some key groups. Its thread and its state outlive attempts.
  *
  * <p>Invariant (R1): no input of an attempt is processed until every key group of the task holds
- * that attempt's restore checkpoint.
+ * that attempt's restore checkpoint, or state that {@link RollbackElision} verifies.
  */
 public final class KeyedTask<O> extends MailboxTask {
   /**
@@ -32,11 +32,20 @@ public final class KeyedTask<O> extends MailboxTask {
       StageNode<O> stage,
       int stageIndex,
       boolean hasEventTime,
+      boolean hasUpstreamStage,
       KeyedOperatorFactory<O> operators,
       int taskCount,
       SnapshotMode snapshotMode,
       ShuffleConfig shuffle,
-      Clock clock) {}
+      Clock clock) {
+    /**
+     * A replay must emit a stage's output again, restarts its watermark, and reorders an upstream
+     * stage's output.
+     */
+    boolean allowsRollbackElision() {
+      return stage.outputs().isEmpty() && !hasEventTime && !hasUpstreamStage;
+    }
+  }
 
   private static final long MAINTENANCE_INTERVAL_NANOS = 100_000_000;
 
@@ -46,6 +55,8 @@ public final class KeyedTask<O> extends MailboxTask {
   private final BitSet missingKeyGroups = new BitSet();
   private @Nullable KeyedTaskPlan plan;
   private @Nullable KeyedAttempt<O> current;
+  private @Nullable RollbackElision initialElision;
+  private boolean hasReplayDiverged;
 
   public KeyedTask(Definition<O> definition) {
     this.definition = definition;
@@ -110,9 +121,8 @@ public final class KeyedTask<O> extends MailboxTask {
   }
 
   private void rollBack(KeyedTaskPlan newPlan) {
+    returnToCheckpoint(newPlan);
     current = null;
-    operator.rollBack(newPlan.restoreCheckpointId());
-    retainKeyGroups(newPlan.inMemoryRollback() ? newPlan.keyGroups() : new BitSet());
     plan = newPlan;
     missingKeyGroups.clear();
     newPlan.keyGroups().stream()
@@ -123,6 +133,30 @@ public final class KeyedTask<O> extends MailboxTask {
         .listener()
         .onRolledBack(definition.stageIndex(), (BitSet) missingKeyGroups.clone());
     startIfRestored(newPlan);
+  }
+
+  private void returnToCheckpoint(KeyedTaskPlan newPlan) {
+    RollbackElision previous = current == null ? null : current.getElision();
+    hasReplayDiverged |= previous != null && previous.hasDiverged();
+    boolean usesElision =
+        newPlan.rollbackMode() == RollbackMode.ELIDE
+            && definition.allowsRollbackElision()
+            && !hasReplayDiverged;
+    if (usesElision
+        && previous != null
+        && plan != null
+        && previous.canKeepState(newPlan, plan.keyGroups())) {
+      operator.commit(newPlan.restoreCheckpointId());
+      initialElision = previous.keepState(plan.keyGroups());
+      return;
+    }
+    operator.rollBack(newPlan.restoreCheckpointId());
+    retainKeyGroups(
+        newPlan.rollbackMode() == RollbackMode.RESTORE ? new BitSet() : newPlan.keyGroups());
+    initialElision =
+        usesElision
+            ? new RollbackElision(newPlan.restoreCheckpointId(), newPlan.attempt().splits())
+            : null;
   }
 
   private void retainKeyGroups(BitSet retained) {
@@ -146,7 +180,7 @@ public final class KeyedTask<O> extends MailboxTask {
 
   private void startIfRestored(KeyedTaskPlan currentPlan) {
     if (missingKeyGroups.isEmpty()) {
-      current = new KeyedAttempt<>(definition, operator, statistics, currentPlan);
+      current = new KeyedAttempt<>(definition, operator, statistics, currentPlan, initialElision);
       currentPlan.attempt().listener().onRestored();
     }
   }

@@ -9,13 +9,12 @@ import java.util.Map;
 /**
  * One keyed task's part in an attempt.
  *
- * @param inMemoryRollback false to drop all key groups and wait for restored ones
  * @param clocks the stage's clocks as of {@code restoreCheckpointId}
  */
 public record KeyedTaskPlan(
     TaskAttempt attempt,
     long restoreCheckpointId,
-    boolean inMemoryRollback,
+    RollbackMode rollbackMode,
     BitSet keyGroups,
     StageWatermark clocks,
     ChannelReader input,

@@ -10,6 +10,7 @@ import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.testing.ManualEnvironment;
 import io.keyflow.routing.KeyGroups;
+import io.keyflow.worker.task.RollbackMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -39,6 +40,7 @@ final class TestCluster implements AutoCloseable {
   final VirtualNetwork network;
   final ListSource source;
   List<TestWorker> members = List.of();
+  RollbackMode rollbackMode = RollbackMode.UNDO;
   long attempt;
   private long checkpointId;
 
@@ -76,7 +78,8 @@ final class TestCluster implements AutoCloseable {
       members
           .get(index)
           .dataflow
-          .startAttempt(new DataflowPlan(attempt, assignment, saved.getLatestId(), input, true));
+          .startAttempt(
+              new DataflowPlan(attempt, assignment, saved.getLatestId(), input, rollbackMode));
       advanceMillis(random.nextInt(4));
     }
   }
