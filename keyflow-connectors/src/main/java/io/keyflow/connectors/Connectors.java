@@ -61,7 +61,10 @@ public final class Connectors {
   }
 
   private static Path parsePath(String uri, String expectedForms) {
-    String message = "URI is '%s', expected %s".formatted(uri, expectedForms);
+    // A URI such as s3a://ID:SECRET@BUCKET holds credentials.
+    String message =
+        "URI is '%s', expected %s"
+            .formatted(uri.replaceFirst("://[^/].*@", "://***@"), expectedForms);
     if (uri.startsWith(FILE_PREFIX)) {
       try {
         return Path.of(URI.create(uri));

@@ -42,11 +42,20 @@ public interface SourceReader extends Closeable {
   long[] fetchEndOffsets() throws IOException;
 
   /**
-   * Returns the last known number of unread records in a split, or -1 if unknown. Zero must be
-   * confirmed within the last few seconds, because it makes the split idle and lets watermarks pass
-   * it. Does not block.
+   * Returns the last known number of unread records in a split, or -1 if unknown. It includes
+   * records that are written but not readable yet, because zero makes the split idle and lets
+   * watermarks pass it. Zero must be confirmed within the last few seconds. Does not block.
    */
   long estimateLagRecords(int splitIndex);
+
+  /**
+   * Returns the time since the external system confirmed the last result of {@link
+   * #estimateLagRecords}. That time does not count towards the split's idle timeout. A reader that
+   * caches the lag must override this method. Does not block.
+   */
+  default long getLagAgeNanos(int splitIndex) {
+    return 0;
+  }
 
   /** Makes the current or next {@link #poll} return early. Any thread may call it. */
   void wakeUp();

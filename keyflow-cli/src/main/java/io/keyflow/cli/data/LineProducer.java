@@ -1,6 +1,7 @@
 package io.keyflow.cli.data;
 
 import io.keyflow.cli.CommandException;
+import io.keyflow.connectors.kafka.KafkaFailures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.HashMap;
@@ -56,10 +57,10 @@ final class LineProducer implements LineSplitter.Listener {
       lineProducer.throwIfFailed();
       return lineProducer.acknowledgedCount.get();
     } catch (KafkaException e) {
-      throw new CommandException(
-          "Cannot produce to topic '%s' on Kafka at %s: %s"
-              .formatted(topic, kafkaProperties.get("bootstrap.servers"), e.getMessage()),
-          e);
+      IOException failure =
+          KafkaFailures.convertFailure(
+              "produce to", topic, String.valueOf(kafkaProperties.get("bootstrap.servers")), e);
+      throw new CommandException(String.valueOf(failure.getMessage()), failure);
     }
   }
 

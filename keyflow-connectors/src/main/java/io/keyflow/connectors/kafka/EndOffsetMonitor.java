@@ -7,9 +7,9 @@ import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Distinguishes a partition without new records from one whose broker is unreachable. The consumer
- * reports a lag of 0 for both, and treating the second as idle would advance watermarks past its
- * records.
+ * Distinguishes a partition without new records from one whose broker is unreachable, or whose
+ * records wait behind an open transaction. The consumer reports a lag of 0 for all three, and
+ * treating the last two as idle would advance watermarks past their records.
  *
  * <p>Thread ownership: confined to the reader's thread. No method blocks.
  */
@@ -29,9 +29,13 @@ final class EndOffsetMonitor {
     this.partition = partition;
   }
 
-  /** Records that the consumer has just delivered from a fetch, which has updated its own lag. */
+  /** Records that the consumer has just advanced by a fetch, which has updated its own lag. */
   void recordFetch() {
     confirmationNanos = System.nanoTime();
+  }
+
+  long getConfirmationAgeNanos() {
+    return System.nanoTime() - confirmationNanos;
   }
 
   /** Returns the lag of a consumer that reports none, or -1 if no broker confirmed it recently. */
@@ -47,7 +51,7 @@ final class EndOffsetMonitor {
     if (request == null
         && nowNanos - Math.max(confirmationNanos, requestNanos) >= REFRESH_AGE_NANOS) {
       requestNanos = nowNanos;
-      request = topic.requestEndOffset(partition);
+      request = topic.requestHighWatermark(partition);
     }
     return nowNanos - confirmationNanos < MAX_AGE_NANOS ? Math.max(0, endOffset - position) : -1;
   }

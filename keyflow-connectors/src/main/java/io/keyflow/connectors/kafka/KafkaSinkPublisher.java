@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -62,15 +63,24 @@ final class KafkaSinkPublisher implements SinkPublisher {
     }
   }
 
-  // commitTransaction flushes the sends and throws if any of them failed.
-  @SuppressWarnings("FutureReturnValueIgnored")
   private void commitBatch(long checkpointId, SinkBatch batch) throws IOException {
     producer.beginTransaction();
     batch.forEachRecord(
         (key, value) ->
-            producer.send(new ProducerRecord<>(topicName, key.length == 0 ? null : key, value)));
-    producer.send(progress.createRecord(checkpointId));
+            sendRecord(new ProducerRecord<>(topicName, key.length == 0 ? null : key, value)));
+    sendRecord(progress.createRecord(checkpointId));
     producer.commitTransaction();
+  }
+
+  /**
+   * A send that has waited {@code max.block.ms} for metadata returns a failed future, and every
+   * further send would wait as long again. {@code commitTransaction} reports later failures.
+   */
+  private void sendRecord(ProducerRecord<byte[], byte[]> record) {
+    var result = producer.send(record);
+    if (result.state() == Future.State.FAILED) {
+      throw new KafkaException(result.exceptionNow());
+    }
   }
 
   /** Leaves an open transaction to the next publisher, which aborts it. */

@@ -88,8 +88,10 @@ final class KafkaSourceReader implements SourceReader {
     for (var nextOffset : records.nextOffsets().entrySet()) {
       int splitIndex = requireNonNull(splitIndexes.get(nextOffset.getKey()));
       deliverRecords(splitIndex, records.records(nextOffset.getKey()), handler);
-      positions[splitIndex] = nextOffset.getValue().offset();
-      monitors.get(splitIndex).recordFetch();
+      if (positions[splitIndex] != nextOffset.getValue().offset()) {
+        positions[splitIndex] = nextOffset.getValue().offset();
+        monitors.get(splitIndex).recordFetch();
+      }
     }
     return records.count();
   }
@@ -119,6 +121,11 @@ final class KafkaSourceReader implements SourceReader {
     } catch (KafkaException _) {
       return -1; // The next poll reports the cause.
     }
+  }
+
+  @Override
+  public long getLagAgeNanos(int splitIndex) {
+    return monitors.get(splitIndex).getConfirmationAgeNanos();
   }
 
   @Override

@@ -39,6 +39,9 @@ final class SinkProgress {
     this.transactionalId = transactionalId;
     this.properties = new HashMap<>(clientProperties);
     properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
+    // The default, latest, would skip the progress records after an out-of-range fetch.
+    properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+    properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
     properties.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "1");
   }
 

@@ -9,12 +9,12 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -26,9 +26,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * Blocking metadata and offset requests for one topic. They use connections of their own, so they
@@ -37,6 +35,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  * <p>Thread ownership: thread-safe.
  */
 final class TopicClient implements Closeable {
+  private static final int MIN_REPLICATION_FACTOR = 3;
   private static final int MAX_VISIBILITY_RETRIES = 50;
   private static final Duration VISIBILITY_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -116,16 +115,17 @@ final class TopicClient implements Closeable {
   }
 
   /**
-   * Creates the topic with the broker's default replication, and waits until it is visible. An
-   * existing topic needs no Create permission.
+   * Creates the topic and waits until it is visible. An existing topic needs no Create permission.
    */
   void createTopicIfAbsent(Optional<Integer> partitionCount, Map<String, String> settings)
       throws IOException {
     if (isTopicVisible()) {
       return;
     }
-    var newTopic = new NewTopic(topicName, partitionCount, Optional.empty()).configs(settings);
     try {
+      var newTopic =
+          new NewTopic(topicName, partitionCount, Optional.of(chooseReplicationFactor()))
+              .configs(settings);
       awaitResult("create", admin.createTopics(List.of(newTopic)).all());
     } catch (IOException e) {
       if (!(e.getCause() instanceof ExecutionException failure
@@ -142,16 +142,30 @@ final class TopicClient implements Closeable {
     }
   }
 
+  /**
+   * Raises the broker's default to 3, or to the broker count if that is lower. Kafka's own default
+   * is 1, with which the loss of one disk loses published output and the sink's progress.
+   */
+  private short chooseReplicationFactor() throws IOException {
+    var validation =
+        admin.createTopics(
+            List.of(new NewTopic(topicName, Optional.empty(), Optional.empty())),
+            new CreateTopicsOptions().validateOnly(true));
+    int defaultFactor = awaitResult("create", validation.replicationFactor(topicName));
+    int brokerCount = awaitResult("count the brokers for", admin.describeCluster().nodes()).size();
+    return (short) Math.max(defaultFactor, Math.min(MIN_REPLICATION_FACTOR, brokerCount));
+  }
+
   private boolean isTopicVisible() throws IOException {
     return awaitResult("look up", admin.listTopics().names()).contains(topicName);
   }
 
-  /** Requests the last stable offset without blocking. */
-  CompletableFuture<Long> requestEndOffset(TopicPartition partition) {
+  /** Requests the high watermark without blocking. */
+  CompletableFuture<Long> requestHighWatermark(TopicPartition partition) {
     return admin
         .listOffsets(
             Map.of(partition, OffsetSpec.latest()),
-            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED))
+            new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED))
         .partitionResult(partition)
         .toCompletionStage()
         .thenApply(result -> result.offset())
@@ -165,23 +179,8 @@ final class TopicClient implements Closeable {
         admin.alterConsumerGroupOffsets(groupId, offsets).all());
   }
 
-  /** Returns an exception that names the topic, the brokers, the root cause and the usual fix. */
   IOException convertFailure(String operation, Throwable failure) {
-    Throwable rootCause = failure;
-    while (rootCause.getCause() != null) {
-      rootCause = rootCause.getCause();
-    }
-    String cause =
-        switch (rootCause) {
-          case TimeoutException _ ->
-              "no broker replied in time. Check that Kafka is running, and kafka.bootstrap.servers and kafka.security.protocol";
-          case UnknownTopicOrPartitionException _ -> "the topic does not exist. Create it";
-          default -> Objects.requireNonNullElse(rootCause.getMessage(), rootCause.toString());
-        };
-    return new IOException(
-        "Cannot %s Kafka topic '%s' at %s: %s"
-            .formatted(operation, topicName, bootstrapServers, cause),
-        failure);
+    return KafkaFailures.convertFailure(operation, topicName, bootstrapServers, failure);
   }
 
   @Override

@@ -76,9 +76,9 @@ final class S3Clients {
             .forcePathStyle(isPathStyle(options));
     String endpoint = options.get(ENDPOINT);
     if (endpoint != null) {
-      if (!endpoint.matches("https?://.+")) {
+      if (!endpoint.matches("https?://[^@]+")) {
         throw new IllegalArgumentException(
-            "s3.endpoint is '%s', expected an http or https URL".formatted(endpoint));
+            "s3.endpoint must be an http or https URL without credentials");
       }
       builder.endpointOverride(URI.create(endpoint)).region(Region.US_EAST_1);
     }

@@ -93,6 +93,12 @@ public final class S3Store implements CheckpointStore {
                       .bucket(listed.bucket())
                       .prefix(listed.key())
                       .continuationToken(pageToken));
+      boolean isTruncated = Boolean.TRUE.equals(page.isTruncated());
+      if (isTruncated && page.nextContinuationToken() == null) {
+        throw new IOException(
+            "Cannot list %s: a truncated page has no continuation token. Use a server that supports ListObjectsV2."
+                .formatted(listed));
+      }
       return new ObjectPage(
           page.contents().stream()
               .map(
@@ -100,7 +106,7 @@ public final class S3Store implements CheckpointStore {
               // Consoles and some servers represent directories as keys that end with a slash.
               .filter(object -> !object.name().isEmpty() && !object.name().endsWith("/"))
               .toList(),
-          Boolean.TRUE.equals(page.isTruncated()) ? page.nextContinuationToken() : null);
+          isTruncated ? page.nextContinuationToken() : null);
     } catch (SdkException e) {
       throw listed.convertFailure("list", e);
     }

@@ -155,7 +155,23 @@ class KafkaSourceIT implements RecordHandler {
 
       assertThat(values).containsExactly("committed");
       assertThat(reader.getPosition(0)).as("two records and two markers").isEqualTo(4);
+    }
+  }
+
+  @Test
+  void countsRecordsBehindAnOpenTransactionAsLag() throws Exception {
+    try (var producer = topic.createProducer(Map.of("transactional.id", topicName))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(topicName, 0, null, "open")).get();
+      topic.appendValues(0, List.of("blocked"));
+
+      pollUntil(() -> reader.estimateLagRecords(0) >= 0);
+      assertThat(reader.estimateLagRecords(0)).isNotZero();
+
+      producer.commitTransaction();
       pollUntil(() -> reader.estimateLagRecords(0) == 0);
+      assertThat(values).containsExactly("open", "blocked");
     }
   }
 

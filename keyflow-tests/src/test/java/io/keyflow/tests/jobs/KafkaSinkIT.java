@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
@@ -161,6 +162,53 @@ class KafkaSinkIT {
     try (SinkPublisher publisher = createPublisher("a", Map.of())) {
       assertThatThrownBy(() -> publisher.publish(1, createBatch("1")))
           .hasMessageContaining("Set cleanup.policy=compact");
+    }
+  }
+
+  @Test
+  void stopsAtTheFirstSendThatTimesOutOnADeletedTopic() throws Exception {
+    try (SinkPublisher publisher = createPublisher("a", Map.of("max.block.ms", "10000"))) {
+      publisher.publish(1, createBatch());
+      admin.deleteTopics(List.of(topic)).all().get();
+      await()
+          .atMost(CommittedOutput.WAIT_TIMEOUT)
+          .until(() -> !admin.listTopics().names().get().contains(topic));
+      var sendCount = new AtomicInteger();
+      SinkBatch batch =
+          consumer -> {
+            while (sendCount.incrementAndGet() < 3) {
+              createBatch("value").forEachRecord(consumer);
+            }
+          };
+
+      assertThatThrownBy(() -> publisher.publish(2, batch)).isInstanceOf(IOException.class);
+      assertThat(sendCount).hasValue(1);
+    }
+  }
+
+  @Test
+  void replicatesItsTopicsAlthoughTheBrokerDefaultIsOneReplica(
+      @TempDir Path firstDirectory, @TempDir Path secondDirectory) throws Exception {
+    try (var firstBroker = new KafkaBroker(firstDirectory);
+        var _ = firstBroker.startSecondBroker(secondDirectory);
+        var client = Admin.create(Map.of("bootstrap.servers", firstBroker.getBootstrapServers()))) {
+      await()
+          .atMost(CommittedOutput.WAIT_TIMEOUT)
+          .until(() -> client.describeCluster().nodes().get().size() == 2);
+      var sink =
+          new KafkaSink(topic, Map.of("bootstrap.servers", firstBroker.getBootstrapServers()));
+      try (SinkPublisher publisher = sink.createPublisher("a", topic)) {
+        publisher.publish(1, createBatch("1"));
+      }
+
+      assertThat(
+              client
+                  .describeTopics(List.of(topic, topic + ".keyflow-progress"))
+                  .allTopicNames()
+                  .get()
+                  .values())
+          .extracting(description -> description.partitions().getFirst().replicas().size())
+          .containsExactly(2, 2);
     }
   }
 

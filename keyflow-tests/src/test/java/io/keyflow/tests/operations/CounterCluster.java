@@ -37,7 +37,7 @@ final class CounterCluster implements AutoCloseable {
       throws IOException {
     this.directory = Files.createDirectories(directory);
     Map<String, String> allSettings = new HashMap<>(settings);
-    allSettings.put("job.jar", writeJobJar().toString());
+    allSettings.put("job.jar", writeJobJar(directory).toString());
     allSettings.put("job.class-name", CounterJob.class.getName());
     allSettings.putIfAbsent("checkpoint.interval", "500ms");
     allSettings.put("checkpoint.split-discovery-interval", "500ms");
@@ -115,7 +115,7 @@ final class CounterCluster implements AutoCloseable {
     processes.close();
   }
 
-  private Path writeJobJar() throws IOException {
+  static Path writeJobJar(Path directory) throws IOException {
     Path jar = directory.resolve("job.jar");
     try (var output = new JarOutputStream(Files.newOutputStream(jar))) {
       for (Class<?> member : CounterJob.class.getNestMembers()) {

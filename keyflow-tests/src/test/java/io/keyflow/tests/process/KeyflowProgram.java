@@ -37,8 +37,12 @@ public final class KeyflowProgram {
   }
 
   public static Result runKeyflow(Object... arguments) throws IOException, InterruptedException {
+    return runProcess(createProcessBuilder(arguments));
+  }
+
+  public static Result runProcess(ProcessBuilder builder) throws IOException, InterruptedException {
     Path outputFile = Files.createTempFile("keyflow", ".out");
-    Process process = createProcessBuilder(arguments).redirectOutput(outputFile.toFile()).start();
+    Process process = builder.redirectOutput(outputFile.toFile()).start();
     try {
       process.getOutputStream().close();
       boolean hasExited = process.waitFor(TIMEOUT.toSeconds(), TimeUnit.SECONDS);

@@ -207,7 +207,9 @@ final class SourceAttempt<T> {
       long lagRecords = reader.estimateLagRecords(index);
       SplitState split = splits.get(index);
       split.addLagSample(
-          lagRecords == 0 && reader.getPosition(index) == split.getNextOffset(), nowNanos);
+          lagRecords == 0 && reader.getPosition(index) == split.getNextOffset(),
+          reader.getLagAgeNanos(index),
+          nowNanos);
       totalLagRecords += Math.max(0, lagRecords);
     }
     publishLag(totalLagRecords, nowNanos, expectedWaitNanos);

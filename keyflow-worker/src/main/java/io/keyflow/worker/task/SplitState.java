@@ -25,6 +25,7 @@ final class SplitState {
   private boolean hasNewRecords;
   private long lastSampleNanos;
   private long idleNanos;
+  private long confirmedIdleNanos;
   private long lastAtEndNanos = Long.MIN_VALUE;
 
   SplitState(SplitPosition start, int number, long nowNanos) {
@@ -71,10 +72,14 @@ final class SplitState {
     eventTimeMillis = Math.max(eventTimeMillis, newEventTimeMillis);
   }
 
-  /** Records the reader's estimate after a poll. Only time spent polling counts as idle time. */
-  void addLagSample(boolean isAtEnd, long nowNanos) {
+  /**
+   * Records the reader's estimate after a poll. Only time spent polling counts as idle time, and
+   * only up to the confirmation of the estimate, {@code lagAgeNanos} ago.
+   */
+  void addLagSample(boolean isAtEnd, long lagAgeNanos, long nowNanos) {
     boolean isIdle = isAtEnd && !hasNewRecords && isSampleRecent(nowNanos);
     idleNanos = isIdle ? idleNanos + nowNanos - lastSampleNanos : 0;
+    confirmedIdleNanos = idleNanos - lagAgeNanos;
     if (isAtEnd) {
       lastAtEndNanos = nowNanos;
     }
@@ -113,7 +118,7 @@ final class SplitState {
   }
 
   private boolean isIdleFor(long timeoutNanos, long nowNanos) {
-    return idleNanos >= timeoutNanos && !hasNewRecords && isSampleRecent(nowNanos);
+    return confirmedIdleNanos >= timeoutNanos && !hasNewRecords && isSampleRecent(nowNanos);
   }
 
   private boolean isSampleRecent(long nowNanos) {
