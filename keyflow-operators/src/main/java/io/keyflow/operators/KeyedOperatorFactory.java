@@ -27,6 +27,13 @@ public final class KeyedOperatorFactory<O> {
     return new StageOperator<>(stage, stores.createStore(), output);
   }
 
+  /**
+   * Exercises rollback and restore for about a second, without user code, on the calling thread.
+   */
+  public void warmUpRecovery() {
+    stores.warmUpRecovery();
+  }
+
   /** Creates an empty key group that any operator of this factory can adopt. */
   public DetachedKeyGroup createDetachedKeyGroup(int keyGroup) {
     return stores.createDetachedKeyGroup(keyGroup);

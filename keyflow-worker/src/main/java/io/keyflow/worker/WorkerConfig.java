@@ -34,6 +34,11 @@ public record WorkerConfig(
                 "The most state that may be assigned to this worker; allow 1.5 times as much memory. 0B: no limit.")
         ByteSize stateCapacity,
     @Setting(
+            defaultValue = "1.45",
+            description =
+                "Off-heap memory kept resident for each byte of state. The spare part lets a restore avoid page faults; with few workers, 1.2 + 1.1 / (workers - 1) avoids them all.")
+        double residentMemoryRatio,
+    @Setting(
             defaultValue = "true",
             description =
                 "Write only the changes since the previous checkpoint, with a rolling base, instead of all state.")
@@ -61,6 +66,11 @@ public record WorkerConfig(
     restoreParallelism =
         resolveThreadCount(
             "worker.restore-parallelism", restoreParallelism, Math.clamp(coreCount, 4, 16));
+    checkSetting(
+        residentMemoryRatio >= 1 && residentMemoryRatio <= 3,
+        "worker.resident-memory-ratio",
+        residentMemoryRatio,
+        "1..3");
     checkSetting(
         !drainTimeout.isNegative(),
         "worker.drain-timeout",

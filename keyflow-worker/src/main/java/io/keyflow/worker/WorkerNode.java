@@ -2,10 +2,12 @@ package io.keyflow.worker;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.protocol.runtime.NodeEnvironment;
 import io.keyflow.protocol.security.NodeSecurity;
 import io.keyflow.query.QueryConfig;
 import io.keyflow.query.QueryServer;
+import io.keyflow.state.memory.ResidentReserve;
 import io.keyflow.worker.control.WorkerController;
 import io.keyflow.worker.lease.DeathDetector;
 import io.keyflow.worker.lease.ProcessLocks;
@@ -67,6 +69,8 @@ public final class WorkerNode implements AutoCloseable {
             controller.getQueryBackend(),
             List.of());
     controller.joinCluster(queryServer::notifyStatusChanged);
+    ResidentReserve.INSTANCE.setTargetRatio(settings.worker().residentMemoryRatio());
+    environment.getBlockingExecutor().execute(() -> warmUpRecovery(job));
     return new WorkerNode(controller, queryServer, locks, settings.worker().drainTimeout());
   }
 
@@ -99,6 +103,10 @@ public final class WorkerNode implements AutoCloseable {
     if (processLocks != null) {
       processLocks.close();
     }
+  }
+
+  private static void warmUpRecovery(WorkerJob job) {
+    job.graph().stages().forEach(stage -> new KeyedOperatorFactory<>(stage, 0).warmUpRecovery());
   }
 
   private static @Nullable ProcessLocks acquireProcessLock(WorkerConfig config, long incarnation) {

@@ -19,7 +19,7 @@ import net.jpountz.lz4.LZ4Factory;
  * preload, snapshots, rollback and restore, with the memory after each.
  *
  * <p>Arguments: a {@link Workload}, the item count, the checkpoint count and a {@link
- * SnapshotMode}.
+ * SnapshotMode}. {@code -DskipWarmUp=true} omits the warm-up that a worker runs.
  */
 public final class StateLifecycleBenchmark {
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
@@ -50,6 +50,11 @@ public final class StateLifecycleBenchmark {
   }
 
   private void runPhases(int checkpointCount, SnapshotMode mode) {
+    if (!Boolean.getBoolean("skipWarmUp")) {
+      long startNanos = System.nanoTime();
+      driver.getFactory().warmUpRecovery();
+      printPhase("warm-up: %.0f ms".formatted(getMillisSince(startNanos)));
+    }
     printPhase("preload: %.0f ns/event".formatted(driver.preloadItems()));
     printPhase(runCheckpoint(mode));
     for (int index = 0; index < checkpointCount; index++) {

@@ -13,6 +13,7 @@ public final class Allocator {
   public static final Allocator INSTANCE = new Allocator();
 
   private static final int SMALL_PAGE_BYTES = 4096;
+  private static final int SPARE_PAGE_COUNT = 3;
 
   private final PagePool pages = new PagePool();
   private final FreeExtents extents = new FreeExtents();
@@ -39,6 +40,19 @@ public final class Allocator {
     return address;
   }
 
+  /** Allocates only from a partly used page, and otherwise returns {@link Memory#NULL}. */
+  public synchronized long tryAllocateExtent(long size) {
+    long roundedSize = roundUpSize(size);
+    long address =
+        roundedSize < PAGE_BYTES
+            ? extents.takeExtent((int) roundedSize, getCompactLimit())
+            : Memory.NULL;
+    if (address != Memory.NULL) {
+      allocatedBytes += roundedSize;
+    }
+    return address;
+  }
+
   /** Frees a chunk; {@code size} is the size that was requested, or its rounded value. */
   public synchronized void freeChunk(long address, long size) {
     long roundedSize = roundUpSize(size);
@@ -58,6 +72,32 @@ public final class Allocator {
   /** Returns the size of the pages that hold chunks or are kept in reserve. */
   public synchronized long getResidentBytes() {
     return pages.getUsedBytes() + pages.getReserveBytes();
+  }
+
+  /**
+   * Returns the address from which owners should reallocate their chunks, because a few of them
+   * keep many pages in use, or {@code Long.MAX_VALUE}.
+   */
+  public synchronized long getRelocationLimit() {
+    return pages.getUsedBytes() > getCompactBytes() ? getCompactBytes() : Long.MAX_VALUE;
+  }
+
+  /** Returns true if a chunk shares a page at or above a {@link #getRelocationLimit} result. */
+  public static boolean needsRelocation(long address, long size, long relocationLimit) {
+    return address >= relocationLimit && roundUpSize(size) < PAGE_BYTES;
+  }
+
+  /**
+   * Moves a chunk if it {@linkplain #needsRelocation needs relocation}, and returns its address.
+   */
+  public long relocateChunk(long address, long size, long relocationLimit) {
+    if (!needsRelocation(address, size, relocationLimit)) {
+      return address;
+    }
+    long newAddress = allocateChunk(size);
+    Memory.copyBytes(address, newAddress, size);
+    freeChunk(address, size);
+    return newAddress;
   }
 
   /** Returns the largest size of the pages in use since the previous call. */
@@ -97,10 +137,19 @@ public final class Allocator {
     return true;
   }
 
+  /** Returns the page-aligned size in which all chunks fit despite ordinary fragmentation. */
+  private long getCompactBytes() {
+    return (allocatedBytes * 2 / PAGE_BYTES + SPARE_PAGE_COUNT) * PAGE_BYTES;
+  }
+
+  private long getCompactLimit() {
+    return Math.max(getCompactBytes(), pages.getFirstFreeAddress());
+  }
+
   private long allocateExtent(int size) {
-    long address = extents.takeExtent(size);
+    long address = extents.takeExtent(size, getCompactLimit());
     if (address == Memory.NULL) {
-      address = pages.allocatePages(1);
+      address = pages.allocatePage(getCompactLimit());
       extents.addExtent(address + size, PAGE_BYTES - size);
     }
     return address;

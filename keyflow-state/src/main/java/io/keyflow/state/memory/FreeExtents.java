@@ -26,12 +26,18 @@ final class FreeExtents {
    */
   private final MinimumTree negatedRunBounds = new MinimumTree();
 
-  /** Takes {@code size} bytes, or returns {@link Memory#NULL} if no extent is large enough. */
-  long takeExtent(int size) {
+  /**
+   * Takes {@code size} bytes from a page below {@code limitAddress}, or returns the null address.
+   */
+  long takeExtent(int size, long limitAddress) {
     int unitCount = size / UNIT_BYTES;
     long address = Memory.NULL;
     while (address == Memory.NULL && negatedRunBounds.getMinimum() <= -unitCount) {
-      address = takeFromPage(negatedRunBounds.findFirstAtMost(-unitCount), unitCount);
+      int page = negatedRunBounds.findFirstAtMost(-unitCount);
+      if (page >= limitAddress / PAGE_BYTES) {
+        break;
+      }
+      address = takeFromPage(page, unitCount);
     }
     return address;
   }

@@ -20,13 +20,18 @@ final class PagePool {
   private final BitSet reservePages = new BitSet();
   private long usedBytes;
 
-  /** Allocates consecutive pages, preferring a resident page when {@code pageCount} is 1. */
   long allocatePages(int pageCount) {
-    int firstPage =
-        pageCount == 1 && !reservePages.isEmpty()
-            ? reservePages.nextSetBit(0)
-            : findFreeRun(pageCount);
-    return markUsed(firstPage, pageCount);
+    return markUsed(findFreeRun(pageCount), pageCount);
+  }
+
+  /** Allocates one page: a resident one below {@code limitAddress} if possible. */
+  long allocatePage(long limitAddress) {
+    int page = reservePages.nextSetBit(0);
+    return page >= 0 && page < limitAddress / PAGE_BYTES ? markUsed(page, 1) : allocatePages(1);
+  }
+
+  long getFirstFreeAddress() {
+    return (long) usedPages.nextClearBit(FIRST_PAGE) * PAGE_BYTES;
   }
 
   long allocateNonResidentPage() {

@@ -15,14 +15,14 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class ResidentReserve {
   public static final ResidentReserve INSTANCE = new ResidentReserve();
 
-  private static final double RESIDENT_BYTES_PER_STATE_BYTE = 1.3;
   private static final long PEAK_WINDOW_MILLIS = 12_000;
-  private static final long PREFAULT_INTERVAL_MILLIS = 20;
+  private static final long PREFAULT_INTERVAL_MILLIS = 50;
   private static final int MAX_RELEASED_PAGES_PER_CALL = 16;
 
   private final Allocator allocator = Allocator.INSTANCE;
   private final AtomicLong stateBytes = new AtomicLong();
   private final ReentrantLock lock = new ReentrantLock();
+  private volatile double targetRatio;
   private long windowStartMillis;
   private long lastPrefaultMillis;
   private long previousPeakBytes;
@@ -30,26 +30,30 @@ public final class ResidentReserve {
 
   private ResidentReserve() {}
 
+  /** Sets the resident bytes to keep for each byte of live state. Initially there is no reserve. */
+  public void setTargetRatio(double targetRatio) {
+    this.targetRatio = targetRatio;
+  }
+
   /** Records a change in the live bytes of one store. */
   public void addStateBytes(long deltaBytes) {
     stateBytes.addAndGet(deltaBytes);
   }
 
   /** Moves the resident size one bounded step towards its target. */
-  public void adjustResidentSize(long nowMillis, boolean allowsPrefault) {
+  public void adjustResidentSize(long nowMillis) {
     if (!lock.tryLock()) {
       return;
     }
     try {
-      long targetBytes = (long) (stateBytes.get() * RESIDENT_BYTES_PER_STATE_BYTE);
+      long targetBytes = (long) (stateBytes.get() * targetRatio);
       long residentBytes = allocator.getResidentBytes();
       long excessBytes = residentBytes - Math.max(targetBytes, updateRecentPeak(nowMillis));
       long releaseCount = Math.min(excessBytes / PAGE_BYTES, MAX_RELEASED_PAGES_PER_CALL);
       while (releaseCount > 0 && allocator.releasePage()) {
         releaseCount--;
       }
-      if (allowsPrefault
-          && residentBytes + PAGE_BYTES <= targetBytes
+      if (residentBytes + PAGE_BYTES <= targetBytes
           && Math.abs(nowMillis - lastPrefaultMillis) >= PREFAULT_INTERVAL_MILLIS) {
         lastPrefaultMillis = nowMillis;
         allocator.prefaultPage();

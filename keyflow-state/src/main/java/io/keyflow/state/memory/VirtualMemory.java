@@ -31,11 +31,12 @@ final class VirtualMemory {
 
   /**
    * Maps an address range for the life of the process, with transparent huge pages where the kernel
-   * offers them. The range is smaller than {@code maxBytes} if the address space is limited.
+   * offers them. The range is smaller than {@code maxBytes} if the address space is limited. At
+   * least {@code alignment} mapped bytes follow it.
    */
   static MemorySegment reserveRange(long maxBytes, long alignment) {
     for (long size = maxBytes; size >= MIN_RESERVATION_BYTES; size /= 2) {
-      long address = mapAnonymous(size + alignment);
+      long address = mapAnonymous(size + 2 * alignment);
       if (address != MAP_FAILED) {
         var range = MemorySegment.ofAddress((address + alignment) & -alignment).reinterpret(size);
         if (IS_LINUX) {

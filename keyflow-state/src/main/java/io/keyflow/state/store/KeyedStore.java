@@ -34,6 +34,7 @@ public final class KeyedStore implements AutoCloseable {
   private final TableSchema schema;
   private final long minUndoLimitBytes;
   private final KeyGroupDirectory directory = new KeyGroupDirectory(StoreFactory.KEY_GROUP_LIMIT);
+  private final PageMaintenance pageMaintenance = new PageMaintenance(directory);
   private final TimerIndex timerIndex = new TimerIndex();
   private final BitSet droppedWithUndoRecords = new BitSet();
   private final UndoLog undoLog;
@@ -111,6 +112,7 @@ public final class KeyedStore implements AutoCloseable {
   public boolean runMaintenance(long nowMillis) {
     undoLog.setLimitBytes(
         Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_UNDO_BYTE));
+    pageMaintenance.runStep(nowMillis, maintenance.getStateBytes());
     return snapshotter.continueSnapshot(SNAPSHOT_STEP_BYTES) || maintenance.runStep(nowMillis);
   }
 
@@ -151,6 +153,7 @@ public final class KeyedStore implements AutoCloseable {
     undoLog.startGeneration(checkpointId);
     clock.setSourceTime(Long.MIN_VALUE);
     maintenance.resetAfterRollback();
+    pageMaintenance.delayAfterRollback();
     return isRolledBack;
   }
 
@@ -207,7 +210,7 @@ public final class KeyedStore implements AutoCloseable {
   public void close() {
     directory.listGroups().forEach(this::freeGroup);
     undoLog.clear();
-    maintenance.close();
+    pageMaintenance.reportStateBytes(0);
   }
 
   private void freeGroup(KeyGroup group) {

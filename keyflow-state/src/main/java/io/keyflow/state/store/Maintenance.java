@@ -1,7 +1,6 @@
 package io.keyflow.state.store;
 
 import io.keyflow.state.StateLayout;
-import io.keyflow.state.memory.ResidentReserve;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
@@ -16,16 +15,11 @@ import io.keyflow.state.table.TableSchema;
  */
 final class Maintenance {
   private static final long ROUND_INTERVAL_MILLIS = 250;
-  private static final long RESERVE_INTERVAL_MILLIS = 20;
-
-  /** Pre-faulting waits this long after a rollback, because the replay needs the processor. */
-  private static final long PREFAULT_DELAY_MILLIS = 5_000;
-
-  private static final long STEP_BUDGET_BYTES = 2 << 20;
+  static final long STEP_BUDGET_BYTES = 2 << 20;
   private static final long ROUND_COMPACTION_BUDGET_BYTES = 48 << 20;
 
   /** The cost of inspecting one entry or key group, as a number of copied bytes. */
-  private static final long VISIT_COST_BYTES = 512;
+  static final long VISIT_COST_BYTES = 512;
 
   /** Bounds both the cost of the sweeps and the share of memory that expired keys hold. */
   private static final int MAX_SWEEPS_PER_TTL = 64;
@@ -41,8 +35,7 @@ final class Maintenance {
   private boolean isSweeping;
   private long lastSweepSourceTime;
   private long lastRoundMillis;
-  private long lastReserveMillis;
-  private long prefaultDelayMillis;
+
   private long compactionBudgetBytes;
   private long roundStateBytes;
   private long stateBytes;
@@ -61,7 +54,7 @@ final class Maintenance {
 
   /** Runs one step, and returns true if the round is not finished. */
   boolean runStep(long nowMillis) {
-    adjustReserve(nowMillis);
+
     if (nextKeyGroup == NO_ROUND && !tryStartRound(nowMillis)) {
       return false;
     }
@@ -69,7 +62,7 @@ final class Maintenance {
       KeyGroup group = directory.findNextGroup(nextKeyGroup);
       if (group == null) {
         nextKeyGroup = NO_ROUND;
-        publishStateBytes(roundStateBytes);
+        stateBytes = roundStateBytes;
         return isSweepDue();
       }
       costBytes += maintainKeyGroup(group);
@@ -84,11 +77,6 @@ final class Maintenance {
 
   void resetAfterRollback() {
     lastSweepSourceTime = 0;
-    prefaultDelayMillis = PREFAULT_DELAY_MILLIS;
-  }
-
-  void close() {
-    publishStateBytes(0);
   }
 
   private boolean tryStartRound(long nowMillis) {
@@ -151,19 +139,5 @@ final class Maintenance {
             group.setOldestTimestamp(Math.min(group.getOldestTimestamp(), timestamp));
           }
         });
-  }
-
-  private void adjustReserve(long nowMillis) {
-    long elapsedMillis = Math.abs(nowMillis - lastReserveMillis);
-    if (elapsedMillis >= RESERVE_INTERVAL_MILLIS) {
-      lastReserveMillis = nowMillis;
-      prefaultDelayMillis = Math.max(0, prefaultDelayMillis - elapsedMillis);
-      ResidentReserve.INSTANCE.adjustResidentSize(nowMillis, prefaultDelayMillis == 0);
-    }
-  }
-
-  private void publishStateBytes(long measuredBytes) {
-    ResidentReserve.INSTANCE.addStateBytes(measuredBytes - stateBytes);
-    stateBytes = measuredBytes;
   }
 }

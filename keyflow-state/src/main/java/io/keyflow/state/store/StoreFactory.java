@@ -56,6 +56,11 @@ public final class StoreFactory {
     KeyGroupContents.visitContents(group, keyConsumer, timerConsumer);
   }
 
+  /** Exercises the recovery paths for about a second, so that they are compiled when needed. */
+  public void warmUpRecovery() {
+    RecoveryWarmUp.runRounds(this);
+  }
+
   RestoredKeyGroup createEmptyGroup(int keyGroup) {
     return new RestoredKeyGroup(this, Objects.checkIndex(keyGroup, KEY_GROUP_LIMIT));
   }

@@ -1,6 +1,7 @@
 package io.keyflow.state.table;
 
 import io.keyflow.state.memory.Allocator;
+import io.keyflow.state.memory.Memory;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 
@@ -13,9 +14,16 @@ import java.util.function.LongConsumer;
  */
 final class EntryArena {
   private static final int MIN_CHUNK_BYTES = 256;
-  private static final int MAX_CHUNK_BYTES = 256 << 10;
+  private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int TARGET_CHUNK_COUNT = 12;
+  private static final int MAX_GAP_DIVISOR = 4;
+  private static final int MAX_RELOCATED_BYTES = 1 << 20;
   private static final int ALIGNMENT = 1 << Entry.ALIGNMENT_BITS;
+
+  /** Redirects the references to an entry that has been copied. */
+  interface MoveListener {
+    void onEntryMoved(long oldEntry, long newEntry);
+  }
 
   private record Chunk(long start, long end, long limit) {}
 
@@ -88,6 +96,29 @@ final class EntryArena {
     return chunk.limit - chunk.start;
   }
 
+  /**
+   * Reallocates a bounded number of the chunks from {@code relocationLimit} up, keeping the order
+   * and offsets of their entries, and returns the bytes copied.
+   */
+  long relocateChunks(long relocationLimit, MoveListener listener) {
+    long copiedBytes = 0;
+    fullChunks.addLast(new Chunk(start, position, limit));
+    for (int remaining = fullChunks.size(); remaining > 0; remaining--) {
+      Chunk chunk = fullChunks.removeFirst();
+      if (copiedBytes < MAX_RELOCATED_BYTES
+          && Allocator.needsRelocation(chunk.start, chunk.limit - chunk.start, relocationLimit)) {
+        chunk = relocateChunk(chunk, listener);
+        copiedBytes += chunk.limit - chunk.start;
+      }
+      fullChunks.addLast(chunk);
+    }
+    Chunk openChunk = fullChunks.removeLast();
+    start = openChunk.start;
+    position = openChunk.end;
+    limit = openChunk.limit;
+    return copiedBytes;
+  }
+
   void clear() {
     closeChunk();
     fullChunks.forEach(this::freeChunk);
@@ -100,11 +131,24 @@ final class EntryArena {
     closeChunk();
     long targetSize = Math.max(liveBytes, expectedBytes) / TARGET_CHUNK_COUNT;
     long entryCount = Math.clamp(targetSize, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) / entrySize;
-    long size = Allocator.roundUpSize(Math.max(1, entryCount) * entrySize);
-    start = Allocator.INSTANCE.allocateChunk(size);
-    position = start;
-    limit = start + size;
-    allocatedBytes += size;
+    // A smaller chunk in a gap that smaller entries left is better than a new page.
+    for (int divisor = 1; divisor <= MAX_GAP_DIVISOR && divisor <= entryCount; divisor *= 2) {
+      long size = entryCount / divisor * entrySize;
+      long address = Allocator.INSTANCE.tryAllocateExtent(size);
+      if (address != Memory.NULL) {
+        useChunk(address, size);
+        return;
+      }
+    }
+    long size = Math.max(1, entryCount) * entrySize;
+    useChunk(Allocator.INSTANCE.allocateChunk(size), size);
+  }
+
+  private void useChunk(long address, long requestedSize) {
+    start = address;
+    position = address;
+    limit = address + Allocator.roundUpSize(requestedSize);
+    allocatedBytes += limit - start;
   }
 
   private void closeChunk() {
@@ -119,6 +163,22 @@ final class EntryArena {
   private void freeChunk(Chunk chunk) {
     allocatedBytes -= chunk.limit - chunk.start;
     Allocator.INSTANCE.freeChunk(chunk.start, chunk.limit - chunk.start);
+  }
+
+  private static Chunk relocateChunk(Chunk chunk, MoveListener listener) {
+    long size = chunk.limit - chunk.start;
+    long distance = Allocator.INSTANCE.allocateChunk(size) - chunk.start;
+    Memory.copyBytes(chunk.start, chunk.start + distance, chunk.end - chunk.start);
+    visitRange(
+        chunk.start,
+        chunk.end,
+        entry -> {
+          // Moving an earlier entry may have changed the map links of this one.
+          Memory.copyBytes(entry, entry + distance, Entry.getSize(entry));
+          listener.onEntryMoved(entry, entry + distance);
+        });
+    Allocator.INSTANCE.freeChunk(chunk.start, size);
+    return new Chunk(chunk.start + distance, chunk.end + distance, chunk.limit + distance);
   }
 
   private static void visitRange(long start, long end, LongConsumer consumer) {

@@ -133,6 +133,10 @@ final class HashIndex {
     }
   }
 
+  void relocateTable(long relocationLimit) {
+    table = Allocator.INSTANCE.relocateChunk(table, getSizeBytes(), relocationLimit);
+  }
+
   void clear() {
     replaceTable(Memory.NULL, 0);
     size = 0;

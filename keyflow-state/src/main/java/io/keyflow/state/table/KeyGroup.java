@@ -117,6 +117,20 @@ public final class KeyGroup {
     return chunkBytes;
   }
 
+  /**
+   * Moves memory below {@code relocationLimit}, changing only addresses; returns the bytes moved.
+   */
+  public long relocateMemory(long relocationLimit) {
+    lock.beginWrite();
+    index.relocateTable(relocationLimit);
+    for (TimerHeap heap : timerHeaps) {
+      heap.relocateNodes(relocationLimit);
+    }
+    long copiedBytes = arena.relocateChunks(relocationLimit, this::redirectReferences);
+    lock.endWrite();
+    return copiedBytes;
+  }
+
   /** Visits all entries in allocation order. The consumer may remove entries, but not add any. */
   public void forEachEntry(LongConsumer consumer) {
     arena.forEachEntry(consumer);
@@ -271,6 +285,11 @@ public final class KeyGroup {
 
   /** Redirects every reference to {@code oldEntry} to its copy, and frees it. */
   private void replaceEntry(long oldEntry, long entry) {
+    redirectReferences(oldEntry, entry);
+    arena.freeEntry(oldEntry);
+  }
+
+  private void redirectReferences(long oldEntry, long entry) {
     index.replaceEntry(oldEntry, entry);
     switch (Entry.getKind(entry)) {
       case Entry.ROOT -> {
@@ -281,7 +300,6 @@ public final class KeyGroup {
       case Entry.MAP_ENTRY -> MapField.relinkMovedEntry(entry);
       default -> timerHeaps[timerHeaps[0].containsEntry(oldEntry) ? 0 : 1].relinkMovedEntry(entry);
     }
-    arena.freeEntry(oldEntry);
   }
 
   private long getRootEntry(EntryKey mapEntryKey) {

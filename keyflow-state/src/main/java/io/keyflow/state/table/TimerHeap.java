@@ -62,6 +62,10 @@ final class TimerHeap {
     return index < size && getEntry(index) == entry;
   }
 
+  void relocateNodes(long relocationLimit) {
+    nodes = Allocator.INSTANCE.relocateChunk(nodes, getSizeBytes(), relocationLimit);
+  }
+
   void clear() {
     size = 0;
     resizeNodes(0);

@@ -1,0 +1,79 @@
+package io.keyflow.operators;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.state.ListStateDescriptor;
+import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.api.state.StateDescriptor;
+import io.keyflow.api.state.ValueStateDescriptor;
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.state.DetachedKeyGroup;
+import java.util.ArrayList;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class StateMigrationTest {
+  private record Before(String name, long removed) {}
+
+  private record After(Optional<Long> added, String name) {}
+
+  @Test
+  void restoresAChainIntoReorderedStatesWithChangedFieldsAndExportsIt() {
+    var oldValue = new ValueStateDescriptor<>("value", Codecs.of(Before.class));
+    var oldList = new ListStateDescriptor<>("list", Codecs.of(Before.class), 2);
+    var oldMap = new MapStateDescriptor<>("map", Codecs.LONG, Codecs.of(Before.class));
+    KeyedFunction<String, String> oldFunction =
+        (event, key) -> {
+          key.get(oldValue).set(new Before(event, 1));
+          key.get(oldList).add(new Before(event, 1));
+          key.get(oldMap).put(9L, new Before(event, 1));
+          key.registerTimer(TimeDomain.EVENT_TIME, 77);
+        };
+    var newValue = new ValueStateDescriptor<>("value", Codecs.of(After.class));
+    StateDescriptor[] newStates = {
+      new MapStateDescriptor<>("map", Codecs.LONG, Codecs.of(After.class)),
+      new ValueStateDescriptor<>("unused", Codecs.LONG),
+      new ListStateDescriptor<>("list", Codecs.of(After.class), 3),
+      newValue
+    };
+    var lines = new ArrayList<String>();
+
+    try (var before =
+            new TestOperator(
+                oldFunction,
+                stage -> stage.withState(oldValue, oldList, oldMap).withView("value", oldValue));
+        var after =
+            new TestOperator(
+                (_, _) -> {}, stage -> stage.withState(newStates).withView("value", newValue))) {
+      DetachedKeyGroup migrated = after.factory.planRestore(StageSchema.of(before.stage)).apply(0);
+      before.sendEvents("key", 10, "a", "b");
+      before.copyCheckpoint(1, migrated);
+      before.sendEvents("key", 20, "c");
+      before.copyCheckpoint(2, migrated);
+      after.operator.rollBack(2);
+      after.operator.adoptKeyGroup(migrated);
+
+      // The next block must be self-contained, although no event has changed the key group.
+      var exporter = new StateExporter(StageSchema.of(after.stage), 5);
+      try (DetachedKeyGroup exported = exporter.createDetachedKeyGroup(0)) {
+        after.copyCheckpoint(3, exported);
+        exporter.exportKeyGroup(exported, line -> lines.add(new String(line, UTF_8)));
+      }
+    }
+
+    assertThat(lines)
+        .containsExactlyInAnyOrder(
+            """
+        {"stage":"stage","key":"key","version":3,"updated_at":20,"states":{\
+        "map":[{"key":9,"value":{"name":"c"}}],"list":[{"name":"b"},{"name":"c"}],\
+        "value":{"name":"c"}}}\
+        """,
+            """
+        {"stage":"stage","key":"key","timer":{"domain":"EVENT_TIME","timestamp":77}}\
+        """);
+  }
+}

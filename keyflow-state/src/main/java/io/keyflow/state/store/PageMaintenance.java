@@ -1,0 +1,65 @@
+package io.keyflow.state.store;
+
+import io.keyflow.state.memory.Allocator;
+import io.keyflow.state.memory.ResidentReserve;
+import io.keyflow.state.table.KeyGroup;
+
+/**
+ * One store's share of the work on the process's resident memory: it pre-faults and releases pages,
+ * and moves its key groups out of sparsely used ones. This work depends on the other stores, so it
+ * changes only addresses and never asks its task for another step.
+ *
+ * <p>Thread ownership: the store's writer.
+ */
+final class PageMaintenance {
+  private static final long STEP_INTERVAL_MILLIS = 20;
+
+  /** The work waits this long after a rollback, because the replay needs the processor. */
+  private static final long DELAY_AFTER_ROLLBACK_MILLIS = 5_000;
+
+  private final KeyGroupDirectory directory;
+  private long lastStepMillis;
+  private long delayMillis;
+  private long reportedStateBytes;
+  private int nextKeyGroup;
+
+  PageMaintenance(KeyGroupDirectory directory) {
+    this.directory = directory;
+  }
+
+  void runStep(long nowMillis, long stateBytes) {
+    long elapsedMillis = Math.abs(nowMillis - lastStepMillis);
+    if (elapsedMillis < STEP_INTERVAL_MILLIS) {
+      return;
+    }
+    lastStepMillis = nowMillis;
+    reportStateBytes(stateBytes);
+    delayMillis = Math.max(0, delayMillis - elapsedMillis);
+    if (delayMillis == 0) {
+      ResidentReserve.INSTANCE.adjustResidentSize(nowMillis);
+      relocateKeyGroups(Allocator.INSTANCE.getRelocationLimit());
+    }
+  }
+
+  void delayAfterRollback() {
+    delayMillis = DELAY_AFTER_ROLLBACK_MILLIS;
+  }
+
+  void reportStateBytes(long stateBytes) {
+    ResidentReserve.INSTANCE.addStateBytes(stateBytes - reportedStateBytes);
+    reportedStateBytes = stateBytes;
+  }
+
+  private void relocateKeyGroups(long relocationLimit) {
+    long costBytes = 0;
+    while (relocationLimit != Long.MAX_VALUE && costBytes < Maintenance.STEP_BUDGET_BYTES) {
+      KeyGroup group = directory.findNextGroup(nextKeyGroup);
+      if (group == null) {
+        nextKeyGroup = 0;
+        return;
+      }
+      costBytes += Maintenance.VISIT_COST_BYTES + group.relocateMemory(relocationLimit);
+      nextKeyGroup = group.getId() + 1;
+    }
+  }
+}

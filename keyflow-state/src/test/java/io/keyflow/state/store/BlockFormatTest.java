@@ -1,0 +1,114 @@
+package io.keyflow.state.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.keyflow.state.CorruptBlockException;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.memory.Allocator;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** Blocks of format version 1 stay readable, and malformed blocks fail cleanly. */
+class BlockFormatTest {
+  private static final byte[] BASE = readSample("base");
+  private static final byte[] DELTA = readSample("delta");
+
+  private final StoreFactory factory = new StoreFactory(TestStore.LAYOUT, 1);
+
+  @Test
+  void restoresTheStoredSample() {
+    var keys = new TreeMap<String, KeyModel>();
+    var timers = new ArrayList<StoredTimer>();
+    try (DetachedKeyGroup group = factory.createDetachedKeyGroup(300)) {
+      applyBlock(group, BASE);
+      applyBlock(group, DELTA);
+      factory.visitContents(
+          group,
+          key ->
+              keys.put(
+                  "%s v%d at %d".formatted(key.key(), key.version(), key.timestamp()),
+                  KeyModel.decodeSlots(key.elementsBySlot()::get)),
+          timers::add);
+    }
+
+    assertThat(keys)
+        .isEqualTo(
+            Map.of(
+                "a v4 at 200",
+                new KeyModel(List.of("v"), List.of("y", "z"), Map.of("k", "w"), Map.of())));
+    assertThat(timers).containsExactly(new StoredTimer("a", 1, 1000));
+  }
+
+  @Test
+  void namesTheCauseOfARejection() {
+    byte[] newerVersion = BASE.clone();
+    newerVersion[0] = 2;
+
+    assertRejected(301, BASE, "belongs to key group 300");
+    assertRejected(300, newerVersion, "format version is 2, expected 1");
+    assertRejected(300, DELTA, "lacks the 1 elements");
+    for (int length = 0; length < BASE.length; length++) {
+      assertRejected(300, Arrays.copyOf(BASE, length), "key group 300 from checkpoint 1");
+    }
+  }
+
+  @Test
+  void everySingleByteChangeIsAppliedOrRejected() {
+    for (byte[] sample : List.of(BASE, DELTA)) {
+      for (int index = 0; index < sample.length * 256; index++) {
+        byte[] changed = sample.clone();
+        changed[index / 256] = (byte) index;
+        arbitraryBlockIsAppliedOrRejectedWithoutALeak(changed);
+      }
+    }
+  }
+
+  @FuzzTest(maxDuration = "60s")
+  void arbitraryBlockIsAppliedOrRejectedWithoutALeak(byte[] block) {
+    long allocatedBytes = Allocator.INSTANCE.getAllocatedBytes();
+    try (DetachedKeyGroup group = factory.createDetachedKeyGroup(300)) {
+      applyBlock(group, BASE);
+      applyBlock(group, block);
+      factory.visitContents(group, _ -> {}, _ -> {});
+      assertThat(group.getSizeBytes()).isLessThan(4096 + 100L * block.length);
+    } catch (CorruptBlockException e) {
+      assertThat(e).hasMessageStartingWith("Cannot restore key group 300");
+    }
+    assertThat(Allocator.INSTANCE.getAllocatedBytes()).isEqualTo(allocatedBytes);
+  }
+
+  private void assertRejected(int keyGroup, byte[] block, String message) {
+    try (DetachedKeyGroup group = factory.createDetachedKeyGroup(keyGroup)) {
+      assertThatThrownBy(() -> applyBlock(group, block))
+          .isInstanceOf(CorruptBlockException.class)
+          .hasMessageContaining(message);
+    }
+  }
+
+  private static void applyBlock(DetachedKeyGroup group, byte[] block) {
+    group.applyBlock(1, block, 0, block.length);
+  }
+
+  private static byte[] readSample(String name) {
+    try (InputStream input =
+        requireNonNull(
+            BlockFormatTest.class.getResourceAsStream("/samples/block-v1-" + name + ".hex"))) {
+      return HexFormat.of()
+          .parseHex(new String(input.readAllBytes(), UTF_8).replaceAll("#.*|\\s", ""));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
