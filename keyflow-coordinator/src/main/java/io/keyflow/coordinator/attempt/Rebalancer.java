@@ -24,6 +24,8 @@ final class Rebalancer {
   /** Workers that keep arriving postpone a move by at most this many join delays. */
   private static final int MAX_JOIN_DELAY_COUNT = 10;
 
+  private static final Duration MIN_EVICTION_LAG = Duration.ofSeconds(1);
+
   private final LeaderContext context;
   private final Membership membership;
   private final HealthMonitor health;
@@ -71,10 +73,10 @@ final class Rebalancer {
     if (move == null || !move.hasTarget(target.get())) {
       move = new PlannedMove(context, target.get());
     }
-    // A straggler may delay the checkpoints for longer than a replay takes.
+
     if (move.advancePreparation(prefetch, checkpoints)
         || (straggler.isPresent()
-            && move.hasExceeded(context.getConfig().recovery().unhealthyTimeout())
+            && isEvictionFaster(move)
             && prefetch.ensurePrefetched(target.get()))) {
       return new Decision.Start(
           target.get(), job, new AttemptCause(description, move.getStartNanos()));
@@ -110,6 +112,12 @@ final class Rebalancer {
                     worker ->
                         hasBeenResponsive(worker, joinDelay.multipliedBy(MAX_JOIN_DELAY_COUNT)));
     return isDue ? stable : List.of();
+  }
+
+  /** Barriers wait behind a straggler's backlog, for longer than a replay without it takes. */
+  private boolean isEvictionFaster(PlannedMove drain) {
+    return membership.getJobLagMillis() >= MIN_EVICTION_LAG.toMillis()
+        || drain.hasExceeded(context.getConfig().recovery().unhealthyTimeout());
   }
 
   private boolean hasBeenResponsive(WorkerSession worker, Duration duration) {

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.health;
 
+import io.keyflow.coordinator.membership.WorkerRates;
 import io.keyflow.coordinator.membership.WorkerSession;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,10 +9,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.DoubleStream;
 
 /**
- * Finds the member that is busy and much slower per record than the median. Overload of the whole
- * cluster and uneven traffic do not change that ratio. Confined to the control thread.
+ * Finds the member that is much slower per record than the median, or whose process stalls much
+ * more often. Overload of the whole cluster and uneven traffic change neither comparison. Confined
+ * to the control thread.
  */
 final class StragglerDetector {
   private static final double MIN_SLOWDOWN = 4;
@@ -21,6 +24,9 @@ final class StragglerDetector {
 
   /** A key with this fraction of the records may explain the cost, which would move with it. */
   private static final double HOT_KEY_FRACTION = 0.3;
+
+  /** A single pause, however long, makes only one heartbeat of a sample late. */
+  private static final double MIN_LATE_HEARTBEATS_PER_SECOND = 1.5;
 
   /** A measurement is noisy, so a single normal sample does not end a slow period. */
   private static final Duration MAX_GAP = Duration.ofMillis(1500);
@@ -32,35 +38,48 @@ final class StragglerDetector {
   /** Returns the currently slow member that has been slow for the longest time. */
   Optional<Symptom> findSymptom(List<WorkerSession> members, long nowNanos) {
     slowPeriods.values().removeIf(period -> nowNanos - period.endNanos() > MAX_GAP.toNanos());
-    List<WorkerSession> busyMembers =
-        members.stream().filter(StragglerDetector::isBusyWithoutHotKey).toList();
-    if (busyMembers.isEmpty()) {
-      return Optional.empty();
-    }
-    double[] costs =
-        members.stream()
-            .mapToDouble(member -> member.getRates().nanosPerRecord())
-            .filter(cost -> cost > 0)
-            .sorted()
-            .toArray();
-    double medianCost = costs[(costs.length - 1) / 2];
+    double medianCost =
+        computeMedian(
+            members.stream()
+                .mapToDouble(member -> member.getRates().nanosPerRecord())
+                .filter(cost -> cost > 0));
+    double medianStallRate =
+        computeMedian(
+            members.stream().mapToDouble(member -> member.getRates().lateHeartbeatsPerSecond()));
     List<Symptom> symptoms = new ArrayList<>();
-    for (WorkerSession member : busyMembers) {
-      double cost = member.getRates().nanosPerRecord();
-      if (cost >= MIN_SLOWDOWN * medianCost) {
-        SlowPeriod previous = slowPeriods.get(member);
-        long startNanos = previous == null ? nowNanos : previous.startNanos();
-        slowPeriods.put(member, new SlowPeriod(startNanos, nowNanos));
+    for (WorkerSession member : members) {
+      WorkerRates rates = member.getRates();
+      if (isBusyWithoutHotKey(member) && rates.nanosPerRecord() >= MIN_SLOWDOWN * medianCost) {
         symptoms.add(
-            new Symptom(
+            extendSlowPeriod(
                 member,
-                Symptom.Kind.SLOW,
-                "is slow: %d ns per record, against a median of %d ns"
-                    .formatted(Math.round(cost), Math.round(medianCost)),
-                startNanos));
+                nowNanos,
+                "%d ns per record, against a median of %d ns"
+                    .formatted(Math.round(rates.nanosPerRecord()), Math.round(medianCost))));
+      } else if (rates.lateHeartbeatsPerSecond()
+          >= Math.max(MIN_LATE_HEARTBEATS_PER_SECOND, MIN_SLOWDOWN * medianStallRate)) {
+        symptoms.add(
+            extendSlowPeriod(
+                member,
+                nowNanos,
+                "its process stalls at least %d times a second"
+                    .formatted(Math.round(rates.lateHeartbeatsPerSecond()))));
       }
     }
     return symptoms.stream().min(Comparator.comparingLong(Symptom::sinceNanos));
+  }
+
+  private Symptom extendSlowPeriod(WorkerSession member, long nowNanos, String evidence) {
+    SlowPeriod previous = slowPeriods.get(member);
+    long startNanos = previous == null ? nowNanos : previous.startNanos();
+    slowPeriods.put(member, new SlowPeriod(startNanos, nowNanos));
+    return new Symptom(member, Symptom.Kind.SLOW, "is slow: " + evidence, startNanos);
+  }
+
+  /** Returns the lower median, so that the slower of two workers is compared with the faster. */
+  private static double computeMedian(DoubleStream values) {
+    double[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 
   private static boolean isBusyWithoutHotKey(WorkerSession member) {

@@ -13,8 +13,9 @@ public record WorkerRates(
     double recordsPerSecond,
     double queriesPerSecond,
     double nanosPerRecord,
-    double busyTaskCount) {
-  static final WorkerRates ZERO = new WorkerRates(0, 0, 0, 0, 0);
+    double busyTaskCount,
+    double lateHeartbeatsPerSecond) {
+  static final WorkerRates ZERO = new WorkerRates(0, 0, 0, 0, 0, 0);
 
   static WorkerRates computeRates(WorkerStatistics previous, WorkerStatistics current) {
     double elapsedNanos = (double) (current.getSampleTimeNanos() - previous.getSampleTimeNanos());
@@ -28,6 +29,7 @@ public record WorkerRates(
         recordCount / elapsedSeconds,
         (current.getQueryCount() - previous.getQueryCount()) / elapsedSeconds,
         recordCount > 0 ? processingNanos / recordCount : 0,
-        processingNanos / elapsedNanos);
+        processingNanos / elapsedNanos,
+        (current.getLateHeartbeatCount() - previous.getLateHeartbeatCount()) / elapsedSeconds);
   }
 }

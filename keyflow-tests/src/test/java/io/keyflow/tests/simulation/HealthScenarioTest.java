@@ -25,6 +25,17 @@ class HealthScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void drainsMostlyIdleWorkerWhoseProcessKeepsStalling() {
+    startCluster(3);
+
+    events.scheduleRepeatedly(
+        () -> Duration.ofMillis(150),
+        () -> getWorker(1).getProcess().pauseFor(Duration.ofMillis(135)));
+
+    assertRemovedAsUnhealthy(getWorker(1), "is slow: its process stalls");
+  }
+
+  @Test
   void evictsWorkerWhoseTaskHangsWhileItHeartbeats() {
     startCluster(3);
     long checkpointId = getLatestCheckpointId();

@@ -137,7 +137,7 @@ public final class WorkerController {
   public void joinCluster(Runnable statusListener) {
     serving.setStatusListener(statusListener);
     scheduler.execute(link::openConnections);
-    scheduler.scheduleRepeatedly(settings.lease().renewalInterval(), this::sendHeartbeat);
+    scheduler.scheduleRepeatedly(settings.lease().renewalInterval(), this::sendPeriodicHeartbeat);
   }
 
   public QueryBackend getQueryBackend() {
@@ -287,6 +287,11 @@ public final class WorkerController {
       isHeartbeatRequested = true;
       scheduler.execute(this::sendHeartbeat);
     }
+  }
+
+  private void sendPeriodicHeartbeat() {
+    metrics.recordPeriodicHeartbeat(clock.getElapsedNanos(), settings.lease().renewalInterval());
+    sendHeartbeat();
   }
 
   private void sendHeartbeat() {

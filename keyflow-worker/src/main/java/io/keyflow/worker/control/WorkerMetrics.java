@@ -6,6 +6,7 @@ import io.keyflow.worker.serving.ServingState;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.time.Duration;
 import java.util.function.Supplier;
 
 /**
@@ -15,12 +16,15 @@ import java.util.function.Supplier;
  */
 final class WorkerMetrics {
   private static final String PREFIX = "keyflow.worker.";
+  private static final long MAX_TIMER_DELAY_NANOS = 20_000_000;
 
   private final MeterRegistry registry;
   private final Dataflow dataflow;
   private final ServingState serving;
   private volatile WorkerStatistics sample = WorkerStatistics.getDefaultInstance();
   private volatile long attempt;
+  private long heartbeatDueNanos = Long.MAX_VALUE;
+  private long lateHeartbeatCount;
 
   WorkerMetrics(MeterRegistry registry, Dataflow dataflow, ServingState serving) {
     this.registry = registry;
@@ -67,8 +71,19 @@ final class WorkerMetrics {
         dataflow.sampleStatistics().toBuilder()
             .setQueryCount(serving.getAnsweredQueryCount() + refusedQueryCount)
             .setRefusedQueryCount(refusedQueryCount)
+            .setLateHeartbeatCount(lateHeartbeatCount)
             .build();
     return sample;
+  }
+
+  /**
+   * Counts a periodic heartbeat that starts late, which reveals stalls of a mostly idle process.
+   */
+  void recordPeriodicHeartbeat(long nowNanos, Duration interval) {
+    if (nowNanos - MAX_TIMER_DELAY_NANOS > heartbeatDueNanos) {
+      lateHeartbeatCount++;
+    }
+    heartbeatDueNanos = nowNanos + interval.toNanos();
   }
 
   long getStateBytes() {
