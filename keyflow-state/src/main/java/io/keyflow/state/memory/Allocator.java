@@ -40,19 +40,6 @@ public final class Allocator {
     return address;
   }
 
-  /** Allocates only from a partly used page, and otherwise returns {@link Memory#NULL}. */
-  public synchronized long tryAllocateExtent(long size) {
-    long roundedSize = roundUpSize(size);
-    long address =
-        roundedSize < PAGE_BYTES
-            ? extents.takeExtent((int) roundedSize, getCompactLimit())
-            : Memory.NULL;
-    if (address != Memory.NULL) {
-      allocatedBytes += roundedSize;
-    }
-    return address;
-  }
-
   /** Frees a chunk; {@code size} is the size that was requested, or its rounded value. */
   public synchronized void freeChunk(long address, long size) {
     long roundedSize = roundUpSize(size);

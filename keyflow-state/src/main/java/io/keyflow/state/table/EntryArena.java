@@ -16,7 +16,7 @@ final class EntryArena {
   private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int TARGET_CHUNK_COUNT = 12;
-  private static final int MAX_GAP_DIVISOR = 4;
+
   private static final int MAX_RELOCATED_BYTES = 1 << 20;
   private static final int ALIGNMENT = 1 << Entry.ALIGNMENT_BITS;
 
@@ -131,24 +131,11 @@ final class EntryArena {
     closeChunk();
     long targetSize = Math.max(liveBytes, expectedBytes) / TARGET_CHUNK_COUNT;
     long entryCount = Math.clamp(targetSize, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) / entrySize;
-    // A smaller chunk in a gap that smaller entries left is better than a new page.
-    for (int divisor = 1; divisor <= MAX_GAP_DIVISOR && divisor <= entryCount; divisor *= 2) {
-      long size = entryCount / divisor * entrySize;
-      long address = Allocator.INSTANCE.tryAllocateExtent(size);
-      if (address != Memory.NULL) {
-        useChunk(address, size);
-        return;
-      }
-    }
-    long size = Math.max(1, entryCount) * entrySize;
-    useChunk(Allocator.INSTANCE.allocateChunk(size), size);
-  }
-
-  private void useChunk(long address, long requestedSize) {
-    start = address;
-    position = address;
-    limit = address + Allocator.roundUpSize(requestedSize);
-    allocatedBytes += limit - start;
+    long size = Allocator.roundUpSize(Math.max(1, entryCount) * entrySize);
+    start = Allocator.INSTANCE.allocateChunk(size);
+    position = start;
+    limit = start + size;
+    allocatedBytes += size;
   }
 
   private void closeChunk() {

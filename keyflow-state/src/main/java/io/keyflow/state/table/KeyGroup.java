@@ -310,7 +310,7 @@ public final class KeyGroup {
     return rootEntry;
   }
 
-  public boolean hasMapEntries(long rootEntry) {
+  private boolean hasMapEntries(long rootEntry) {
     for (MapField field : schema.getShape(Entry.ROOT).getMapFields()) {
       if (field.getSize(rootEntry) > 0) {
         return true;
