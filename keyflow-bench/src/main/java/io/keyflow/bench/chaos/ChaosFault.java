@@ -30,7 +30,7 @@ public enum ChaosFault {
   CORRUPT_COORDINATOR_DISK,
   FULL_COORDINATOR_DISK,
   /**
-   * Only a coordinator that missed a checkpoint and one with an empty disk run. They must elect
+   * Only a coordinator that missed a checkpoint and one with an old disk run. They must elect
    * nobody.
    */
   STALE_MAJORITY,

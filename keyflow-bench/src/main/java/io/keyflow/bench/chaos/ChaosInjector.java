@@ -149,10 +149,15 @@ final class ChaosInjector {
     }
   }
 
-  private void restoreOldDisk(String coordinator) throws IOException {
+  private Map<Path, byte[]> copyDisk(String coordinator) throws IOException {
     cluster.getProcesses().sendSignal(coordinator, "STOP");
     Map<Path, byte[]> oldFiles = DiskFaults.readFiles(getDataDirectory(coordinator));
     cluster.getProcesses().sendSignal(coordinator, "CONT");
+    return oldFiles;
+  }
+
+  private void restoreOldDisk(String coordinator) throws IOException {
+    Map<Path, byte[]> oldFiles = copyDisk(coordinator);
     cluster.getAdmin().waitForNewCheckpoint();
     replaceDisk(coordinator, oldFiles);
   }
@@ -164,11 +169,12 @@ final class ChaosInjector {
 
   private void leaveStaleMajority(String leader) throws IOException {
     List<String> followers = coordinators.stream().filter(node -> !node.equals(leader)).toList();
+    Map<Path, byte[]> oldFiles = copyDisk(followers.getLast());
     cluster.killNode(followers.getFirst());
     cluster.getAdmin().waitForNewCheckpoint();
     injector.killNode(leader);
     cluster.killNode(followers.getLast());
-    DiskFaults.replaceFiles(getDataDirectory(followers.getLast()), Map.of());
+    DiskFaults.replaceFiles(getDataDirectory(followers.getLast()), oldFiles);
     followers.forEach(cluster::restartNode);
     followers.forEach(follower -> cluster.waitForProbe(follower, "/healthz"));
   }

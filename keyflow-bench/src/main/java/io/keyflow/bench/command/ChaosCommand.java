@@ -95,27 +95,38 @@ public final class ChaosCommand implements Subcommand {
             HistoryWriter.createFile(
                 directory.getPath().resolve("history.jsonl.gz"), workload, Shard.ALL);
         var load = new LoadGenerator(workload, Shard.ALL, cluster.createLoadTarget(), history)) {
-      load.startScans();
-      load.startQueries();
-      long startMillis = LoadClock.getMillis();
-      int injectedCount = new ChaosRun(cluster, environment, load).executeSchedule(schedule);
-      LoadRecord record = load.finishRun(new Interval(startMillis, LoadClock.getMillis()));
-      Timeline timeline = load.getTimeline();
-      System.out.printf(
-          "seed=%d fault_count=%d scan_count=%d query_count=%d unanswered_query_count=%d direct_answer_count=%d served_attempt_count=%d verified_parcel_count=%d%n",
-          workload.seed(),
-          injectedCount,
-          timeline.getValue(Counter.SCANS, record.measured()),
-          timeline.getValue(Counter.QUERIES, record.measured()),
-          timeline.getValue(Counter.UNANSWERED_QUERIES, record.measured()),
-          timeline.getValue(Counter.DIRECT_ANSWERS, record.measured()),
-          record.attemptSpans().size(),
-          record.totals().verifiedParcelCount());
       var violations = new Violations();
-      violations.addSummary(record.violations());
+      try {
+        runUnderLoad(new ChaosRun(cluster, environment, load), schedule, load);
+      } catch (CommandException exception) {
+        // The checks below still run, because a violation is often the cause.
+        violations.addViolation(
+            Violations.Promise.P6, "The run could not continue: " + exception.getMessage());
+      }
+      violations.addSummary(load.getViolations());
       cluster.stopAndCheckFiles(violations);
       return violations.getSummary();
     }
+  }
+
+  private static void runUnderLoad(ChaosRun run, List<ChaosStep> schedule, LoadGenerator load)
+      throws IOException, InterruptedException {
+    load.startScans();
+    load.startQueries();
+    long startMillis = LoadClock.getMillis();
+    int injectedCount = run.executeSchedule(schedule);
+    LoadRecord record = load.finishRun(new Interval(startMillis, LoadClock.getMillis()));
+    Timeline timeline = load.getTimeline();
+    System.out.printf(
+        "seed=%d fault_count=%d scan_count=%d query_count=%d unanswered_query_count=%d direct_answer_count=%d served_attempt_count=%d verified_parcel_count=%d%n",
+        record.workload().seed(),
+        injectedCount,
+        timeline.getValue(Counter.SCANS, record.measured()),
+        timeline.getValue(Counter.QUERIES, record.measured()),
+        timeline.getValue(Counter.UNANSWERED_QUERIES, record.measured()),
+        timeline.getValue(Counter.DIRECT_ANSWERS, record.measured()),
+        record.attemptSpans().size(),
+        record.totals().verifiedParcelCount());
   }
 
   private List<ChaosFault> selectKinds(ChaosEnvironment environment) {
