@@ -59,7 +59,20 @@ public abstract sealed class EventStream<T> permits SourceStream, Stage, EventSt
   }
 
   public KeyedStream<T> keyBy(Codec<T> codec, KeySelector<T> keySelector) {
-    return new KeyedStream<>(this, codec, keySelector);
+    return new KeyedStream<>(new Partitioning<>(this, keySelector, codec::encode), codec);
+  }
+
+  /**
+   * Partitions by key, and sends only the result of {@code valueSelector} to the stage. Use it to
+   * leave out fields that the stage does not need, such as the key itself.
+   */
+  public <V> KeyedStream<V> keyBy(
+      KeySelector<T> keySelector, Class<V> valueType, Function<T, V> valueSelector) {
+    Codec<V> codec = Codecs.of(valueType);
+    return new KeyedStream<>(
+        new Partitioning<>(
+            this, keySelector, (event, output) -> codec.encode(valueSelector.apply(event), output)),
+        codec);
   }
 
   /**

@@ -2,7 +2,6 @@ package io.keyflow.api;
 
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
-import io.keyflow.api.function.KeySelector;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.function.TwoInputKeyedFunction;
 import io.keyflow.api.window.WindowResult;
@@ -12,20 +11,18 @@ import java.util.function.Supplier;
 
 /** Events partitioned by key. Each method adds a keyed stage named {@code name}. */
 public final class KeyedStream<T> {
-  private final EventStream<T> stream;
+  private final Partitioning<?> partitioning;
   private final Codec<T> codec;
-  private final KeySelector<T> keySelector;
 
-  KeyedStream(EventStream<T> stream, Codec<T> codec, KeySelector<T> keySelector) {
-    this.stream = stream;
+  KeyedStream(Partitioning<?> partitioning, Codec<T> codec) {
+    this.partitioning = partitioning;
     this.codec = codec;
-    this.keySelector = keySelector;
   }
 
   /** Calls {@code function} for each event and timer. */
   public <O> Stage<O> process(String name, KeyedFunction<T, O> function) {
-    var stage = new Stage<O>(stream.job, name, function);
-    stage.addInput(stream, codec, keySelector, function);
+    var stage = new Stage<O>(partitioning.stream().job, name, function);
+    stage.addInput(partitioning, codec, function);
     return stage;
   }
 
@@ -34,9 +31,9 @@ public final class KeyedStream<T> {
    */
   public <U, O> Stage<O> processWith(
       String name, KeyedStream<U> second, TwoInputKeyedFunction<T, U, O> function) {
-    var stage = new Stage<O>(stream.job, name, function);
-    stage.addInput(stream, codec, keySelector, function::processFirst);
-    stage.addInput(second.stream, second.codec, second.keySelector, function::processSecond);
+    var stage = new Stage<O>(partitioning.stream().job, name, function);
+    stage.addInput(partitioning, codec, function::processFirst);
+    stage.addInput(second.partitioning, second.codec, function::processSecond);
     return stage;
   }
 

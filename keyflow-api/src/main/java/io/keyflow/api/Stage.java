@@ -1,7 +1,6 @@
 package io.keyflow.api;
 
 import io.keyflow.api.codec.Codec;
-import io.keyflow.api.function.KeySelector;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.function.TimerFunction;
 import io.keyflow.api.function.ViewFunction;
@@ -97,15 +96,9 @@ public final class Stage<O> extends EventStream<O> {
     return StreamOrigin.ofNode(outputs, this::hasEventTime);
   }
 
-  <I> void addInput(
-      EventStream<I> stream,
-      Codec<I> codec,
-      KeySelector<I> keySelector,
-      KeyedFunction<I, O> function) {
-    for (StreamOrigin<?, I> origin : stream.getOrigins()) {
-      origin.connectToStage(keySelector, codec, stageIndex, inputs.size());
-      upstreamOrigins.add(origin);
-    }
+  <I> void addInput(Partitioning<?> partitioning, Codec<I> codec, KeyedFunction<I, O> function) {
+    partitioning.connectToStage(stageIndex, inputs.size());
+    upstreamOrigins.addAll(partitioning.stream().getOrigins());
     inputs.add(new StageInput<>(codec, function));
   }
 

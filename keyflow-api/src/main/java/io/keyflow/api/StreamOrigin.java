@@ -1,6 +1,6 @@
 package io.keyflow.api;
 
-import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.format.SinkFormat;
 import io.keyflow.api.function.KeySelector;
 import io.keyflow.api.graph.Edge;
@@ -8,6 +8,7 @@ import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.SinkEdge;
 import io.keyflow.api.graph.Transform;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -28,8 +29,12 @@ record StreamOrigin<I, T>(
     return new StreamOrigin<>(outputs, transform.andThen(next), hasEventTime);
   }
 
-  void connectToStage(KeySelector<T> keySelector, Codec<T> codec, int stageIndex, int inputIndex) {
-    outputs.add(new KeyedEdge<>(transform, keySelector, codec, stageIndex, inputIndex));
+  void connectToStage(
+      KeySelector<T> keySelector,
+      BiConsumer<T, ByteWriter> payloadEncoder,
+      int stageIndex,
+      int inputIndex) {
+    outputs.add(new KeyedEdge<>(transform, keySelector, payloadEncoder, stageIndex, inputIndex));
   }
 
   void connectToSink(SinkFormat<T> format, int sinkIndex) {

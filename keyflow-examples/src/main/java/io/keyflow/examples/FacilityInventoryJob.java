@@ -26,7 +26,7 @@ public final class FacilityInventoryJob implements Job {
   @Override
   public void define(JobBuilder job) {
     job.readJson("scans", Scan.class)
-        .keyBy(Scan.class, Scan::parcelId)
+        .keyBy(Scan::parcelId, StoredScan.class, StoredScan::from)
         .process("parcels", FacilityInventoryJob::moveParcel)
         .withState(POSITION)
         .keyBy(CountChange.class, CountChange::facility)
@@ -35,7 +35,7 @@ public final class FacilityInventoryJob implements Job {
         .withView("inventory", INVENTORY);
   }
 
-  private static void moveParcel(Scan scan, KeyedContext<CountChange> parcel) {
+  private static void moveParcel(StoredScan scan, KeyedContext<CountChange> parcel) {
     Position previous = parcel.get(POSITION).get();
     if (previous == null) {
       parcel.emit(new CountChange(scan.facility(), 1));

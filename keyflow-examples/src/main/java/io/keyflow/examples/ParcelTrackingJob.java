@@ -34,7 +34,7 @@ public final class ParcelTrackingJob implements Job {
   @Override
   public void define(JobBuilder job) {
     job.readJson("scans", Scan.class)
-        .keyBy(Scan.class, Scan::parcelId)
+        .keyBy(Scan::parcelId, StoredScan.class, StoredScan::from)
         .process("parcels", ParcelTrackingJob::applyScan)
         .withState(TOTALS, LATEST, HISTORY)
         .withTimeToLive(Duration.ofDays(30))
@@ -42,7 +42,7 @@ public final class ParcelTrackingJob implements Job {
         .withView("history", Codecs.listOf(Codecs.of(Scan.class)), ParcelTrackingJob::getHistory);
   }
 
-  private static void applyScan(Scan scan, KeyedContext<Void> parcel) {
+  private static void applyScan(StoredScan scan, KeyedContext<Void> parcel) {
     Totals totals = parcel.get(TOTALS).getOrDefault(NO_SCANS);
     boolean isLatest = scan.isAfter(totals.latestEventTime(), totals.latestScanId());
     var newTotals =
@@ -51,11 +51,11 @@ public final class ParcelTrackingJob implements Job {
             (totals.scanChecksum() + scan.scanId()) & Scan.MAX_SCAN_ID,
             isLatest ? scan.eventTime() : totals.latestEventTime(),
             isLatest ? scan.scanId() : totals.latestScanId());
-    StoredScan storedScan = StoredScan.from(scan);
+
     parcel.get(TOTALS).set(newTotals);
-    parcel.get(HISTORY).add(storedScan);
+    parcel.get(HISTORY).add(scan);
     if (isLatest) {
-      parcel.get(LATEST).set(storedScan);
+      parcel.get(LATEST).set(scan);
     }
   }
 

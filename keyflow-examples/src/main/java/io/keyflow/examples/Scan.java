@@ -20,9 +20,4 @@ public record Scan(
       throw new IllegalArgumentException("scan_id is " + scanId + ", expected 0.." + MAX_SCAN_ID);
     }
   }
-
-  /** Orders scans by event time, then by scan ID. */
-  boolean isAfter(long otherEventTime, long otherScanId) {
-    return eventTime != otherEventTime ? eventTime > otherEventTime : scanId > otherScanId;
-  }
 }

@@ -3,7 +3,7 @@ package io.keyflow.examples;
 import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.Omittable;
 
-/** A scan without its parcel ID, which is the key and need not be stored 33 times. */
+/** A scan without its parcel ID, which is the key and need not be sent twice or stored 33 times. */
 record StoredScan(
     long scanId,
     long eventTime,
@@ -25,5 +25,10 @@ record StoredScan(
 
   Scan toScan(String parcelId) {
     return new Scan(parcelId, scanId, eventTime, facility, status, lat, lon, note);
+  }
+
+  /** Orders scans by event time, then by scan ID. */
+  boolean isAfter(long otherEventTime, long otherScanId) {
+    return eventTime != otherEventTime ? eventTime > otherEventTime : scanId > otherScanId;
   }
 }

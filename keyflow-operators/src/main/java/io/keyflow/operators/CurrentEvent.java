@@ -4,6 +4,7 @@ import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.state.store.KeyTransaction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,17 +15,29 @@ import org.jspecify.annotations.Nullable;
 final class CurrentEvent {
   private final ByteReader input = new ByteReader();
   private @Nullable Codec<?> codec;
-
+  private @Nullable Object decodedEvent;
   private int payloadOffset;
   private int payloadLength;
 
   <I> I decodeEvent(Codec<I> inputCodec, byte[] batch, int offset, int length) {
-
     codec = inputCodec;
-
     payloadOffset = offset;
     payloadLength = length;
-    return inputCodec.decode(input.wrap(batch, offset, length));
+    I event = inputCodec.decode(input.wrap(batch, offset, length));
+    decodedEvent = event;
+    return event;
+  }
+
+  /**
+   * Adds {@code value} to a state, as a copy of the payload if it is the unchanged event itself.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  <T> void storeValue(KeyTransaction transaction, int slot, Codec<T> stateCodec, T value) {
+    if (value == decodedEvent && stateCodec == codec && stateCodec.hasImmutableValues()) {
+      transaction.addEncodedElement(slot, input.getArray(), payloadOffset, payloadLength);
+    } else {
+      transaction.addElement(slot, stateCodec, value);
+    }
   }
 
   void clear() {

@@ -55,12 +55,14 @@ final class FunctionContext<O> implements KeyedContext<O> {
 
   @Override
   public <T> ValueState<T> get(ValueStateDescriptor<T> descriptor) {
-    return new WritableStates.ValueWriter<>(transaction, slots.getSlot(descriptor), descriptor);
+    return new WritableStates.ValueWriter<>(
+        transaction, event, slots.getSlot(descriptor), descriptor);
   }
 
   @Override
   public <T> ListState<T> get(ListStateDescriptor<T> descriptor) {
-    return new WritableStates.ListWriter<>(transaction, slots.getSlot(descriptor), descriptor);
+    return new WritableStates.ListWriter<>(
+        transaction, event, slots.getSlot(descriptor), descriptor);
   }
 
   @Override

@@ -17,16 +17,25 @@ final class WritableStates {
 
   static final class ValueWriter<T> extends ReadableStates.ValueReader<T> implements ValueState<T> {
     private final KeyTransaction transaction;
+    private final CurrentEvent event;
 
-    ValueWriter(KeyTransaction transaction, int slot, ValueStateDescriptor<T> descriptor) {
+    ValueWriter(
+        KeyTransaction transaction,
+        CurrentEvent event,
+        int slot,
+        ValueStateDescriptor<T> descriptor) {
       super(transaction, slot, descriptor);
       this.transaction = transaction;
+      this.event = event;
     }
 
     @Override
     public void set(T value) {
-      transaction.addElement(
-          slot, codec, requireNonNull(value, "value must not be null; call clear() instead"));
+      event.storeValue(
+          transaction,
+          slot,
+          codec,
+          requireNonNull(value, "value must not be null; call clear() instead"));
     }
 
     @Override
@@ -37,15 +46,22 @@ final class WritableStates {
 
   static final class ListWriter<T> extends ReadableStates.ListReader<T> implements ListState<T> {
     private final KeyTransaction transaction;
+    private final CurrentEvent event;
 
-    ListWriter(KeyTransaction transaction, int slot, ListStateDescriptor<T> descriptor) {
+    ListWriter(
+        KeyTransaction transaction,
+        CurrentEvent event,
+        int slot,
+        ListStateDescriptor<T> descriptor) {
       super(transaction, slot, descriptor);
       this.transaction = transaction;
+      this.event = event;
     }
 
     @Override
     public void add(T element) {
-      transaction.addElement(slot, codec, requireNonNull(element, "element must not be null"));
+      event.storeValue(
+          transaction, slot, codec, requireNonNull(element, "element must not be null"));
     }
 
     @Override

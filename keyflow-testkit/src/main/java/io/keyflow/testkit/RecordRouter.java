@@ -90,7 +90,7 @@ final class RecordRouter {
     record.reserve(RecordLayout.HEADER_BYTES);
     int keyLength = record.writeUtf8(edge.keySelector().getKey(value));
     int payloadOffset = record.getPosition();
-    edge.codec().encode(value, record);
+    edge.payloadEncoder().accept(value, record);
     RecordLayout.writeHeader(
         record.getArray(),
         0,

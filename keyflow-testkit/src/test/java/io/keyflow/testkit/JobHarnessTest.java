@@ -15,6 +15,7 @@ import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.time.TimeDomain;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,12 @@ class JobHarnessTest {
   record OldProfile(String name, int age, double removedScore) {}
 
   record NewProfile(List<String> tags, long age, String name) {}
+
+  record MutableProfile(List<String> tags) {
+    MutableProfile {
+      tags = new ArrayList<>(tags);
+    }
+  }
 
   private static final ValueStateDescriptor<Long> COUNT =
       new ValueStateDescriptor<>("count", Codecs.LONG);
@@ -46,6 +53,29 @@ class JobHarnessTest {
       assertThat(harness.queryJson("count", "THE")).isEmpty();
       assertThatThrownBy(() -> harness.sendRecord("line", ""))
           .hasMessageContaining("[lines, words]");
+    }
+  }
+
+  @Test
+  void storesAnEventAsTheFunctionChangedIt() {
+    var latest = new ValueStateDescriptor<>("latest", Codecs.of(MutableProfile.class));
+    Job job =
+        builder ->
+            builder
+                .readJson("names", String.class)
+                .keyBy(name -> name, MutableProfile.class, _ -> new MutableProfile(List.of("a")))
+                .process(
+                    "profiles",
+                    (profile, context) -> {
+                      profile.tags().add("b");
+                      context.get(latest).set(profile);
+                    })
+                .withState(latest)
+                .withView("latest", latest);
+    try (var harness = new JobHarness(job)) {
+      harness.sendRecord("names", "\"n\"");
+
+      assertThat(harness.queryJson("latest", "n")).contains("{\"tags\":[\"a\",\"b\"]}");
     }
   }
 

@@ -32,4 +32,12 @@ public interface Codec<T> {
 
   /** Describes the binary form, so that stored state can be migrated when the type changes. */
   Schema getSchema();
+
+  /**
+   * Returns true if values can never change. An event that is stored in state as it arrived is then
+   * copied in its binary form instead of being encoded again.
+   */
+  default boolean hasImmutableValues() {
+    return false;
+  }
 }

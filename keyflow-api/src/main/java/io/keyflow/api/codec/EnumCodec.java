@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Stores a constant's ordinal and renders its name. */
-final class EnumCodec<T> implements Codec<T> {
+final class EnumCodec<T> implements ImmutableValueCodec<T> {
   private final List<T> constants;
   private final List<String> names;
   private final Map<String, T> constantsByName = new HashMap<>();

@@ -103,7 +103,7 @@ public final class JsonNumber {
     }
   }
 
-  private record NumberCodec() implements Codec<JsonNumber> {
+  private record NumberCodec() implements ImmutableValueCodec<JsonNumber> {
     @Override
     public void encode(JsonNumber value, ByteWriter output) {
       output.writeSignedVarLong(value.packedValue);

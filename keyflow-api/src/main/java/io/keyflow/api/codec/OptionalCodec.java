@@ -78,6 +78,11 @@ record OptionalCodec(
   }
 
   @Override
+  public boolean hasImmutableValues() {
+    return contentCodec.hasImmutableValues();
+  }
+
+  @Override
   public Schema getSchema() {
     return Schema.of(Schema.Kind.OPTIONAL, contentCodec.getSchema());
   }

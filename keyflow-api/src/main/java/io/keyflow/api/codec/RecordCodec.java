@@ -18,7 +18,8 @@ record RecordCodec<T>(
     MethodHandle decoder,
     MethodHandle jsonWriter,
     RecordJsonDecoder jsonDecoder,
-    Schema schema)
+    Schema schema,
+    boolean hasImmutableValues)
     implements Codec<T> {
   static <T> RecordCodec<T> create(Class<T> type, List<RecordField> fields) {
     try {
@@ -49,7 +50,12 @@ record RecordCodec<T>(
               fields.stream().map(RecordField::getName).toList(),
               fields.stream().map(field -> field.getCodec().getSchema()).toList());
       return new RecordCodec<>(
-          encoder, decoder, jsonWriter, new RecordJsonDecoder(type, fields, constructor), schema);
+          encoder,
+          decoder,
+          jsonWriter,
+          new RecordJsonDecoder(type, fields, constructor),
+          schema,
+          fields.stream().allMatch(field -> field.getCodec().hasImmutableValues()));
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("Cannot access the components of " + type.getName(), e);
     }

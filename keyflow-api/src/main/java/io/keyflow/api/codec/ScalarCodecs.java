@@ -4,7 +4,7 @@ package io.keyflow.api.codec;
 final class ScalarCodecs {
   private ScalarCodecs() {}
 
-  record BooleanCodec() implements Codec<Boolean> {
+  record BooleanCodec() implements ImmutableValueCodec<Boolean> {
     @Override
     public void encode(Boolean value, ByteWriter output) {
       output.writeBoolean(value);
@@ -31,7 +31,7 @@ final class ScalarCodecs {
     }
   }
 
-  record IntCodec() implements Codec<Integer> {
+  record IntCodec() implements ImmutableValueCodec<Integer> {
     @Override
     public void encode(Integer value, ByteWriter output) {
       output.writeSignedVarLong(value);
@@ -58,7 +58,7 @@ final class ScalarCodecs {
     }
   }
 
-  record LongCodec() implements Codec<Long> {
+  record LongCodec() implements ImmutableValueCodec<Long> {
     @Override
     public void encode(Long value, ByteWriter output) {
       output.writeSignedVarLong(value);
@@ -85,7 +85,7 @@ final class ScalarCodecs {
     }
   }
 
-  record DoubleCodec() implements Codec<Double> {
+  record DoubleCodec() implements ImmutableValueCodec<Double> {
     @Override
     public void encode(Double value, ByteWriter output) {
       output.writeDouble(value);
@@ -112,7 +112,7 @@ final class ScalarCodecs {
     }
   }
 
-  record StringCodec() implements Codec<String> {
+  record StringCodec() implements ImmutableValueCodec<String> {
     @Override
     public void encode(String value, ByteWriter output) {
       output.writeString(value);

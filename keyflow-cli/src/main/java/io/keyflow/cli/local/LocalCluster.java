@@ -170,7 +170,8 @@ public final class LocalCluster implements AutoCloseable {
       settings.putAll(customizer.getSettings(node));
       PrivateFiles.replaceFile(node.getConfigFile(), ConfigFile.formatSettings(settings));
     }
-    LocalNode startedNode = node.withPid(NodeProcesses.startProcess(node, customizer));
+    int workerCount = file.selectNodes(NodeRole.WORKER).size();
+    LocalNode startedNode = node.withPid(NodeProcesses.startProcess(node, workerCount, customizer));
     file = file.withNode(startedNode);
     file.writeTo(directory);
     return startedNode;

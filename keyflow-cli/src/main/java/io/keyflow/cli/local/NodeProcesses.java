@@ -16,16 +16,17 @@ import java.util.List;
 
 /** Starts and signals the JVMs of local nodes. */
 public final class NodeProcesses {
+  private static final int MAX_LARGE_WORKER_COUNT = 8;
   private static final Duration PROCESS_TIMEOUT = Duration.ofSeconds(60);
   private static final int LOG_TAIL_LINE_COUNT = 12;
 
   private NodeProcesses() {}
 
   /** Starts {@code node} from its configuration file and returns the process ID. */
-  static long startProcess(LocalNode node, NodeCustomizer customizer) {
+  static long startProcess(LocalNode node, int workerCount, NodeCustomizer customizer) {
     try {
       Process process =
-          new ProcessBuilder(buildCommand(node, customizer))
+          new ProcessBuilder(buildCommand(node, workerCount, customizer))
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()))
               .start();
@@ -44,7 +45,8 @@ public final class NodeProcesses {
     }
   }
 
-  private static List<String> buildCommand(LocalNode node, NodeCustomizer customizer) {
+  private static List<String> buildCommand(
+      LocalNode node, int workerCount, NodeCustomizer customizer) {
     Path home = Installation.getHome();
     var command = new ArrayList<>(customizer.getCommandPrefix(node));
     command.addAll(
@@ -53,6 +55,9 @@ public final class NodeProcesses {
             node.getMarkerOption(),
             "@" + home.resolve("conf/common.jvm"),
             "@" + home.resolve("conf/" + node.role() + ".jvm")));
+    if (node.role() == NodeRole.WORKER && workerCount > MAX_LARGE_WORKER_COUNT) {
+      command.add("@" + home.resolve("conf/small-worker.jvm"));
+    }
     command.addAll(customizer.getJvmOptions(node));
     if (node.role() == NodeRole.KAFKA) {
       command.addAll(

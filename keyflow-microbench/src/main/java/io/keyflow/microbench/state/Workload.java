@@ -8,6 +8,7 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
@@ -45,6 +46,11 @@ public enum Workload {
           .ints(8192, 250_000, 1_250_000)
           .mapToObj(value -> JsonNumber.parse(Double.toString(value / 1e4)))
           .toList();
+
+  @SuppressWarnings("unchecked")
+  private static final KeyedEdge<?, Scan> SCAN_EDGE =
+      (KeyedEdge<?, Scan>)
+          JobBuilder.buildGraph(new ParcelTrackingJob()).sources().getFirst().outputs().getFirst();
 
   private final int eventsPerFullItem;
 
@@ -85,7 +91,7 @@ public enum Workload {
             selectElement(COORDINATES, random),
             selectElement(COORDINATES, random),
             note);
-    Codecs.of(Scan.class).encode(scan, output);
+    SCAN_EDGE.payloadEncoder().accept(scan, output);
   }
 
   private static <T> T selectElement(List<T> elements, SplittableRandom random) {

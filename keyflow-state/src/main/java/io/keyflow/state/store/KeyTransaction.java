@@ -120,6 +120,14 @@ public final class KeyTransaction implements KeyState {
     hasStateWrites = true;
   }
 
+  /**
+   * Like {@link #addElement}, for a value that is already in the binary form of the state's codec.
+   */
+  public void addEncodedElement(int slot, byte[] array, int offset, int length) {
+    getCell(slot).addEncodedElement(array, offset, length);
+    hasStateWrites = true;
+  }
+
   public void clearElements(int slot) {
     getCell(slot).clearElements();
     hasStateWrites = true;

@@ -35,6 +35,11 @@ final class PendingCell {
     addedCount++;
   }
 
+  void addEncodedElement(byte[] array, int offset, int length) {
+    Elements.writeElement(added, array, offset, length);
+    addedCount++;
+  }
+
   int getResultCount(long entry) {
     return Math.min(getStoredCount(entry) + addedCount, cell.getMaxCount());
   }

@@ -30,6 +30,8 @@ final class StatisticsSampler {
   /** Returns the tasks' statistics. State sizes date from the previous call. */
   WorkerStatistics.Builder sampleTasks(long nowNanos) {
     keyedTasks.forEach(KeyedTask::refreshStatistics);
+    keyedTasks.forEach(task -> task.postProbe(nowNanos));
+    sourceTasks.forEach(task -> task.postProbe(nowNanos));
     long stallNanos =
         Stream.concat(sourceTasks.stream(), keyedTasks.stream())
             .mapToLong(task -> task.getStallNanos(nowNanos))

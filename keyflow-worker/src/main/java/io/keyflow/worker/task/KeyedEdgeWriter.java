@@ -29,7 +29,7 @@ record KeyedEdgeWriter<T>(
     writeKey(edge.keySelector().getKey(event), batch);
     int keyLength = batch.getPosition() - keyStart;
     checkSize("key", keyLength, RecordLayout.MAX_KEY_BYTES);
-    edge.codec().encode(event, batch);
+    edge.payloadEncoder().accept(event, batch);
     int payloadLength = batch.getPosition() - keyStart - keyLength;
     checkSize("event", payloadLength, MAX_PAYLOAD_BYTES);
     int keyGroup = KeyGroups.getKeyGroup(batch.getArray(), keyStart, keyLength);

@@ -19,6 +19,7 @@ public abstract class MailboxTask implements Tasklet {
   private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
   private @Nullable Handle handle;
   private volatile long busySinceNanos = NOT_BUSY;
+  private volatile long probePostedNanos = NOT_BUSY;
 
   public final void startThread(NodeEnvironment environment, String name) {
     handle = environment.startTasklet(name, this);
@@ -34,9 +35,19 @@ public abstract class MailboxTask implements Tasklet {
     requireNonNull(handle).wakeUp();
   }
 
-  /** Returns how long the job's code has been running without returning. */
+  /** Posts a command whose delay reveals a thread that hangs outside the job's code. */
+  public final void postProbe(long nowNanos) {
+    if (probePostedNanos == NOT_BUSY) {
+      probePostedNanos = nowNanos;
+      commands.add(() -> probePostedNanos = NOT_BUSY);
+      wakeUp();
+    }
+  }
+
+  /** Returns how long the job's code has not returned, or a probe has been overdue. */
   public long getStallNanos(long nowNanos) {
-    return Math.max(0, nowNanos - busySinceNanos);
+    long probeDelayNanos = Math.max(0, nowNanos - probePostedNanos) - getMaxBlockingNanos();
+    return Math.max(0, Math.max(nowNanos - busySinceNanos, probeDelayNanos));
   }
 
   @Override
@@ -52,6 +63,11 @@ public abstract class MailboxTask implements Tasklet {
 
   /** Does a bounded amount of work, and returns the result of {@link #runStep}. */
   abstract long processInput();
+
+  /** Returns how long a healthy step may block in a call to an unavailable system. */
+  long getMaxBlockingNanos() {
+    return 0;
+  }
 
   /** Makes a library call that is waiting for input return. Called on the posting thread. */
   void interruptWait() {}

@@ -26,6 +26,9 @@ public final class SourceTask<T> extends MailboxTask {
   private static final Logger LOG = LoggerFactory.getLogger(SourceTask.class);
   private static final long RETRY_DELAY_NANOS = 200_000_000;
 
+  /** A little more than the Kafka connector's request timeout. */
+  private static final long MAX_CONNECTOR_CALL_NANOS = 6_000_000_000L;
+
   /** What the tasks of one source share. */
   public record Definition<T>(
       SourceNode<T> node,
@@ -159,6 +162,11 @@ public final class SourceTask<T> extends MailboxTask {
       closeReader();
       return WAIT_FOR_WAKE_UP;
     }
+  }
+
+  @Override
+  long getMaxBlockingNanos() {
+    return MAX_CONNECTOR_CALL_NANOS;
   }
 
   @Override

@@ -151,6 +151,23 @@ class DataflowFlowControlTest {
   }
 
   @Test
+  void reportsAStallOnlyOnTheWorkerWhoseTaskThreadHangs() {
+    try (var cluster =
+        new TestCluster(2, 1)
+            .startJob(CountingJob::defineOneStage, 2, Map.of("shuffle.buffer-size", "4KiB"))) {
+      cluster.waitUntilCaughtUp();
+      cluster.workers.getFirst().environment.setKeyedTasksPaused(true);
+      appendEvents(cluster, 2000);
+      cluster.workers.forEach(worker -> worker.dataflow.sampleStatistics());
+      cluster.advanceMillis(20_000);
+
+      assertThat(cluster.workers)
+          .extracting(worker -> worker.dataflow.sampleStatistics().getTaskStallMillis())
+          .containsExactly(20_000L, 0L);
+    }
+  }
+
+  @Test
   void reportsAHotKeyWithItsShare() {
     try (var cluster = new TestCluster(1, 1).startJob(CountingJob::defineOneStage, 1, Map.of())) {
       String hotKey = TestCluster.KEYS.getFirst();
