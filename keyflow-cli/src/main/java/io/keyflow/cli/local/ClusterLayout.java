@@ -55,11 +55,15 @@ final class ClusterLayout {
       ClusterFile file, NodeRole role, int basePort, Path directory, NodeCustomizer customizer) {
     String name = role == NodeRole.KAFKA ? "kafka" : role + "-" + file.selectNodes(role).size();
     int port;
-    if (file.nodes().isEmpty()) {
-      port = basePort == 0 ? PortAllocator.findFreeBlock() : basePort;
+    if (file.nodes().isEmpty() && basePort == 0) {
+      port = PortAllocator.reserveFreeBlock();
+    } else if (file.nodes().isEmpty()) {
+      port = basePort;
+      // The start reports a port that is in use.
+      PortAllocator.tryReserveBlock(basePort);
     } else {
       port =
-          PortAllocator.findFreeBlock(
+          PortAllocator.reserveFreeBlock(
               file.nodes().getLast().getAddress().port() + PortAllocator.PORTS_PER_NODE);
     }
     return LocalNode.create(name, role, new NodeAddress(customizer.getHost(name), port), directory);

@@ -30,6 +30,7 @@ public record LocalClusterOptions(
         "--coordinators",
         coordinatorCount,
         "1 or 3");
+    checkSetting(basePort >= 0 && basePort <= 65_000, "--base-port", basePort, "from 0 to 65000");
     checkSetting(partitionCount > 0, "--partitions", partitionCount, "at least 1");
   }
 

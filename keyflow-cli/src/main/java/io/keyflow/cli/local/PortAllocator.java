@@ -2,33 +2,67 @@ package io.keyflow.cli.local;
 
 import io.keyflow.cli.CommandException;
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
-/** Finds consecutive free loopback ports below Linux's ephemeral range. */
+/**
+ * Reserves blocks of consecutive free loopback ports, by default below Linux's ephemeral range.
+ *
+ * <p>A node binds its TCP ports seconds after they are chosen, and releases them while it restarts.
+ * So this process reserves each by binding the UDP port of the same number until it exits. The
+ * kernel makes that reservation exclusive among all allocators on the machine. Thread-safe.
+ */
 public final class PortAllocator {
   static final int PORTS_PER_NODE = 4;
   private static final int MIN_PORT = 20_000;
   private static final int MAX_PORT = 31_000;
 
+  /** Keeps the sockets reachable, because the garbage collector would close them. */
+  private static final List<DatagramSocket> RESERVATIONS = new ArrayList<>();
+
   private PortAllocator() {}
 
-  /**
-   * Returns the first port of a free block at a random position, so that concurrent clusters rarely
-   * collide.
-   */
-  public static int findFreeBlock() {
-    return findFreeBlock(ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT));
+  /** Reserves a free block at a random position and returns its first port. */
+  public static int reserveFreeBlock() {
+    return reserveFreeBlock(ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT));
   }
 
-  static int findFreeBlock(int minPort) {
-    return IntStream.range(minPort, 65_536 - PORTS_PER_NODE)
-        .filter(port -> findUsedPort(port).isEmpty())
-        .findFirst()
-        .orElseThrow(() -> new CommandException("No free ports at or above " + minPort));
+  static int reserveFreeBlock(int minPort) {
+    for (int port = minPort; port < 65_536 - PORTS_PER_NODE; port++) {
+      if (tryReserveBlock(port)) {
+        return port;
+      }
+    }
+    throw new CommandException("No free ports at or above " + minPort);
+  }
+
+  /** Probes the TCP ports last, because a probe would make their owner's bind fail. */
+  static synchronized boolean tryReserveBlock(int firstPort) {
+    List<DatagramSocket> sockets =
+        IntStream.range(firstPort, firstPort + PORTS_PER_NODE)
+            .mapToObj(PortAllocator::tryBindUdpPort)
+            .flatMap(Optional::stream)
+            .toList();
+    if (sockets.size() == PORTS_PER_NODE && findUsedPort(firstPort).isEmpty()) {
+      return RESERVATIONS.addAll(sockets);
+    }
+    sockets.forEach(DatagramSocket::close);
+    return false;
+  }
+
+  private static Optional<DatagramSocket> tryBindUdpPort(int port) {
+    try {
+      return Optional.of(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   static boolean isBlockFree(LocalNode node) {

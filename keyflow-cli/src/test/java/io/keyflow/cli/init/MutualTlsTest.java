@@ -111,7 +111,7 @@ class MutualTlsTest {
   }
 
   private Connection connect(NodeSecurity server, NodeSecurity client) {
-    int port = PortAllocator.findFreeBlock();
+    int port = PortAllocator.reserveFreeBlock();
     createTransport(server).listen(port, _ -> new RecordingHandler(serverEvents));
     return createTransport(client)
         .connect(new Endpoint(HOST, port), new RecordingHandler(new LinkedBlockingQueue<>()));

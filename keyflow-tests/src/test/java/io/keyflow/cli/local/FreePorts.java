@@ -7,6 +7,6 @@ public final class FreePorts {
   private FreePorts() {}
 
   public static NodeAddress findNodeAddress() {
-    return new NodeAddress("127.0.0.1", PortAllocator.findFreeBlock());
+    return new NodeAddress("127.0.0.1", PortAllocator.reserveFreeBlock());
   }
 }
