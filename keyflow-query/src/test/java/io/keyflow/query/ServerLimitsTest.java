@@ -41,11 +41,11 @@ class ServerLimitsTest {
         var connection = new RawConnection(node.getAddress().getRespEndpoint())) {
       connection.sendBytes("HGET k large\n".repeat(2_000));
       await().atMost(TIMEOUT).until(() -> node.getCount("keyflow.queries", "outcome", "found") > 0);
-      for (int iteration = 0; iteration < 50; iteration++) {
+      for (int iteration = 0; iteration < 400; iteration++) {
         assertThat(sendPing(node)).isEqualTo("+PONG");
       }
 
-      assertThat(node.getCount("keyflow.queries", "outcome", "found")).isLessThan(1_000);
+      assertThat(node.getCount("keyflow.queries", "outcome", "found")).isLessThan(300);
       for (int index = 0; index < 2_000; index++) {
         assertThat(connection.readReply()).endsWith("x\"}");
       }

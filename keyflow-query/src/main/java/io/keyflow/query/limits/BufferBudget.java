@@ -74,17 +74,14 @@ public final class BufferBudget {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
       context.fireChannelReadComplete();
-      updateBufferedBytes();
-      if (totalBytes > maxBytes) {
-        closeLargestConnections();
-      }
+      enforceBudget();
     }
 
     @Override
     public void flush(ChannelHandlerContext context) {
       bytesReadSinceReply = 0;
       context.flush();
-      updateBufferedBytes();
+      enforceBudget();
     }
 
     @Override
@@ -103,6 +100,13 @@ public final class BufferBudget {
           released || !channel.isActive() ? 0 : bytesReadSinceReply + getUnsentBytes();
       totalBytes += currentBytes - bufferedBytes;
       bufferedBytes = currentBytes;
+    }
+
+    private void enforceBudget() {
+      updateBufferedBytes();
+      if (totalBytes > maxBytes) {
+        closeLargestConnections();
+      }
     }
 
     private long getUnsentBytes() {

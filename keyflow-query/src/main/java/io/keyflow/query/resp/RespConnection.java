@@ -10,13 +10,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
 /**
  * Splits a connection's input into requests and sends their replies in batches.
  *
  * <p>While the client does not read its replies, no request is parsed and the socket is not read. A
- * pipeline of any length therefore takes bounded memory and delays no other connection.
+ * pipeline of any length therefore takes bounded memory and delays others by one batch at a time.
  *
  * <p>Thread ownership: confined to the channel's event loop.
  */
@@ -29,6 +30,7 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Statu
   private final RespRequest request = new RespRequest();
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
   private boolean processing;
+  private boolean nextBatchScheduled;
   private boolean inputShutDown;
   private boolean closing;
 
@@ -88,22 +90,19 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Statu
 
   private void processRequests() {
     // A flush can change writability, which calls this method again.
-    if (processing) {
+    if (processing || nextBatchScheduled) {
       return;
     }
     processing = true;
     try {
-      boolean hasMoreInput = true;
-      while (hasMoreInput && !closing && channel.isWritable()) {
-        hasMoreInput = dispatchBatch();
-        flushReplies();
-      }
-      if (inputShutDown && !hasMoreInput && !closing) {
-        closeAfterReplies();
+      if (!closing && channel.isWritable()) {
+        processBatch();
       }
     } catch (RespProtocolException e) {
       writer.writeError("ERR", "Protocol error: " + e.getMessage());
       closeAfterReplies();
+    } catch (RuntimeException e) {
+      channel.pipeline().fireExceptionCaught(e);
     } finally {
       processing = false;
     }
@@ -113,8 +112,25 @@ final class RespConnection extends ChannelInboundHandlerAdapter implements Statu
       input.discardSomeReadBytes();
     }
     if (!inputShutDown) {
-      channel.config().setAutoRead(channel.isWritable());
+      channel.config().setAutoRead(channel.isWritable() && !nextBatchScheduled);
     }
+  }
+
+  private void processBatch() throws RespProtocolException {
+    boolean hasMoreInput = dispatchBatch();
+    flushReplies();
+    if (hasMoreInput) {
+      // Unlike execute, schedule lets the loop serve other connections' I/O first.
+      nextBatchScheduled = true;
+      var _ = channel.eventLoop().schedule(this::resumeProcessing, 0, TimeUnit.NANOSECONDS);
+    } else if (inputShutDown && !closing) {
+      closeAfterReplies();
+    }
+  }
+
+  private void resumeProcessing() {
+    nextBatchScheduled = false;
+    processRequests();
   }
 
   /** Dispatches requests until a flush is due. Returns false if no complete request remains. */

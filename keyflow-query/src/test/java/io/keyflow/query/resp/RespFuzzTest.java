@@ -59,6 +59,9 @@ class RespFuzzTest {
         .addConnection(channel, Duration.ofDays(1));
     for (int offset = 0; offset < input.length && channel.isOpen(); offset += packetSize) {
       channel.writeInbound(Unpooled.buffer().writeBytes(input, offset, packetSize));
+      while (channel.hasPendingTasks()) {
+        channel.runPendingTasks();
+      }
     }
     var replies = new StringBuilder();
     for (ByteBuf reply = channel.readOutbound(); reply != null; reply = channel.readOutbound()) {
