@@ -27,14 +27,21 @@ final class S3Clients {
   private static final String ACCESS_KEY_ID = "access-key-id";
   private static final String SECRET_ACCESS_KEY = "secret-access-key";
   private static final String SESSION_TOKEN = "session-token";
+  private static final String READ_TIMEOUT_SECONDS = "read-timeout-seconds";
   private static final List<String> OPTION_NAMES =
-      List.of(ENDPOINT, REGION, PATH_STYLE, ACCESS_KEY_ID, SECRET_ACCESS_KEY, SESSION_TOKEN);
+      List.of(
+          ENDPOINT,
+          REGION,
+          PATH_STYLE,
+          ACCESS_KEY_ID,
+          SECRET_ACCESS_KEY,
+          SESSION_TOKEN,
+          READ_TIMEOUT_SECONDS);
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(5);
 
   /** Also ends a request whose socket write blocks, which the read timeout does not. */
-  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
+  private static final int READ_TIMEOUTS_PER_ATTEMPT = 6;
 
   private static final int MAX_ATTEMPT_COUNT = 5;
   private static final int MAX_CONNECTION_COUNT = 128;
@@ -49,19 +56,20 @@ final class S3Clients {
             "Unknown key s3.%s, expected one of %s".formatted(name, OPTION_NAMES));
       }
     }
+    Duration readTimeout = parseReadTimeout(options);
     var backoff = BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2));
     S3ClientBuilder builder =
         S3Client.builder()
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .connectionTimeout(CONNECT_TIMEOUT)
-                    .socketTimeout(READ_TIMEOUT)
+                    .socketTimeout(readTimeout)
                     .expectContinueEnabled(false)
                     .maxConnections(MAX_CONNECTION_COUNT))
             .overrideConfiguration(
                 override ->
                     override
-                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
+                        .apiCallAttemptTimeout(readTimeout.multipliedBy(READ_TIMEOUTS_PER_ATTEMPT))
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(MAX_ATTEMPT_COUNT)
@@ -95,6 +103,15 @@ final class S3Clients {
       throw new IllegalArgumentException(
           "Cannot create the S3 client; check s3.region: " + e.getMessage(), e);
     }
+  }
+
+  private static Duration parseReadTimeout(Map<String, String> options) {
+    String value = options.getOrDefault(READ_TIMEOUT_SECONDS, "5");
+    if (!value.matches("[1-9][0-9]{0,3}")) {
+      throw new IllegalArgumentException(
+          "s3.read-timeout-seconds is '%s', expected 1 to 9999".formatted(value));
+    }
+    return Duration.ofSeconds(Integer.parseInt(value));
   }
 
   private static boolean isPathStyle(Map<String, String> options) {
