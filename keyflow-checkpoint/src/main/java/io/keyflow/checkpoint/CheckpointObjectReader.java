@@ -63,7 +63,8 @@ public final class CheckpointObjectReader {
     readBlocks(findStateBlocks(stage, keyGroups), consumer);
   }
 
-  List<BlockEntry> findStateBlocks(String stage, BitSet keyGroups) throws IOException {
+  /** Returns the index entries that {@link #readStateBlocks} reads. */
+  public List<BlockEntry> findStateBlocks(String stage, BitSet keyGroups) throws IOException {
     List<BlockEntry> selected = new ArrayList<>();
     var found = new BitSet();
     for (BlockEntry entry : readIndex()) {

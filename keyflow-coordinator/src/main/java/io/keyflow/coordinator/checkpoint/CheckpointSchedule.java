@@ -12,11 +12,15 @@ import java.util.concurrent.TimeUnit;
 final class CheckpointSchedule {
   private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(250);
 
+  /** Queries that waited during a recovery are answered before a checkpoint competes with them. */
+  private static final Duration DELAY_AFTER_REPLAY = Duration.ofMillis(750);
+
   private final LeaderContext context;
   private final Duration interval;
   private long lastTriggerNanos;
   private long attempt;
   private long attemptStartNanos;
+  private long lastReplayNanos;
   private long retryNanos;
   private int failureCount;
 
@@ -51,9 +55,13 @@ final class CheckpointSchedule {
       attemptStartNanos = context.getNowNanos();
     }
     ControlLoop loop = context.getLoop();
+    boolean isServing = MetadataQueries.isServing(context.getMetadata());
+    if (!isServing) {
+      lastReplayNanos = context.getNowNanos();
+    }
     // Barriers slow a replay down, so only a catch-up that outlasts the interval is checkpointed.
     boolean isReplayOver =
-        MetadataQueries.isServing(context.getMetadata())
+        (isServing && loop.hasElapsed(lastReplayNanos, DELAY_AFTER_REPLAY))
             || loop.hasElapsed(attemptStartNanos, interval);
     return loop.hasReached(retryNanos)
         && (isRequested

@@ -48,6 +48,10 @@ public record RecoveryConfig(
             description =
                 "Surviving workers undo their changes in memory instead of reading the checkpoint.")
         boolean inMemoryRollback,
+    // Saves about 1 s when the replay is CPU-bound. Off because survivors then reach the state of a
+    // rollback and replay without performing the rollback. Turn it on for few, large workers if
+    // that is
+    // acceptable. See journal/recovery-time.md.
     @Setting(
             defaultValue = "false",
             description =

@@ -94,15 +94,19 @@ public final class Allocator {
     return peak;
   }
 
+  static void touchPage(long address) {
+    for (int offset = 0; offset < PAGE_BYTES; offset += SMALL_PAGE_BYTES) {
+      Memory.putInt(address + offset, 0);
+    }
+  }
+
   /** Adds one page to the resident reserve. */
   void prefaultPage() {
     long address;
     synchronized (this) {
       address = pages.allocateNonResidentPage();
     }
-    for (int offset = 0; offset < PAGE_BYTES; offset += SMALL_PAGE_BYTES) {
-      Memory.putInt(address + offset, 0);
-    }
+    touchPage(address);
     synchronized (this) {
       pages.freePages(address, 1, true);
     }

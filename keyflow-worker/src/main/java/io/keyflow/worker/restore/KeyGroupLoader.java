@@ -8,10 +8,13 @@ import io.keyflow.protocol.control.CheckpointReference;
 import io.keyflow.protocol.runtime.NodeEnvironment;
 import io.keyflow.protocol.runtime.Scheduler;
 import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.state.memory.ResidentReserve;
 import io.keyflow.worker.dataflow.Dataflow;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -156,6 +159,9 @@ public final class KeyGroupLoader {
     boolean isPrefetchComplete = isPrefetchComplete();
     if (isPrefetchComplete && !wasPrefetchComplete) {
       statusListener.run();
+      if (!prefetched.isEmpty()) {
+        environment.getBlockingExecutor().execute(ResidentReserve.INSTANCE::prefaultForReplay);
+      }
     }
     wasPrefetchComplete = isPrefetchComplete;
     if (isPrefetchComplete && isLoaded(expected) && !hasRequiredKeyGroups()) {
@@ -233,14 +239,12 @@ public final class KeyGroupLoader {
       var batch =
           new LoadBatch(
               source, stageNames.get(stageIndex), keyGroups, stage.takeKeyGroups(keyGroups));
-      environment.callBlocking(
-          () -> batch.loadKeyGroups(createKeyGroupFactory(source, stageIndex)),
-          scheduler,
-          results -> finishBatch(stage, keyGroups, results),
-          failure -> {
-            scheduleRetry(source.getManifest().getCheckpointId(), failure);
-            finishBatch(stage, keyGroups, List.of());
-          });
+      CompletableFuture<List<LoadedKeyGroup>> result =
+          batch.loadKeyGroups(
+              environment.getBlockingExecutor(), () -> createKeyGroupFactory(source, stageIndex));
+      var _ =
+          result.whenComplete(
+              (_, _) -> scheduler.execute(() -> finishBatch(source, stage, keyGroups, result)));
     }
   }
 
@@ -259,15 +263,31 @@ public final class KeyGroupLoader {
     return keyGroup -> dataflow.createDetachedKeyGroup(stageIndex, keyGroup);
   }
 
-  private void finishBatch(StageLoad stage, BitSet keyGroups, List<LoadedKeyGroup> results) {
+  private void finishBatch(
+      CheckpointReader source,
+      StageLoad stage,
+      BitSet keyGroups,
+      CompletableFuture<List<LoadedKeyGroup>> result) {
+    List<LoadedKeyGroup> results = List.of();
+    if (!result.isCompletedExceptionally()) {
+      results = result.resultNow();
+    } else if (result.exceptionNow() instanceof Error fatalError) {
+      throw fatalError;
+    } else {
+      scheduleRetry(source.getManifest().getCheckpointId(), result.exceptionNow());
+    }
     runningBatchCount--;
     stage.finishBatch(keyGroups, results, checkpoint.getCheckpointId());
     advanceLoading();
   }
 
-  private void scheduleRetry(long checkpointId, Exception failure) {
+  private void scheduleRetry(long checkpointId, Throwable failure) {
     boolean isFirstError = error.isEmpty();
-    error = "Cannot read checkpoint %d: %s".formatted(checkpointId, failure);
+    error =
+        "Cannot read checkpoint %d: %s"
+            .formatted(
+                checkpointId,
+                failure instanceof UncheckedIOException ? failure.getCause() : failure);
     if (isFirstError) {
       LOG.warn("{}. Retrying until the read succeeds", error);
       statusListener.run();

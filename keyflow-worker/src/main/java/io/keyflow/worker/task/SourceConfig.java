@@ -11,7 +11,7 @@ public record SourceConfig(
     @Setting(defaultValue = "1MiB", description = "A larger source record is rejected.")
         ByteSize maxRecordSize,
     @Setting(
-            defaultValue = "500ms",
+            defaultValue = "700ms",
             description =
                 "After a rollback, queries are refused until every partition is less than this far behind its end.")
         Duration catchUpLag,

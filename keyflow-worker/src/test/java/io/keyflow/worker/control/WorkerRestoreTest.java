@@ -46,6 +46,20 @@ class WorkerRestoreTest {
   }
 
   @Test
+  void appliesAStreamedBlockBeforeALaterOneThatWasReadAhead() throws IOException {
+    byte[] content = new byte[8 << 20];
+    try (var writer = new CheckpointObjectWriter(worker.store, "large", 1)) {
+      writer.writeStateBlock("stage", 1, true, BlockContent.wrapArray(content), content.length);
+      writeManifest(2, writer.commitObject(), writeObject("+delta", false, 1));
+    }
+
+    restoreKeyGroups(1, 2, 1);
+
+    assertThat(worker.store.takeReadNames()).endsWith("+delta", "large");
+    assertThat(worker.dataflow.adoptedStates.get(1)).hasSize(content.length + 6).endsWith("+delta");
+  }
+
+  @Test
   void readsNothingAfterAnInMemoryRollback() {
     worker.store.setAvailable(false);
 

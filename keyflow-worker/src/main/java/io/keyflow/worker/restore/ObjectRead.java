@@ -1,0 +1,56 @@
+package io.keyflow.worker.restore;
+
+import io.keyflow.checkpoint.BlockConsumer;
+import io.keyflow.checkpoint.BlockEntry;
+import io.keyflow.checkpoint.CheckpointObjectReader;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+
+/** The blocks that a {@link LoadBatch} needs from one object. Used by one thread at a time. */
+final class ObjectRead {
+  private final CheckpointObjectReader reader;
+  private final String stage;
+  private final BitSet keyGroups;
+  private final List<byte[]> bufferedBlocks = new ArrayList<>();
+  private List<BlockEntry> entries = List.of();
+  private long checkpointId;
+
+  ObjectRead(CheckpointObjectReader reader, String stage, BitSet keyGroups) {
+    this.reader = reader;
+    this.stage = stage;
+    this.keyGroups = keyGroups;
+  }
+
+  /** Reads the index, and the blocks too if they fit in {@code maxBytes}. */
+  void readAhead(long maxBytes) {
+    try {
+      entries = reader.findStateBlocks(stage, keyGroups);
+      if (entries.stream().mapToLong(BlockEntry::rawSizeBytes).sum() <= maxBytes) {
+        reader.readBlocks(
+            entries,
+            (blockCheckpointId, entry, content) -> {
+              checkpointId = blockCheckpointId;
+              bufferedBlocks.add(Arrays.copyOf(content, entry.rawSizeBytes()));
+            });
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Passes every block to {@code consumer}. Requires {@link #readAhead}. */
+  void deliverBlocks(BlockConsumer consumer) {
+    try {
+      for (int index = 0; index < bufferedBlocks.size(); index++) {
+        consumer.acceptBlock(checkpointId, entries.get(index), bufferedBlocks.get(index));
+      }
+      reader.readBlocks(entries.subList(bufferedBlocks.size(), entries.size()), consumer);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
