@@ -17,6 +17,9 @@ export function sendRequest(url) {
 export async function fetchJson(url) {
   const response = await sendRequest(url);
   document.getElementById("sign-in").hidden = response.status !== 401;
+  if (response.status === 401) {
+    throw new Error(sessionStorage.getItem(TOKEN_ITEM) ? "The cluster refused the token." : "Enter a read or admin token.");
+  }
   if (response.type === "opaqueredirect") {
     // The admin API refuses other origins, so the page itself moves to the leader.
     const leader = await fetchJson("/v1/leader");

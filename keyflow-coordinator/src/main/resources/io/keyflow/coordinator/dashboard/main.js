@@ -46,7 +46,7 @@ async function pollCluster() {
     panels.renderCheckpoints((await fetchJson("/v1/checkpoints")).checkpoints);
     if (!job) {
       job = await fetchJson("/v1/job");
-      await startLookup(job.views);
+      startLookup(job.views);
     }
     panels.renderRejectedRecords((await fetchJson("/v1/rejected")).records);
   } catch (error) {

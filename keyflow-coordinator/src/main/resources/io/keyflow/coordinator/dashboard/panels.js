@@ -9,8 +9,12 @@ export function createStateLabel(state) {
   return createElement("span", { className: HEALTHY_STATES.has(state) ? "healthy" : "warning" }, state);
 }
 
+const createWrappedText = (text) => createElement("div", { className: "wrapped" }, text ?? "");
+
 /** `columns` maps each heading to a function from an item to the cell's text or element. */
 function renderTable(id, items, columns) {
+  // Replacing the table would clear the text that the user is selecting.
+  if (!getSelection().isCollapsed && document.getElementById(id).contains(getSelection().anchorNode)) return;
   const createCell = (content) => createElement("td", typeof content === "string" ? { title: content } : {}, content);
   const createRow = (item) => createElement("tr", {}, ...Object.values(columns).map((select) => createCell(select(item) ?? "")));
   const headings = createElement("tr", {}, ...Object.keys(columns).map((heading) => createElement("th", {}, heading)));
@@ -47,7 +51,7 @@ export function renderHotKeys(workers) {
     )
     .sort((a, b) => b.rate - a.rate);
   renderTable("hot-keys", hotKeys, {
-    Key: (hotKey) => hotKey.key,
+    Key: (hotKey) => createElement("a", { href: `#${new URLSearchParams({ key: hotKey.key })}` }, hotKey.key),
     Stage: (hotKey) => hotKey.stage,
     Worker: (hotKey) => hotKey.worker,
     "Records/s": (hotKey) => formatCount(hotKey.rate),
@@ -65,8 +69,8 @@ export function renderRecoveries(recoveries) {
   renderTable("recoveries", recoveries.toReversed(), {
     Attempt: (recovery) => recovery.attempt,
     Start: (recovery) => formatTime(recovery.origin_time_ms),
+    Cause: (recovery) => createWrappedText(recovery.cause),
     ...Object.fromEntries(RECOVERY_PHASES.map((phase) => [phase, (recovery) => createPhaseCell(recovery, phase)])),
-    Cause: (recovery) => recovery.cause,
   });
 }
 
@@ -80,14 +84,14 @@ export function renderCheckpoints(checkpoints) {
     "Slowest worker": (checkpoint) => checkpoint.slowest_worker?.name,
     Alignment: (checkpoint) => formatMillis(checkpoint.slowest_worker?.alignment_ms),
     Upload: (checkpoint) => formatMillis(checkpoint.slowest_worker?.upload_ms),
-    Failure: (checkpoint) => checkpoint.failure,
+    Failure: (checkpoint) => createWrappedText(checkpoint.failure),
   });
 }
 
 export function renderRejectedRecords(records) {
   renderTable("rejected", records, {
-    Partition: (record) => record.split,
+    Partition: (record) => record.partition,
     Offset: (record) => record.offset,
-    Cause: (record) => record.cause,
+    Cause: (record) => createWrappedText(record.cause),
   });
 }

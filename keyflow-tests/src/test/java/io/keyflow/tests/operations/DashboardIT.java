@@ -1,0 +1,51 @@
+package io.keyflow.tests.operations;
+
+import static io.keyflow.tests.process.KeyflowProgram.runKeyflow;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.cli.local.LocalCluster;
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.tests.process.KeyflowProgram;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs {@code dashboard.test.js} against a secured cluster. */
+@Tag("external")
+class DashboardIT {
+  private static final String MARKUP_KEY = "\"><img src=x onerror=alert(1)> a/b?c#d+%41&e";
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path directory;
+
+  @Test
+  void dashboardWorksInChromium() throws Exception {
+    Path scans =
+        Files.write(
+            directory.resolve("scans.jsonl"),
+            List.of(formatScan("1Z001"), formatScan(MARKUP_KEY), MARKUP_KEY));
+    runKeyflow("local", "start", "--dir", directory, "--workers=2", "--secure").assertSuccess();
+    try (LocalCluster cluster = LocalCluster.open(directory)) {
+      runKeyflow("produce", "--dir", directory, scans).assertSuccess();
+      var builder =
+          new ProcessBuilder("node", "--test-reporter=tap", "src/test/node/dashboard.test.js");
+      String coordinatorUrls =
+          cluster.getNodes(NodeRole.COORDINATOR).stream()
+              .map(node -> "https://" + node.httpAddress() + "/")
+              .collect(joining(","));
+      Map<String, String> environment = builder.environment();
+      environment.put("COORDINATOR_URLS", coordinatorUrls);
+      environment.put("TOKEN_FILE", directory.resolve("security/read.token").toString());
+      environment.put("MARKUP_KEY", MARKUP_KEY);
+
+      assertThat(KeyflowProgram.runProcess(builder.redirectErrorStream(true)).assertSuccess())
+          .contains("ok 1", "# fail 0");
+    }
+  }
+}
