@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code dashboard.test.js} against a secured cluster. */
 @Tag("external")
@@ -47,5 +48,12 @@ class DashboardIT {
       assertThat(KeyflowProgram.runProcess(builder.redirectErrorStream(true)).assertSuccess())
           .contains("ok 1", "# fail 0");
     }
+  }
+
+  private static String formatScan(String parcelId) {
+    return """
+        {"parcel_id":%s,"scan_id":1,"event_time":1,"facility":"YYC","status":"ARRIVED","lat":51.10,"lon":2}
+        """
+        .formatted(JsonMapper.shared().writeValueAsString(parcelId));
   }
 }
