@@ -17,9 +17,9 @@ public enum SocketApi {
   NIO,
   EPOLL,
   /**
-   * Raises the peak rate of unpipelined queries per core by 5 to 28%. It is not the default because
-   * container runtimes and hardened kernels often disable it. Select it if the query threads are
-   * saturated. See journal/query-server.md.
+   * Raises the peak rate of unpipelined queries per core by up to 28%. It is not the default
+   * because container runtimes and hardened kernels often disable it. Select it if the query
+   * threads are saturated. See journal/query-server.md.
    */
   IO_URING;
 
