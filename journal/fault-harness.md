@@ -44,7 +44,8 @@ Reading the logs of the 200 faults for each fault's effect showed that two had n
 
 - `hang-task` lasted up to 5 s and never caused an eviction, which looked like bad luck. Held until the
   cluster reacts, it failed at once: no record was applied for 180 s, two checkpoints in a row timed out, and
-  the status stayed RUNNING. A task counted as hung only while it ran the job's code.
+  the status stayed RUNNING. A task counted as hung only while it ran the job's code. Workers now also
+  post a probe to each task thread.
 - Losing one coordinator's disk while the other two are current does not need the start-up gate.
   `stale-majority` now builds the case that does. Its first version emptied the disk, and passed 5 faults
   even without the gate, because Ratis itself ignores votes from an empty log. It needs an old disk.
@@ -52,6 +53,11 @@ Reading the logs of the 200 faults for each fault's effect showed that two had n
 `bench --fault slow-worker` at the `smoke` load did not recover in 120 s. A throttled worker that is mostly
 idle has a normal cost per record, so it was not a straggler, although its queries were late. The leader
 now also drains a worker whose heartbeat timer keeps firing late.
+
+After the fix (commit `35b5f68`), the schedule that had failed passed its 12 faults
+(`--seed 4 --fault-count 12 --faults stale-majority,hang-task,clock-jump`). The load average reached 150 on
+16 vCPUs, and one step took 98 s and 8 Raft terms to become healthy. CPU starvation is the likely cause; that
+was not confirmed.
 
 One failure was the harness's own. It restarted a killed worker before the old process had released its
 ports, because the check for free ports cannot see into another network namespace.
