@@ -29,7 +29,7 @@ public final class KafkaBroker implements AutoCloseable {
   /** Starts the broker, also after {@link #close}, and waits until it answers. */
   public void startBroker() {
     LocalKafka.prepareBroker(node, properties);
-    node = node.withPid(NodeProcesses.startProcess(node, new NodeCustomizer() {}));
+    node = node.withPid(NodeProcesses.startProcess(node, 0, new NodeCustomizer() {}));
     LocalKafka.createTopics(node, List.of(), 1);
   }
 
