@@ -50,6 +50,8 @@
     <format>check</format>
     <format.skip>false</format.skip>
     <archive.skip>false</archive.skip>
+    <!-- Lets -Dtest select a test in one module of the reactor. -->
+    <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
     <test.excludedTags>external</test.excludedTags>
     <!-- One cluster of processes per 8 cores, and at least one. -->
     <test.processForkCount>0.125C</test.processForkCount>

@@ -26,7 +26,52 @@
       </includes>
     </fileSet>
   </fileSets>
+  <!-- maven/ is a repository with what job and client authors compile and test against. -->
+  <files>
+    <file>
+      <source>../pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-parent/${project.version}/keyflow-parent-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../keyflow-api/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-api/${project.version}/keyflow-api-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../keyflow-routing/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-routing/${project.version}/keyflow-routing-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../keyflow-client/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-client/${project.version}/keyflow-client-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../keyflow-state/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-state/${project.version}/keyflow-state-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../keyflow-operators/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-operators/${project.version}/keyflow-operators-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../keyflow-testkit/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-testkit/${project.version}/keyflow-testkit-${project.version}.pom</destName>
+    </file>
+  </files>
   <dependencySets>
+    <dependencySet>
+      <outputDirectory>maven/io/keyflow</outputDirectory>
+      <outputFileNameMapping>${artifact.artifactId}/${artifact.version}/${artifact.artifactId}-${artifact.version}.jar</outputFileNameMapping>
+      <useProjectArtifact>false</useProjectArtifact>
+      <scope>compile</scope>
+      <includes>
+        <include>io.keyflow:keyflow-api</include>
+        <include>io.keyflow:keyflow-routing</include>
+        <include>io.keyflow:keyflow-client</include>
+        <include>io.keyflow:keyflow-state</include>
+        <include>io.keyflow:keyflow-operators</include>
+        <include>io.keyflow:keyflow-testkit</include>
+      </includes>
+    </dependencySet>
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>

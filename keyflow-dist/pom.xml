@@ -20,6 +20,11 @@
       <groupId>io.keyflow</groupId>
       <artifactId>keyflow-examples</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-testkit</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <!-- Orders the build. The exclusion keeps the broker off the nodes' class path. -->
     <dependency>
       <groupId>io.keyflow</groupId>

@@ -31,7 +31,9 @@ public record KeyflowConfig(
             description =
                 "Kafka client properties, such as `kafka.bootstrap.servers` and `kafka.sasl.jaas.config`.")
         Map<String, String> kafka,
-    @Setting(description = "Options of an `s3://` store; see [connectors](connectors.md).")
+    @Setting(
+            description =
+                "Options of an `s3://` store; see [operations](operations.md#checkpoint-stores).")
         Map<String, String> s3,
     CheckpointConfig checkpoint,
     LeaseConfig lease,
