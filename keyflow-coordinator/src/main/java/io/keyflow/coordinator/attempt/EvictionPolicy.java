@@ -3,6 +3,7 @@ package io.keyflow.coordinator.attempt;
 import io.keyflow.coordinator.leader.ControlLoop;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.config.LeaseConfig;
 import io.keyflow.protocol.config.RecoveryConfig;
 import java.time.Duration;
@@ -17,6 +18,7 @@ final class EvictionPolicy {
   private final Membership membership;
   private final Duration evictionTimeout;
   private long lastMajoritySilenceNanos = Long.MIN_VALUE;
+  private long jobStartAttempt;
 
   EvictionPolicy(LeaderContext context, Membership membership) {
     this.context = context;
@@ -72,6 +74,24 @@ final class EvictionPolicy {
                 suspect.getTerminationEvidence().isPresent()
                     || loop.hasElapsed(
                         Math.max(suspect.getLastHeartbeatNanos(), lastMajoritySilenceNanos),
-                        evictionTimeout));
+                        getEvictionTimeout()));
+  }
+
+  /** Records that the next attempt starts the job on workers none of which is running it. */
+  void expectJobStart() {
+    jobStartAttempt = context.getAttemptNumber() + 1;
+  }
+
+  /**
+   * Cold JVMs that start together stall each other, and evicting some of them only adds to the
+   * others' load.
+   */
+  private Duration getEvictionTimeout() {
+    boolean isJobStarting =
+        context.getAttemptNumber() == jobStartAttempt
+            && !MetadataQueries.isServing(context.getMetadata());
+    return isJobStarting
+        ? context.getConfig().recovery().majorityEvictionTimeout()
+        : evictionTimeout;
   }
 }

@@ -60,7 +60,7 @@ final class FailureRecovery {
     }
     return Optional.of(
         membership.getMembers().isEmpty()
-            ? starter.decideStart(new AttemptCause("job start", context.getNowNanos()))
+            ? decideJobStart(new AttemptCause("job start", context.getNowNanos()))
             : decideNextAttempt(failure, symptom, prefetch));
   }
 
@@ -82,7 +82,7 @@ final class FailureRecovery {
     List<WorkerSession> workers = new ArrayList<>(membership.getMembers());
     workers.removeAll(membership.getSuspects());
     if (workers.isEmpty()) {
-      return starter.decideStart(describeEviction());
+      return decideJobStart(describeEviction());
     }
     symptom.ifPresent(unhealthy -> workers.remove(unhealthy.worker()));
     JobDescriptor job = context.getMetadata().getJob();
@@ -124,6 +124,11 @@ final class FailureRecovery {
       }
     }
     return new Decision.Prepare(target.get(), failure.map(FailureRecovery::describeBackoff));
+  }
+
+  private Decision decideJobStart(AttemptCause cause) {
+    evictionPolicy.expectJobStart();
+    return starter.decideStart(cause);
   }
 
   private AttemptCause describeEviction() {

@@ -17,7 +17,8 @@ public record RecoveryConfig(
         Duration evictionTimeout,
     @Setting(
             defaultValue = "10s",
-            description = "Replaces `recovery.eviction-timeout` while most workers are silent.")
+            description =
+                "Replaces `recovery.eviction-timeout` while most workers are silent, and until a starting job serves.")
         Duration majorityEvictionTimeout,
     @Setting(
             defaultValue = "0",

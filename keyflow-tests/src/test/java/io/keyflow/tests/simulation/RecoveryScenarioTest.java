@@ -109,6 +109,21 @@ class RecoveryScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void waitsForWorkerThatStallsWhileJobStarts() {
+    createCluster(new ClusterSpec(3, 1, 4, JobShape.ALL_FEATURES, Map.of()));
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("attempt_started")) {
+            getWorker(0).getProcess().pauseFor(Duration.ofSeconds(5));
+          }
+        });
+
+    driver.waitUntilServing(1);
+
+    assertThat(getAttempt()).isEqualTo(1);
+  }
+
+  @Test
   void skipsLeaseWaitOnProofOfDeath() {
     startCluster(3, 3, Map.of());
 

@@ -2,6 +2,7 @@ package io.keyflow.tests.simulation.check;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
@@ -9,6 +10,7 @@ import io.keyflow.tests.simulation.runtime.EventQueue;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -68,6 +70,7 @@ public final class CheckpointChecker {
     if (MetadataQueries.getLatestCheckpointId(next) != previousId
         || next.getCheckpointsCount() > committed.getCheckpointsCount()) {
       checkCompletion(MetadataQueries.getLatestCheckpoint(next), previousId);
+      checkWatermarks(next.getInput().getWatermarksList());
     }
     if (next.getAttempt().getNumber() != committed.getAttempt().getNumber()) {
       long restoredId = next.getAttempt().getRestoreCheckpoint().getCheckpointId();
@@ -87,6 +90,19 @@ public final class CheckpointChecker {
           () ->
               "K4: %s was deleted, but retained checkpoint %d needs it"
                   .formatted(name, retained.getCheckpointId()));
+    }
+  }
+
+  private void checkWatermarks(List<StageWatermark> watermarks) {
+    for (StageWatermark previous : committed.getInput().getWatermarksList()) {
+      events.checkInvariant(
+          watermarks.stream()
+              .anyMatch(
+                  next ->
+                      next.getStage().equals(previous.getStage())
+                          && next.getEventTimeMillis() >= previous.getEventTimeMillis()
+                          && next.getSourceTimeMillis() >= previous.getSourceTimeMillis()),
+          () -> "K6: the watermarks %s followed %s".formatted(watermarks, previous));
     }
   }
 

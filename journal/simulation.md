@@ -1,0 +1,89 @@
+# Simulation and mutation evidence
+
+[docs/simulation.md](../docs/simulation.md) describes the model.
+
+## Design
+
+Tasks run to completion on one thread, which cannot express a pause between a query's read and its lease check, or a
+task that hangs inside an event. Real threads that run one at a time could, at the cost of a context switch per event.
+Instead, a hook in the job or the store calls the event loop recursively: the cluster continues while that stack frame
+waits. Nested hangs end in reverse order, which only lengthens the outer one.
+
+Consensus is a model of Raft's guarantees, because Ratis owns its threads and clock. Runs assign a prefix of the 16,384
+key groups. A small run has about 40,000 events and costs 0.15 CPU-seconds on a loaded machine. The profile is flat; the
+largest part, 16%, reads every completed checkpoint back.
+
+## Runs
+
+| Commit | Seeds | Workers | Result |
+|---|---|---|---|
+| `0a52073` | 0 to 100,001 | 1 to 7 | All pass: 763,383 faults, 390,259 attempts, 2.05M checkpoints read back, 48.9M answers checked |
+| `0a52073` | 200,000 to 200,143 | 200 | All 144 pass |
+| `0a52073` | 300,000 to 300,015 | 1,000 | 10 pass; 6 had not finished when their 4 minutes of machine time ended |
+| After `44eefac` | Those 6, with more time | 1,000 | All pass, with 5M to 18M events each |
+
+The simulation has found no safety violation in production code. It found one defect of progress, a storm of attempts
+after a full restart ([coordinator.md](coordinator.md)). Its first six failures were errors in its own checks: it
+rejected a legitimate refusal of a shuffle handshake, and it ordered two overlapping reads by their end times.
+
+## Mutations
+
+Each change was compiled over the production classes and run against the scenario tests, then against seeds from 0 until
+one failed. None is in the repository. Seed numbers hold for the fault mix of that time.
+
+| Invariant | Mutation | First failing seed | Check that failed | Failing scenario tests |
+|---|---|---|---|---|
+| C1 | A new attempt resets the ID counter | 3 | C1 | 0 |
+| C1 | Trigger any pending ID, without allocating one | 0 | P2 | 2 |
+| C1 | A deposed leader acts on its successor's entries | 2 | P2 | 0 |
+| C2 | Complete with one acknowledgement missing | 0 | C2 | 22 |
+| C2 | Accept a completion that is not pending * | 131 | C5 | 1 |
+| C3 | Restore the second latest checkpoint | 0 | C3 | 18 |
+| C4 | Checkpoint 0 skips each first record | 0 | P1 | 33 |
+| C5 | Time out a checkpoint whose completion is in flight * | 148 | C5 | 1 |
+| C7 | Ignore data in the store | not run | | 1 |
+| L1 | Grant without a log write * | 25 | L3 | 1 |
+| L1 | Count the lease from the grant's arrival | 258 | P4 | 0 |
+| L2 | Report the new attempt before releasing the lease | 3 | L3 | 7 |
+| L3 | Activate without waiting | 1 | L3 | 6 |
+| L3 | A new leader assumes no leases | 56 | L3 | 1 |
+| L3 | A new leader forgets evicted workers * | 70 | L3 | 1 |
+| L3 | A closed socket ends the lease | 201 | L3 | 1 |
+| L4 | No lease check | 3 | P4 | 7 |
+| L4 | Check the lease before the read | 27 | P4 | 0 |
+| L5 | No drift margin | 48 | L3 | 0 |
+| L6 | Evict a silent majority | not run | | 1 |
+| L6 | Ignore declared memory | not run | | 1 |
+| B1 | Continue a channel on a new connection | 147 | P1 | 0 |
+| B2 | No alignment | 0 | P1 | 10 |
+| B3 | Sources ignore credit | none of 400 | | 1 |
+| K2 | Survivors do not roll back | 0 | P1 | 12 |
+| K2 | Treat a snapshot as completed | 4 | P3 | 2 |
+| K3 | Drop an aborted checkpoint's delta | 0 | Corrupt block | 2 |
+| K3 | Omit deletions from deltas | 0 | Corrupt block | 17 |
+| K4 | Ignore manifests' references | 0 | K4 | 19 |
+| K4 | Delete objects of a checkpoint in progress | 11 | C2 | 1 |
+| K5 | Continue after a failed read | 11 | R2 | 0 |
+| K6 | Do not restore watermarks | 159 | K6 | 0 |
+| R1 | Adopt a prefetch of an older checkpoint | 0 | P1 | 4 |
+| R1 | The same, only if it was still loading | 233 | Corrupt block | 0 |
+| R2 | Serve without catching up | 6 | R2 | 2 |
+| Q1 | A wrong owner says "not found" | 0 | Q1 | 24 |
+| Q2 | The client accepts a lower attempt * | 31 | Q2 | 0 |
+| Output | Drop an aborted checkpoint's output | 0 | P3 | 2 |
+| Output | Publish only the latest checkpoint | 0 | Oracle | 0 |
+
+\* These five survived the first 300 seeds and all scenario tests. The model was too kind: an isolated leader always
+stepped down after 500 ms, appends were never held for long, replies to the client were never delayed alone, and a
+change of ownership seldom met a change of leader. Those faults and `LeaderFaultScenarioTest` were added before the long
+runs.
+
+Two mutations survive 1,000 seeds, because a second mechanism covers each. Unit tests catch them:
+
+| Mutation | Why the simulation passes | Test |
+|---|---|---|
+| Workers accept commands of a lower term | A deposed leader sends only committed facts, each fenced by its attempt or ID | `WorkerMembershipTest` |
+| An abort does not resume blocked inputs | The next barrier resumes them | `DataflowCheckpointTest` |
+
+C6 and K1 were not mutated: the simulation runs neither the start-up gate nor concurrent memory access. The K6 check was
+added after the 100,000 seeds.
