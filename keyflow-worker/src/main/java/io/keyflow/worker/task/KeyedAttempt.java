@@ -32,6 +32,8 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
    */
   private static final double STEP_NANOS = 5e6;
 
+  private static final int MAX_STEP_BYTES = 128 << 10;
+
   /** The wall clock can jump, so a wait for a processing-time timer is limited. */
   private static final long MAX_TIMER_WAIT_MILLIS = 1000;
 
@@ -151,7 +153,7 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
       case RecordBatch _ when isFull() -> {
         return Tasklet.WAIT_FOR_WAKE_UP;
       }
-      case RecordBatch batch -> processRecords(batch);
+      case RecordBatch _ -> processBatches();
       case Barrier barrier -> takeSnapshot(barrier);
       case Progress progress -> applyProgress(progress);
     }
@@ -165,11 +167,23 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
         : MILLISECONDS.toNanos(Math.clamp(timerMillis - wallMillis, 1, MAX_TIMER_WAIT_MILLIS));
   }
 
-  private void processRecords(RecordBatch batch) {
+  /**
+   * Processes several small batches in one step. With one each, they would queue up while the
+   * maintenance between steps is writing a snapshot.
+   */
+  private void processBatches() {
+    double remainingBytes = Math.min(MAX_STEP_BYTES, statistics.getBytesPerNano() * STEP_NANOS);
+    while (remainingBytes > 0 && !isFull() && input.peekElement() instanceof RecordBatch batch) {
+      remainingBytes -= processRecords(batch, remainingBytes);
+    }
+  }
+
+  /** Processes records until {@code stepBytes} is exceeded, and returns their size. */
+  private int processRecords(RecordBatch batch, double stepBytes) {
     byte[] records = batch.getArray();
     int start = input.getPosition();
     int end = batch.getSizeBytes();
-    double stepBytes = statistics.getBytesPerNano() * STEP_NANOS;
+
     if (end - start > stepBytes) {
       end = start;
       while (end - start <= stepBytes) {
@@ -183,7 +197,9 @@ final class KeyedAttempt<O> implements OperatorOutput<O> {
       statistics.addRecords(records, start, processedEnd, clock.getElapsedNanos() - startNanos);
     }
     // A stage that skips records has no output that could have stopped the batch early.
-    input.consumeUpTo(processedEnd == filteredEnd ? end : processedEnd);
+    int consumedEnd = processedEnd == filteredEnd ? end : processedEnd;
+    input.consumeUpTo(consumedEnd);
+    return consumedEnd - start;
   }
 
   private void takeSnapshot(Barrier barrier) {
