@@ -39,7 +39,8 @@ public final class Worker {
             settings.cluster().coordinators(),
             settings.lease(),
             settings.recovery(),
-            settings.worker().restoreParallelism());
+            settings.worker().restoreParallelism(),
+            settings.worker().warmUpDuration());
     return new WorkerController(
         environment,
         controlSettings,

@@ -49,6 +49,11 @@ public record WorkerConfig(
                 "How long a worker waits for its key groups to move after SIGTERM, before it exits anyway.")
         Duration drainTimeout,
     @Setting(
+            defaultValue = "5s",
+            description =
+                "Before a new worker joins a running job, it runs the job's functions on recent input and empty state for this long, and discards the results. Without that, the move refuses queries until its code is compiled. 0s disables it.")
+        Duration warmUpDuration,
+    @Setting(
             defaultValue = "/dev/shm",
             description =
                 "A tmpfs directory that the workers of one machine share, for `recovery.proof-of-death`.")

@@ -4,6 +4,7 @@ import io.keyflow.protocol.config.LeaseConfig;
 import io.keyflow.protocol.config.RecoveryConfig;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.transport.NodeAddress;
+import java.time.Duration;
 import java.util.List;
 
 /** What is constant for the control plane of one worker process. */
@@ -13,4 +14,5 @@ public record ControlSettings(
     List<NodeAddress> coordinators,
     LeaseConfig lease,
     RecoveryConfig recovery,
-    int restoreParallelism) {}
+    int restoreParallelism,
+    Duration warmUpDuration) {}

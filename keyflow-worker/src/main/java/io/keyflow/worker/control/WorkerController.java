@@ -71,6 +71,7 @@ public final class WorkerController {
   private final WorkerMetrics metrics;
   private final KeyGroupLoader loader;
   private final SnapshotUploader uploader;
+  private final StandbyWarmUp warmUp;
   private final QueryBackend queryBackend;
   private final DrainRequest drain = new DrainRequest();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -127,6 +128,7 @@ public final class WorkerController {
     uploader =
         new SnapshotUploader(
             environment, scheduler, store, graph, metrics::getStateBytes, link::sendToLeader);
+    warmUp = new StandbyWarmUp(environment, scheduler, settings, store, dataflow);
     queryBackend = new WorkerQueryBackend(graph, dataflow, serving);
   }
 
@@ -220,6 +222,7 @@ public final class WorkerController {
             progress.restoreCheckpointId,
             plan.getInput(),
             RollbackMode.selectMode(settings.recovery())));
+    warmUp.onAttemptStarted(progress);
     prefetchId = 0;
     loader.startAttempt(progress.attempt, plan.getRestoreCheckpoint(), progress.ownedKeyGroups);
     deathMonitor.startAttempt(progress);
@@ -263,6 +266,10 @@ public final class WorkerController {
 
   private void startPrefetch(Prefetch prefetch) {
     prefetchId = prefetch.getPrefetchId();
+    if (prefetch.getKeyGroups().getRunsCount() > 0) {
+      warmUp.startIfNeeded(
+          lifecycle.getProgress(), prefetch.getCheckpoint(), this::requestHeartbeat);
+    }
     loader.prefetchKeyGroups(
         prefetch.getCheckpoint(), KeyGroupSets.decode(prefetch.getKeyGroups()));
   }
@@ -330,7 +337,7 @@ public final class WorkerController {
       heartbeat.setPrefetch(
           PrefetchStatus.newBuilder()
               .setPrefetchId(prefetchId)
-              .setCompleted(loader.isPrefetchComplete())
+              .setCompleted(loader.isPrefetchComplete() && !warmUp.isRunning())
               .setError(loader.getError()));
     }
     if (clock.getElapsedNanos() >= nextStatisticsNanos) {

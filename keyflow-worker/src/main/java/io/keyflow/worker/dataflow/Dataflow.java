@@ -23,6 +23,16 @@ public interface Dataflow extends AutoCloseable {
   void startAttempt(DataflowPlan plan);
 
   /**
+   * Runs {@code plan}, whose only member is this worker, on empty state. The listener is not
+   * called, and nothing leaves the worker. Requires that the worker is no member of the latest
+   * attempt.
+   */
+  void startWarmUp(DataflowPlan plan);
+
+  /** Ends the warm-up and frees its state. A new attempt does so too. */
+  void stopWarmUp(long attempt);
+
+  /**
    * Hands over key groups that {@link DataflowListener#onRolledBack} asked for, in any number of
    * calls. Every one must arrive, empty ones too. Those of an old attempt are closed.
    */

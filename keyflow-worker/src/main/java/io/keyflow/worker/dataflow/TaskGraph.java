@@ -77,11 +77,26 @@ public final class TaskGraph implements Dataflow {
     for (int index = 0; index < plan.assignment().getWorkersCount(); index++) {
       if (plan.assignment().getWorkers(index).getWorker().getIncarnation()
           == settings.incarnation()) {
-        current = launchAttempt(plan, index);
+        current = launchAttempt(plan, index, listener);
         return;
       }
     }
-    exchange.skipAttempt(plan.attempt());
+    stopTasks(plan.attempt());
+  }
+
+  @Override
+  public void startWarmUp(DataflowPlan plan) {
+    current = launchAttempt(plan, 0, new WarmUpListener(this));
+  }
+
+  @Override
+  public void stopWarmUp(long attempt) {
+    abandonAttempt();
+    stopTasks(attempt);
+  }
+
+  private void stopTasks(long attempt) {
+    exchange.skipAttempt(attempt);
     tasks.listSourceTasks().forEach(SourceTask::stopAttempt);
     tasks.listKeyedTasks().forEach(KeyedTask::stopAttempt);
   }
@@ -221,11 +236,13 @@ public final class TaskGraph implements Dataflow {
     tasks.listKeyedTasks().forEach(KeyedTask::stopThread);
   }
 
-  private Attempt launchAttempt(DataflowPlan plan, int workerIndex) {
+  private Attempt launchAttempt(
+      DataflowPlan plan, int workerIndex, DataflowListener attemptListener) {
     var outputQuota = new OutputQuota(settings.shuffle().outputBufferSize().bytes());
     int taskCount = tasks.listSourceTasks().size() + tasks.listKeyedTasks().size();
     var snapshots = new SnapshotCollector(plan.attempt(), taskCount, outputQuota, clock);
-    var tracker = new AttemptTracker(plan.attempt(), tasks, snapshots, controlExecutor, listener);
+    var tracker =
+        new AttemptTracker(plan.attempt(), tasks, snapshots, controlExecutor, attemptListener);
     AttemptChannels channels =
         exchange.createChannels(
             new AttemptChannels.Membership(

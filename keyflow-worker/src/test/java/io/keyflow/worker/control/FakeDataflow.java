@@ -1,6 +1,7 @@
 package io.keyflow.worker.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.operators.ViewReader;
@@ -19,6 +20,7 @@ import java.util.function.IntFunction;
 final class FakeDataflow implements Dataflow {
   final List<DataflowPlan> plans = new ArrayList<>();
   final Map<Integer, String> adoptedStates = new TreeMap<>();
+  boolean isWarmingUp;
   int detachedKeyGroupCount;
   ViewReader.Result readResult = ViewReader.Result.FOUND;
   Runnable duringRead = () -> {};
@@ -27,7 +29,19 @@ final class FakeDataflow implements Dataflow {
   @Override
   public void startAttempt(DataflowPlan plan) {
     plans.add(plan);
+    isWarmingUp = false;
     duringRollback.run();
+  }
+
+  @Override
+  public void startWarmUp(DataflowPlan plan) {
+    isWarmingUp = true;
+  }
+
+  @Override
+  public void stopWarmUp(long attempt) {
+    assertThat(isWarmingUp).as("stopping the tasks of a real attempt").isTrue();
+    isWarmingUp = false;
   }
 
   @Override

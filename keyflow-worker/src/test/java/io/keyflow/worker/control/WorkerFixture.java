@@ -29,6 +29,7 @@ import io.keyflow.protocol.transport.NodeAddress;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.worker.dataflow.DataflowListener;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerFixture {
   static final long INCARNATION = 11;
   static final long PEER_INCARNATION = 22;
+  static final Duration WARM_UP_DURATION = Duration.ofSeconds(1);
   static final LeaseConfig LEASE = Settings.bind(LeaseConfig.class, Map.of());
   private static final List<NodeAddress> COORDINATORS =
       IntStream.range(0, 3)
@@ -68,7 +70,8 @@ final class WorkerFixture {
             COORDINATORS,
             LEASE,
             Settings.bind(RecoveryConfig.class, Map.of()),
-            2);
+            2,
+            WARM_UP_DURATION);
     var view = new View<>("view", Codecs.of(String.class), _ -> "");
     var stage =
         new StageNode<String>(

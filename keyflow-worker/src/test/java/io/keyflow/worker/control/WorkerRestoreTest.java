@@ -131,6 +131,38 @@ class WorkerRestoreTest {
   }
 
   @Test
+  void reportsAStandbysFirstPrefetchOnlyAfterItsWarmUp() throws IOException {
+    startPrefetchOnStandby();
+    assertThat(worker.getLastHeartbeat().getPrefetch().getCompleted()).isFalse();
+
+    worker.environment.advanceTime(WorkerFixture.WARM_UP_DURATION);
+
+    assertThat(worker.dataflow.isWarmingUp).isFalse();
+    assertThat(worker.getLastHeartbeat().getPrefetch().getCompleted()).isTrue();
+  }
+
+  @Test
+  void keepsAnAttemptThatInterruptedTheWarmUp() throws IOException {
+    startPrefetchOnStandby();
+
+    restoreKeyGroups(2, 1, 1);
+    prefetchKeyGroups(1, 2);
+    worker.environment.runAllTasks();
+    assertThat(worker.dataflow.isWarmingUp).isFalse();
+    worker.environment.advanceTime(WorkerFixture.WARM_UP_DURATION);
+
+    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "base"));
+  }
+
+  private void startPrefetchOnStandby() throws IOException {
+    writeManifest(1, writeObject("base", true, 1));
+    worker.sendFromLeader(worker.createPlan(1, 1));
+    prefetchKeyGroups(1, 1);
+    worker.environment.runAllTasks();
+    assertThat(worker.dataflow.isWarmingUp).isTrue();
+  }
+
+  @Test
   void freesACancelledPrefetch() throws IOException {
     writeManifest(1, writeObject("base", true, 1));
     prefetchKeyGroups(1, 1);
