@@ -94,7 +94,7 @@ a connection's turn was 4 KiB of requests, whatever their cost. A turn now ends 
 - Netty 4.2.21's epoll transport deletes a descriptor whose interest set becomes empty, and later modifies it instead of adding it
   (`ENOENT`). This happens after a client shuts down its output. The server no longer toggles reading then. A half-closed client with
   megabytes of unread replies may still be disconnected early; it gets no wrong reply. The half-close test used 30 MB of replies when
-  it found this, and now uses replies that fit the socket buffer.
+  it found this, and was reduced to replies that fit the socket buffer. [The audit](audit-promises.md) restored the test and fixed this.
 
 ## Evidence
 

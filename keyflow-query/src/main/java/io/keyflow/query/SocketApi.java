@@ -3,7 +3,6 @@ package io.keyflow.query;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
@@ -35,7 +34,7 @@ public enum SocketApi {
   IoHandlerFactory createIoHandlerFactory() {
     return switch (this) {
       case NIO -> NioIoHandler.newFactory();
-      case EPOLL -> EpollIoHandler.newFactory();
+      case EPOLL -> HalfCloseEpollHandler.createFactory();
       case IO_URING -> IoUringIoHandler.newFactory();
     };
   }

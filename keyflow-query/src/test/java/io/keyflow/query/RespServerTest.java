@@ -91,11 +91,11 @@ class RespServerTest {
 
   @Test
   void answersWholePipelineAfterClientShutsDownItsOutput() throws IOException {
-    connection.sendBytes("GET bar\n\r\n".repeat(300));
+    connection.sendBytes("HGET bar large\n\r\n".repeat(300));
     connection.shutDownOutput();
 
     for (int index = 0; index < 300; index++) {
-      assertThat(connection.readReply()).contains("key_length");
+      assertThat(connection.readReply()).hasSizeGreaterThan(100_000);
     }
     assertThat(connection.readUntilClosed()).isEmpty();
   }

@@ -36,7 +36,10 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
     }
   }
 
-  /** Nodes live for seconds, in which the optimizing compiler would take most of their CPU time. */
+  /**
+   * Nodes live for seconds, in which the optimizing compiler would take most of their CPU time.
+   * Workers keep it, because its reordering of memory accesses is what tests their lock-free reads.
+   */
   private static final String FAST_START_OPTION = "-XX:TieredStopAtLevel=1";
 
   private final boolean usesFileStore;
@@ -96,9 +99,10 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
 
   @Override
   public List<String> getJvmOptions(LocalNode node) {
-    return network != null && node.role() == NodeRole.WORKER
-        ? List.of(FAST_START_OPTION, ThreadSuspender.getJvmOption(node))
-        : List.of(FAST_START_OPTION);
+    if (node.role() != NodeRole.WORKER) {
+      return List.of(FAST_START_OPTION);
+    }
+    return network == null ? List.of() : List.of(ThreadSuspender.getJvmOption(node));
   }
 
   @Override

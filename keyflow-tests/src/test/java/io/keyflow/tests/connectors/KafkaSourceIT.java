@@ -155,6 +155,7 @@ class KafkaSourceIT implements RecordHandler {
 
       assertThat(values).containsExactly("committed");
       assertThat(reader.getPosition(0)).as("two records and two markers").isEqualTo(4);
+      pollUntil(() -> reader.estimateLagRecords(0) == 0);
     }
   }
 

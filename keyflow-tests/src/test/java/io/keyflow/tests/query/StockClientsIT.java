@@ -10,6 +10,7 @@ import io.keyflow.tests.process.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -28,7 +29,9 @@ class StockClientsIT {
 
   @TempDir private Path directory;
   @AutoClose private ClusterFixture cluster;
+  private final BitSet foundParcels = new BitSet();
   private NodeAddress seed;
+  private long maxReceivedAttempt;
 
   @BeforeEach
   void startClusterWithParcels() throws Exception {
@@ -71,22 +74,32 @@ class StockClientsIT {
     clients.forEach(client -> verifyAllParcels(client, 3));
   }
 
-  private static void verifyAllParcels(StockClient client, long minAttempt) {
+  private void verifyAllParcels(StockClient client, long minAttempt) {
     for (int index = 0; index < PARCEL_COUNT; index++) {
-      String key = getParcelId(index);
+      int parcelIndex = index;
       // Survivors answer from the previous attempt until the coordinator starts the next.
-      JsonNode envelope =
-          await(client.name() + " reads " + key)
-              .atMost(TIMEOUT)
-              .pollDelay(Duration.ZERO)
-              .ignoreExceptions()
-              .until(
-                  () -> JsonMapper.shared().readTree(client.reader().readKey(key)),
-                  reply ->
-                      reply.hasNonNull("value") && reply.get("attempt").asLong() >= minAttempt);
-      assertThat(envelope.at("/value/scan_checksum").asInt()).as("%s", envelope).isEqualTo(index);
-      assertThat(envelope.at("/value/scan_count").asInt()).as("%s", envelope).isEqualTo(1);
+      await(client.name() + " reads " + getParcelId(index))
+          .atMost(TIMEOUT)
+          .pollDelay(Duration.ZERO)
+          .ignoreExceptionsInstanceOf(Exception.class)
+          .until(
+              () -> readAndVerifyParcel(client, parcelIndex),
+              reply -> reply.hasNonNull("value") && reply.get("attempt").asLong() >= minAttempt);
     }
+  }
+
+  /** Checks every answer, whatever its attempt. A parcel that was found must remain present. */
+  private JsonNode readAndVerifyParcel(StockClient client, int index) throws Exception {
+    JsonNode envelope = JsonMapper.shared().readTree(client.reader().readKey(getParcelId(index)));
+    long attempt = envelope.required("attempt").asLong();
+    assertThat(attempt).as("%s", envelope).isGreaterThanOrEqualTo(maxReceivedAttempt);
+    maxReceivedAttempt = attempt;
+    if (envelope.hasNonNull("value") || foundParcels.get(index)) {
+      foundParcels.set(index);
+      assertThat(envelope.at("/value/scan_checksum").asInt(-1)).as("%s", envelope).isEqualTo(index);
+      assertThat(envelope.at("/value/scan_count").asInt(-1)).as("%s", envelope).isEqualTo(1);
+    }
+    return envelope;
   }
 
   private static String getParcelId(int index) {

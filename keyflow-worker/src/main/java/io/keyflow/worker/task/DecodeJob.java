@@ -60,16 +60,25 @@ final class DecodeJob<T> implements RecordHandler {
       byte @Nullable [] array,
       int arrayOffset,
       int length) {
+    long timestamp = handler.clampTimestamp(timestampMillis);
+    long sourceTime = handler.assignSourceTime(splitIndex, timestamp);
     if (array == null) {
-      deliveries.add(() -> handler.onRecord(splitIndex, recordOffset, timestampMillis, null, 0, 0));
+      deliveries.add(
+          () -> handler.decodeRecord(splitIndex, recordOffset, timestamp, sourceTime, null, 0, 0));
       return;
     }
     int start = content.getPosition();
     content.writeBytes(array, arrayOffset, length);
     deliveries.add(
         () ->
-            handler.onRecord(
-                splitIndex, recordOffset, timestampMillis, content.getArray(), start, length));
+            handler.decodeRecord(
+                splitIndex,
+                recordOffset,
+                timestamp,
+                sourceTime,
+                content.getArray(),
+                start,
+                length));
   }
 
   @Override

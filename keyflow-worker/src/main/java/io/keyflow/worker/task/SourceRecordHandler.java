@@ -89,21 +89,42 @@ final class SourceRecordHandler<T> implements RecordHandler {
       byte @Nullable [] array,
       int arrayOffset,
       int length) {
-    if (hasFailed) {
-      return;
-    }
+    long timestamp = clampTimestamp(timestampMillis);
+    long sourceTime = assignSourceTime(splitIndex, timestamp);
+    decodeRecord(splitIndex, recordOffset, timestamp, sourceTime, array, arrayOffset, length);
+  }
+
+  /** Replaces a missing or future timestamp by the wall clock. Called during the poll. */
+  long clampTimestamp(long timestampMillis) {
     if (!isInBatch) {
       isInBatch = true;
       wallMillis = batchStart.getAsLong();
     }
+    return timestampMillis < 0 ? wallMillis : Math.min(timestampMillis, wallMillis);
+  }
 
-    long sourceTimestamp = timestampMillis < 0 ? wallMillis : Math.min(timestampMillis, wallMillis);
-    sourceTimes[splitIndex] = Math.max(sourceTimes[splitIndex], sourceTimestamp);
+  /** Returns the time from which a record's TTL runs. Called during the poll. */
+  long assignSourceTime(int splitIndex, long timestamp) {
+    sourceTimes[splitIndex] = splits[splitIndex].assignSourceTime(timestamp);
+    return sourceTimes[splitIndex];
+  }
+
+  void decodeRecord(
+      int splitIndex,
+      long recordOffset,
+      long timestamp,
+      long sourceTime,
+      byte @Nullable [] array,
+      int arrayOffset,
+      int length) {
+    if (hasFailed) {
+      return;
+    }
     if (array == null) {
       output.rejectRecord(createRejection(splitIndex, recordOffset, "The record has no value"));
       return;
     }
-    metadata.set(sourceTimestamp, sourceTimestamp, splits[splitIndex].getNumber(), recordOffset);
+    metadata.set(timestamp, sourceTime, splits[splitIndex].getNumber(), recordOffset);
     String rejectionCause = emitRecord(splitIndex, array, arrayOffset, length);
     if (rejectionCause != null) {
       onInvalidRecord(

@@ -22,6 +22,7 @@ final class SplitState {
   private long nextOffset;
   private long eventTimeMillis = Long.MIN_VALUE;
   private long sourceTimeMillis = Long.MIN_VALUE;
+  private long polledSourceTimeMillis = Long.MIN_VALUE;
   private boolean hasNewRecords;
   private long lastSampleNanos;
   private long idleNanos;
@@ -56,6 +57,15 @@ final class SplitState {
   /** Returns the offset of the first record that is not in the task's output yet. */
   long getNextOffset() {
     return nextOffset;
+  }
+
+  /**
+   * Returns the source time of the next polled record: the split's greatest timestamp so far, so
+   * that a timestamp that goes backwards does not shorten a TTL (K6).
+   */
+  long assignSourceTime(long timestampMillis) {
+    polledSourceTimeMillis = Math.max(polledSourceTimeMillis, timestampMillis);
+    return Math.max(polledSourceTimeMillis, sourceTimeMillis);
   }
 
   void advanceTo(SplitPosition position) {

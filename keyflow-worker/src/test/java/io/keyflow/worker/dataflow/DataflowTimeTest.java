@@ -27,6 +27,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 record DataflowTimeTest(String exchange) {
   private static final String KEY = TestCluster.KEYS.get(0);
   private static final String OTHER_KEY = TestCluster.KEYS.get(1);
+  private static final Job EXPIRING_JOB =
+      job ->
+          countEvents("first", readEvents(job), Event::key).withTimeToLive(Duration.ofMinutes(10));
 
   /** Stage 0 sets a timer at each event's time, and stage 1 counts the timers that are not late. */
   private record TimerJob(TimeDomain domain) implements Job, KeyedFunction<Event, Event> {
@@ -129,11 +132,7 @@ record DataflowTimeTest(String exchange) {
 
   @Test
   void expiresStateOnSourceTimeThatNeverPassesTheWallClock() {
-    Job job =
-        builder ->
-            countEvents("first", readEvents(builder), Event::key)
-                .withTimeToLive(Duration.ofMinutes(10));
-    try (TestCluster cluster = startCluster(job)) {
+    try (TestCluster cluster = startCluster(EXPIRING_JOB)) {
       cluster.source.appendRecord(0, 1000, new Event(KEY, "", 0).toJson().getBytes(UTF_8));
       cluster.advanceMillis(2000);
       cluster.takeCheckpoint();
@@ -151,6 +150,49 @@ record DataflowTimeTest(String exchange) {
       assertThat(cluster.readCount(0, KEY)).isZero();
       assertThat(cluster.readCount(0, OTHER_KEY)).isEqualTo(1);
     }
+  }
+
+  @Test
+  void keepsKeysWhoseRecordTimestampsGoBackwardsInABacklog() {
+    try (TestCluster cluster = startCluster(EXPIRING_JOB)) {
+      appendTimestampedRecord(cluster, 0, KEY, cluster.time.getWallMillis());
+      // The last keys are in the part of the backlog that is decoded in parallel.
+      for (int index = 0; index < 2_000; index++) {
+        appendTimestampedRecord(cluster, 0, TestCluster.KEYS.get(index / 200), 1000);
+      }
+      for (int index = 0; index < 12_000; index++) {
+        appendTimestampedRecord(cluster, 0, KEY, 1000);
+      }
+      cluster.advanceMillis(10_000);
+      assertThat(cluster.sumCounts(0)).isEqualTo(14_001);
+      cluster.takeCheckpoint();
+
+      assertThat(cluster.sumCounts(0)).as("after the first barrier").isEqualTo(14_001);
+    }
+  }
+
+  @Test
+  void keepsAKeyWhoseRecordTimestampGoesBackwardsAfterARestore() {
+    try (TestCluster cluster = startCluster(EXPIRING_JOB)) {
+      appendTimestampedRecord(cluster, 0, OTHER_KEY, cluster.time.getWallMillis());
+      appendTimestampedRecord(cluster, 1, OTHER_KEY, 1000);
+      cluster.advanceMillis(200);
+      cluster.takeCheckpoint();
+      assertThat(cluster.saved.getClocks("first").getSourceTimeMillis()).isEqualTo(1000);
+      cluster.startAttempt(cluster.workers.reversed());
+
+      appendTimestampedRecord(cluster, 0, KEY, 1000);
+      cluster.advanceMillis(3000);
+      cluster.takeCheckpoint();
+
+      assertThat(cluster.readCount(0, KEY)).isEqualTo(1);
+    }
+  }
+
+  private static void appendTimestampedRecord(
+      TestCluster cluster, int partition, String key, long timestampMillis) {
+    cluster.source.appendRecord(
+        partition, timestampMillis, new Event(key, "", 0).toJson().getBytes(UTF_8));
   }
 
   private TestCluster startCluster(Job job) {
