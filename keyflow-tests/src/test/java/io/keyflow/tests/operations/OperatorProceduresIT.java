@@ -18,6 +18,12 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/operations.md for each state in which the cluster deliberately waits. */
 class OperatorProceduresIT {
+  /**
+   * Below the size of any output batch, but above the 78 bytes of a transaction marker. A broker
+   * that refuses its own abort marker cannot end the transaction.
+   */
+  private static final int MARKER_ONLY_MESSAGE_BYTES = 80;
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
@@ -28,7 +34,7 @@ class OperatorProceduresIT {
         var outputTopic = new TopicEditor(cluster.getBootstrapServers(), "copies")) {
       traffic.produceEvents(0);
       traffic.awaitExactOutput();
-      outputTopic.setMaxMessageBytes(1);
+      outputTopic.setMaxMessageBytes(MARKER_ONLY_MESSAGE_BYTES);
       for (long batchCount = 1; batchCount <= 2; batchCount++) {
         traffic.produceEvents(0);
         long recordCount = batchCount * CounterTraffic.KEY_COUNT;
