@@ -9,12 +9,14 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -122,8 +124,12 @@ public final class AdminClient implements AutoCloseable {
                 .strip());
       }
       return response.body();
-    } catch (IOException e) {
+    } catch (ConnectException | HttpTimeoutException e) {
       throw new CommandException(request.uri() + ": " + e, e);
+    } catch (IOException e) {
+      String hint =
+          scheme.equals("http") ? ". A secured cluster needs --ca-file and --token-file." : "";
+      throw new CommandException(request.uri() + ": " + e + hint, e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new CommandException(request.uri() + ": interrupted", e);

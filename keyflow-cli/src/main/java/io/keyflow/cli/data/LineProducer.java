@@ -1,6 +1,7 @@
 package io.keyflow.cli.data;
 
 import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Json;
 import io.keyflow.connectors.kafka.KafkaFailures;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +15,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
 
 /** Sends each line of a stream, unchanged, to the partitions of a topic in turn. */
 final class LineProducer implements LineSplitter.Listener {
@@ -37,6 +40,7 @@ final class LineProducer implements LineSplitter.Listener {
   private final AtomicLong acknowledgedCount = new AtomicLong();
   private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
   private long sentCount;
+  private boolean hasWarned;
 
   private LineProducer(Producer<byte[], byte[]> producer, String topic) {
     this.producer = producer;
@@ -66,6 +70,12 @@ final class LineProducer implements LineSplitter.Listener {
 
   @Override
   public void onLine(long lineNumber, byte[] line) {
+    if (!hasWarned && !isOneJsonValue(line)) {
+      hasWarned = true;
+      System.err.printf(
+          "Warning: line %d is not one JSON value. All lines are sent unchanged; `keyflow status` counts those that the job rejects.%n",
+          lineNumber);
+    }
     var _ =
         producer.send(
             new ProducerRecord<>(topic, (int) (sentCount++ % partitionCount), null, line),
@@ -87,6 +97,14 @@ final class LineProducer implements LineSplitter.Listener {
     firstFailure.compareAndSet(
         null, "Line %d is longer than %d bytes".formatted(lineNumber, MAX_LINE_SIZE_BYTES));
     throwIfFailed();
+  }
+
+  static boolean isOneJsonValue(byte[] line) {
+    try (JsonParser parser = Json.MAPPER.createParser(line)) {
+      return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
+    } catch (JacksonException _) {
+      return false;
+    }
   }
 
   private void throwIfFailed() {

@@ -7,6 +7,7 @@ import io.keyflow.cli.config.ConfigFile;
 import io.keyflow.cli.config.KeyflowConfig;
 import io.keyflow.cli.config.SetOption;
 import io.keyflow.protocol.config.Settings;
+import io.keyflow.protocol.transport.NodeAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -77,11 +78,10 @@ public final class InitCommand implements Runnable {
                 host,
                 "a host name or IP address"));
     var hosts = new TreeSet<>(workerHosts);
-    Settings.bind(KeyflowConfig.class, settings)
-        .cluster()
-        .coordinators()
-        .forEach(address -> hosts.add(address.host()));
-    hosts.forEach(host -> writeHostDirectory(host, settings));
+    List<NodeAddress> addresses =
+        Settings.bind(KeyflowConfig.class, settings).cluster().coordinators();
+    addresses.forEach(address -> hosts.add(address.host()));
+    hosts.forEach(host -> writeHostDirectory(host, settings, addresses));
     System.out.printf(
         """
         Wrote %2$d host directories. Copy %1$s/hosts/HOST to each host and run there:
@@ -93,7 +93,8 @@ public final class InitCommand implements Runnable {
         directory, hosts.size());
   }
 
-  private void writeHostDirectory(String host, Map<String, String> sharedSettings) {
+  private void writeHostDirectory(
+      String host, Map<String, String> sharedSettings, List<NodeAddress> coordinatorAddresses) {
     Path hostDirectory = directory.resolve("hosts").resolve(host.replace("*", "_"));
     ClusterCredentials.issueHostFiles(directory, host, hostDirectory);
     var settings = new TreeMap<>(sharedSettings);
@@ -102,6 +103,10 @@ public final class InitCommand implements Runnable {
     if (!host.startsWith("*")) {
       settings.put("node.advertised-host", host);
     }
+    coordinatorAddresses.stream()
+        .filter(address -> address.host().equals(host))
+        .findFirst()
+        .ifPresent(address -> settings.putIfAbsent("node.port", Integer.toString(address.port())));
     Path configFile = hostDirectory.resolve("keyflow.yaml");
     if (!Files.exists(configFile)) {
       PrivateFiles.replaceFile(configFile, ConfigFile.formatSettings(settings));

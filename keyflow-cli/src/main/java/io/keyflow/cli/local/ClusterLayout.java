@@ -2,6 +2,7 @@ package io.keyflow.cli.local;
 
 import static java.util.stream.Collectors.joining;
 
+import io.keyflow.cli.CommandException;
 import io.keyflow.protocol.transport.NodeAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class ClusterLayout {
     var missingRoles = new ArrayList<NodeRole>();
     if (ClusterFile.existsIn(directory)) {
       file = ClusterFile.readFrom(directory);
+      checkSettingsCanApply(file, options);
     } else {
       missingRoles.addAll(Collections.nCopies(options.coordinatorCount(), NodeRole.COORDINATOR));
       missingRoles.add(NodeRole.KAFKA);
@@ -45,6 +47,19 @@ final class ClusterLayout {
     settings.putAll(file.settings());
     settings.putAll(options.settings());
     return file.withJob(file.topic(), settings);
+  }
+
+  /** Running nodes would keep their old settings, and differ from those that start later. */
+  private static void checkSettingsCanApply(ClusterFile file, LocalClusterOptions options) {
+    var changedSettings = new TreeMap<>(options.settings());
+    changedSettings.entrySet().removeAll(file.settings().entrySet());
+    if (!changedSettings.isEmpty()
+        && file.nodes().stream()
+            .anyMatch(node -> node.role() != NodeRole.KAFKA && node.findProcess().isPresent())) {
+      throw new CommandException(
+          "Cannot change %s while nodes are running. First run: keyflow local stop --dir %s"
+              .formatted(changedSettings.keySet(), options.directory()));
+    }
   }
 
   /**

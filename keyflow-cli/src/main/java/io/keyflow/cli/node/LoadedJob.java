@@ -13,6 +13,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
@@ -25,7 +26,27 @@ import java.util.Objects;
  */
 public record LoadedJob(JobGraph graph, String fingerprint) {
   public static LoadedJob load(JobConfig config) {
-    Path jar = config.jar().orElse(Installation.getExamplesJar());
+    return loadJar(config, config.jar().orElse(Installation.getExamplesJar()));
+  }
+
+  /**
+   * Loads {@code job.jar} from a copy in {@code directory}. Classes are read on first use, so a
+   * running node would otherwise fail once an upgrade has overwritten that file.
+   */
+  static LoadedJob loadCopy(JobConfig config, Path directory) {
+    if (config.jar().isEmpty()) {
+      return load(config);
+    }
+    Path jar = config.jar().get();
+    Path copy = directory.resolve("loaded-job.jar");
+    try {
+      return loadJar(config, Files.copy(jar, copy, StandardCopyOption.REPLACE_EXISTING));
+    } catch (IOException e) {
+      throw new ConfigException("Cannot copy job.jar %s to %s: %s".formatted(jar, copy, e), e);
+    }
+  }
+
+  private static LoadedJob loadJar(JobConfig config, Path jar) {
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       digest.update(Files.readAllBytes(jar));

@@ -35,7 +35,7 @@ record NodeContext(
     new ProcessorMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     var eventLog = new FileEventLog(config.node().dataDirectory(), config.node().name());
-    LoadedJob job = LoadedJob.load(config.job());
+    LoadedJob job = LoadedJob.loadCopy(config.job(), config.node().dataDirectory());
     return new NodeContext(
         config,
         security,

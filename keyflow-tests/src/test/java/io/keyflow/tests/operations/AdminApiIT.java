@@ -45,6 +45,14 @@ class AdminApiIT {
   }
 
   @Test
+  void localStartRefusesToChangeTheSettingsOfRunningNodes() throws Exception {
+    var result = cluster.runCommand("local", "start", "--set", "checkpoint.interval=7s");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.output()).contains("[checkpoint.interval]", "keyflow local stop");
+  }
+
+  @Test
   void everyCoordinatorLeadsAClientToTheStatusAndOneReportsClusterMetrics() {
     try (var http = HttpClient.newBuilder().followRedirects(HttpClient.Redirect.NORMAL).build()) {
       await()
