@@ -61,3 +61,10 @@ was not confirmed.
 
 One failure was the harness's own. It restarted a killed worker before the old process had released its
 ports, because the check for free ports cannot see into another network namespace.
+
+## The long run after those fixes
+
+On commit `35b5f68`, `keyflow chaos --seed 2027 --fault-count 200 --faketime-library ...` ran every kind but
+`s3-errors` in 26 minutes, at a load average of 70-160. It had no violation in 1,010,549 answers, 15,148 events
+and 142 served attempts over 71 Raft terms, and all 30,000 parcels equalled the oracle after 6.1M scans.
+`keyflow check` on its files agreed. No chaos run has used more than the `smoke` load.
