@@ -17,11 +17,6 @@ public record JobGraph(
     sinks = List.copyOf(sinks);
   }
 
-  /** Returns whether any source declares event time, so that watermarks must flow. */
-  public boolean usesEventTime() {
-    return sources.stream().anyMatch(source -> source.eventTime() != null);
-  }
-
   /** Returns the names of all views in stage order. The first is the default view. */
   public List<String> getViewNames() {
     return stages.stream().flatMap(stage -> stage.views().stream()).map(View::name).toList();

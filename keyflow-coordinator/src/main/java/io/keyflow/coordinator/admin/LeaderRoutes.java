@@ -1,12 +1,12 @@
 package io.keyflow.coordinator.admin;
 
 import io.keyflow.coordinator.operation.OperationException;
+import io.keyflow.protocol.runtime.Failures;
 import io.keyflow.protocol.security.Permission;
 import io.keyflow.query.http.ApiRequest;
 import io.keyflow.query.http.ApiResponse;
 import io.keyflow.query.http.HttpRoute;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -91,7 +91,7 @@ public final class LeaderRoutes {
   }
 
   private ApiResponse convertFailure(ApiRequest request, Throwable failure) {
-    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    Throwable cause = Failures.unwrapFailure(failure);
     if (!(cause instanceof OperationException refusal)) {
       return ApiResponse.ofError(500, String.valueOf(cause));
     }

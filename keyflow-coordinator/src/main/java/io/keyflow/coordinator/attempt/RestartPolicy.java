@@ -1,12 +1,12 @@
 package io.keyflow.coordinator.attempt;
 
-import io.keyflow.coordinator.leader.Backoff;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.runtime.Backoff;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;

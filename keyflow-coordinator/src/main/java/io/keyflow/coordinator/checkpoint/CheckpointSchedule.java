@@ -1,10 +1,10 @@
 package io.keyflow.coordinator.checkpoint;
 
-import io.keyflow.coordinator.leader.Backoff;
 import io.keyflow.coordinator.leader.ControlLoop;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.runtime.Backoff;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 

@@ -1,7 +1,6 @@
 package io.keyflow.coordinator.health;
 
 import io.keyflow.coordinator.checkpoint.CheckpointController;
-import io.keyflow.coordinator.leader.Backoff;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
@@ -11,6 +10,7 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.config.RecoveryConfig;
 import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.runtime.Backoff;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -1,12 +1,12 @@
 package io.keyflow.coordinator.health;
 
-import io.keyflow.coordinator.leader.Backoff;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.config.RecoveryConfig;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.metadata.Attempt;
+import io.keyflow.protocol.runtime.Backoff;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,6 +1,7 @@
 package io.keyflow.protocol.assignment;
 
 import io.keyflow.protocol.manifest.KeyGroupSet;
+import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import java.util.BitSet;
 
@@ -12,11 +13,10 @@ public final class KeyGroupSets {
   /** Returns the canonical encoding: equal sets give equal messages. */
   public static KeyGroupSet encode(BitSet keyGroups) {
     KeyGroupSet.Builder encoded = KeyGroupSet.newBuilder();
-    int end = 0;
-    for (int start = keyGroups.nextSetBit(0); start >= 0; start = keyGroups.nextSetBit(end)) {
-      encoded.addRuns(start - end);
-      end = keyGroups.nextClearBit(start);
-      encoded.addRuns(end - start);
+    int previousEnd = 0;
+    for (KeyGroupRange range : KeyGroupRange.fromBitSet(keyGroups)) {
+      encoded.addRuns(range.start() - previousEnd).addRuns(range.size());
+      previousEnd = range.end();
     }
     return encoded.build();
   }

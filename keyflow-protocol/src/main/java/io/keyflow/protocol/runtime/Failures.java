@@ -3,16 +3,22 @@ package io.keyflow.protocol.runtime;
 import java.nio.file.FileSystemException;
 import java.util.concurrent.CompletionException;
 
-/** Text for operators about an exception. */
+/** Unwraps exceptions, and describes them for operators. */
 public final class Failures {
   private Failures() {}
 
   /** Returns the message, with the exception's type if the message is absent or only a path. */
   public static String describeFailure(Throwable failure) {
-    if (failure instanceof CompletionException && failure.getCause() != null) {
-      return describeFailure(failure.getCause());
-    }
-    String message = failure.getMessage();
-    return message == null || failure instanceof FileSystemException ? failure.toString() : message;
+    Throwable cause = unwrapFailure(failure);
+    String message = cause.getMessage();
+    return message == null || cause instanceof FileSystemException ? cause.toString() : message;
+  }
+
+  /**
+   * Returns {@code failure} without the {@link CompletionException} that a dependent future adds.
+   */
+  public static Throwable unwrapFailure(Throwable failure) {
+    Throwable cause = failure.getCause();
+    return failure instanceof CompletionException && cause != null ? unwrapFailure(cause) : failure;
   }
 }

@@ -3,6 +3,7 @@ package io.keyflow.query.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.keyflow.protocol.runtime.Failures;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -14,7 +15,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -74,10 +74,7 @@ public final class HttpRouter {
 
   /** Returns status 400 for an {@link IllegalArgumentException}, and otherwise 500. */
   static ApiResponse describeFailure(Throwable failure) {
-    Throwable cause =
-        failure instanceof CompletionException
-            ? Objects.requireNonNullElse(failure.getCause(), failure)
-            : failure;
+    Throwable cause = Failures.unwrapFailure(failure);
     String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     if (cause instanceof IllegalArgumentException) {
       return ApiResponse.ofError(400, message);

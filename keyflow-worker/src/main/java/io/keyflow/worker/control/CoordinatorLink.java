@@ -5,6 +5,7 @@ import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.runtime.Backoff;
 import io.keyflow.protocol.runtime.Clock;
 import io.keyflow.protocol.runtime.NodeEnvironment;
 import io.keyflow.protocol.transport.Connection;
@@ -32,8 +33,8 @@ import org.slf4j.LoggerFactory;
  */
 final class CoordinatorLink {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLink.class);
-  private static final long MIN_RECONNECT_DELAY_MILLIS = 10;
-  private static final long MAX_RECONNECT_DELAY_MILLIS = 250;
+  private static final Backoff RECONNECT_BACKOFF =
+      new Backoff(Duration.ofMillis(10), Duration.ofMillis(250));
   private static final int MAX_SILENCE_TIMEOUT_FACTOR = 4;
   private static final long MAX_QUEUED_HEARTBEAT_BYTES = 64 << 10;
 
@@ -167,7 +168,7 @@ final class CoordinatorLink {
     private final NodeAddress address;
     private @Nullable Connection connection;
     private long connectTimeNanos;
-    private long reconnectDelayMillis = MIN_RECONNECT_DELAY_MILLIS;
+    private int failureCount;
 
     Peer(NodeAddress address) {
       this.address = address;
@@ -200,13 +201,14 @@ final class CoordinatorLink {
     public void onClosed(String cause) {
       connection = null;
       if (clock.getElapsedNanos() - connectTimeNanos > leaseConfig.timeout().toNanos()) {
-        reconnectDelayMillis = MIN_RECONNECT_DELAY_MILLIS;
+        failureCount = 0;
       }
-      if (reconnectDelayMillis == MIN_RECONNECT_DELAY_MILLIS) {
+      failureCount++;
+      if (failureCount == 1) {
         LOG.info("The connection to coordinator {} closed: {}", address, cause);
       }
-      long delayMillis = reconnectDelayMillis + random.nextLong(reconnectDelayMillis);
-      reconnectDelayMillis = Math.min(2 * reconnectDelayMillis, MAX_RECONNECT_DELAY_MILLIS);
+      long minDelayMillis = RECONNECT_BACKOFF.getDelay(failureCount).toMillis();
+      long delayMillis = minDelayMillis + random.nextLong(minDelayMillis);
       transport.getScheduler().schedule(Duration.ofMillis(delayMillis), this::openConnection);
     }
   }

@@ -7,6 +7,7 @@ import io.keyflow.worker.shuffle.AttemptChannels;
 import io.keyflow.worker.shuffle.AttemptChannels.StageEndpoints;
 import io.keyflow.worker.shuffle.ChannelReader;
 import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.KeyedTask;
 import io.keyflow.worker.task.KeyedTaskPlan;
 import io.keyflow.worker.task.MailboxTask;
@@ -111,7 +112,11 @@ final class AttemptLauncher {
     StageWatermark clocks = findClocks(stageTasks.getFirst().getDefinition().stage().name());
     List<BitSet> keyGroupsByTask = stageTasks.stream().map(_ -> new BitSet()).toList();
     ownedKeyGroups.stream()
-        .forEach(keyGroup -> keyGroupsByTask.get(keyGroup % stageTasks.size()).set(keyGroup));
+        .forEach(
+            keyGroup ->
+                keyGroupsByTask
+                    .get(TaskPartitioner.getTaskIndex(keyGroup, stageTasks.size()))
+                    .set(keyGroup));
     for (int taskIndex = 0; taskIndex < stageTasks.size(); taskIndex++) {
       KeyedTask<?> task = stageTasks.get(taskIndex);
       task.startAttempt(

@@ -47,11 +47,8 @@ public interface Dataflow extends AutoCloseable {
   /** Frees the undo data and the buffered output up to a completed checkpoint (K2). Idempotent. */
   void completeCheckpoint(long checkpointId);
 
-  /** Returns the number of keyed tasks per stage. Key group g belongs to task g % count. */
+  /** Returns the number of keyed tasks per stage. */
   int getKeyedTaskCount();
-
-  /** Returns the number of tasks per source. */
-  int getSourceTaskCount();
 
   /** Creates a reader of one task's state for one query thread. Any thread may call this. */
   ViewReader createViewReader(int stageIndex, int taskIndex);

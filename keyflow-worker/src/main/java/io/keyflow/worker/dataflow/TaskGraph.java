@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.operators.ViewReader;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.WaitCondition;
@@ -14,6 +15,7 @@ import io.keyflow.protocol.runtime.NodeEnvironment;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.shuffle.AttemptChannels;
 import io.keyflow.worker.shuffle.Exchange;
+import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.KeyedTask;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.SourceTask;
@@ -108,7 +110,11 @@ public final class TaskGraph implements Dataflow {
       return;
     }
     keyGroups.stream()
-        .collect(groupingBy(keyGroup -> keyGroup.getKeyGroup() % settings.keyedTaskCount()))
+        .collect(
+            groupingBy(
+                keyGroup ->
+                    TaskPartitioner.getTaskIndex(
+                        keyGroup.getKeyGroup(), settings.keyedTaskCount())))
         .forEach(
             (taskIndex, taskKeyGroups) ->
                 tasks.stages().get(stageIndex).get(taskIndex).adoptKeyGroups(taskKeyGroups));
@@ -151,35 +157,22 @@ public final class TaskGraph implements Dataflow {
   }
 
   @Override
-  public int getSourceTaskCount() {
-    return settings.sourceTaskCount();
-  }
-
-  @Override
   public ViewReader createViewReader(int stageIndex, int taskIndex) {
     return tasks.stages().get(stageIndex).get(taskIndex).createViewReader();
   }
 
   @Override
   public DetachedKeyGroup createDetachedKeyGroup(int stageIndex, int keyGroup) {
-    return tasks
-        .stages()
-        .get(stageIndex)
-        .getFirst()
-        .getDefinition()
-        .operators()
-        .createDetachedKeyGroup(keyGroup);
+    return getOperatorFactory(stageIndex).createDetachedKeyGroup(keyGroup);
   }
 
   @Override
   public IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema) {
-    return tasks
-        .stages()
-        .get(stageIndex)
-        .getFirst()
-        .getDefinition()
-        .operators()
-        .planRestore(storedSchema);
+    return getOperatorFactory(stageIndex).planRestore(storedSchema);
+  }
+
+  private KeyedOperatorFactory<?> getOperatorFactory(int stageIndex) {
+    return tasks.stages().get(stageIndex).getFirst().getDefinition().operators();
   }
 
   @Override

@@ -5,6 +5,7 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.protocol.control.CheckpointReference;
+import io.keyflow.protocol.runtime.Backoff;
 import io.keyflow.protocol.runtime.NodeEnvironment;
 import io.keyflow.protocol.runtime.Scheduler;
 import io.keyflow.state.DetachedKeyGroup;
@@ -32,8 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class KeyGroupLoader {
   private static final Logger LOG = LoggerFactory.getLogger(KeyGroupLoader.class);
   private static final int MAX_BATCH_KEY_GROUP_COUNT = 64;
-  private static final long MIN_RETRY_DELAY_MILLIS = 20;
-  private static final long MAX_RETRY_DELAY_MILLIS = 1000;
+  private static final Backoff RETRY_BACKOFF =
+      new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
 
   private final NodeEnvironment environment;
   private final Scheduler scheduler;
@@ -56,7 +57,7 @@ public final class KeyGroupLoader {
   private int runningBatchCount;
   private String error = "";
   private boolean isRetryScheduled;
-  private long retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+  private int retryCount;
 
   public KeyGroupLoader(
       NodeEnvironment environment,
@@ -167,7 +168,7 @@ public final class KeyGroupLoader {
     if (isPrefetchComplete && isLoaded(expected) && !hasRequiredKeyGroups()) {
       error = "";
       reader = null;
-      retryDelayMillis = MIN_RETRY_DELAY_MILLIS;
+      retryCount = 0;
     } else if (!isRetryScheduled) {
       if (reader == null) {
         openCheckpoint();
@@ -294,13 +295,13 @@ public final class KeyGroupLoader {
     }
     if (!isRetryScheduled) {
       isRetryScheduled = true;
+      retryCount++;
       scheduler.schedule(
-          Duration.ofMillis(retryDelayMillis),
+          RETRY_BACKOFF.getDelay(retryCount),
           () -> {
             isRetryScheduled = false;
             advanceLoading();
           });
-      retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_DELAY_MILLIS);
     }
   }
 }

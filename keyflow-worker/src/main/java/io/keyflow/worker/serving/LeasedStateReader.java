@@ -6,6 +6,7 @@ import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.StateReader;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.serving.ServingState.Ownership;
+import io.keyflow.worker.shuffle.TaskPartitioner;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,8 @@ final class LeasedStateReader implements StateReader {
     if (!ownership.keyGroups().get(keyGroup)) {
       return false;
     }
-    ViewReader reader = route.readersByTask.get(keyGroup % route.readersByTask.size());
+    ViewReader reader =
+        route.readersByTask.get(TaskPartitioner.getTaskIndex(keyGroup, route.readersByTask.size()));
     switch (reader.readView(route.indexInStage, keyGroup, key, 0, keyLength)) {
       case FOUND ->
           result.setValue(

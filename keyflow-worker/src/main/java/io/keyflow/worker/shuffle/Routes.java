@@ -2,6 +2,7 @@ package io.keyflow.worker.shuffle;
 
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
+import io.keyflow.routing.KeyGroupRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -22,11 +23,8 @@ final class Routes {
     int workerCount = assignment.getWorkersCount();
     for (int owner = 0; owner < workerCount; owner++) {
       BitSet keyGroups = KeyGroupSets.decode(assignment.getWorkers(owner).getKeyGroups());
-      int start = keyGroups.nextSetBit(0);
-      while (start >= 0) {
-        int end = keyGroups.nextClearBit(start);
-        ranges.add(new Range(owner, start, end));
-        start = keyGroups.nextSetBit(end);
+      for (KeyGroupRange range : KeyGroupRange.fromBitSet(keyGroups)) {
+        ranges.add(new Range(owner, range.start(), range.end()));
       }
     }
     keyGroupCount = ranges.stream().mapToInt(Range::end).max().orElse(0);
@@ -61,7 +59,7 @@ final class Routes {
     for (Range range : ranges) {
       if (range.owner() == owner) {
         for (int keyGroup = range.start(); keyGroup < range.end(); keyGroup++) {
-          table[keyGroup] = (short) (keyGroup % taskCount);
+          table[keyGroup] = (short) TaskPartitioner.getTaskIndex(keyGroup, taskCount);
         }
       }
     }

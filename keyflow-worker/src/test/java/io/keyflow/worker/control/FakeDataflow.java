@@ -105,11 +105,6 @@ final class FakeDataflow implements Dataflow {
   }
 
   @Override
-  public int getSourceTaskCount() {
-    return 1;
-  }
-
-  @Override
   public long getLagMillis() {
     return 5;
   }

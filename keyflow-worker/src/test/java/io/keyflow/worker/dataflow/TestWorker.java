@@ -12,6 +12,7 @@ import io.keyflow.protocol.transport.NodeAddress;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.worker.shuffle.ShuffleConfig;
+import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.SourceConfig;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -72,7 +73,8 @@ final class TestWorker implements DataflowListener {
   long readCount(int stageIndex, String key) {
     int keyGroup = KeyGroups.getKeyGroup(key);
     byte[] keyBytes = key.getBytes(UTF_8);
-    ViewReader reader = dataflow.createViewReader(stageIndex, keyGroup % TASK_COUNT);
+    ViewReader reader =
+        dataflow.createViewReader(stageIndex, TaskPartitioner.getTaskIndex(keyGroup, TASK_COUNT));
     return reader.readView(0, keyGroup, keyBytes, 0, keyBytes.length) == ViewReader.Result.FOUND
         ? Long.parseLong(new String(reader.getJsonArray(), 0, reader.getJsonLength(), UTF_8))
         : 0;

@@ -1,6 +1,6 @@
 package io.keyflow.tests.simulation.runtime;
 
-import io.keyflow.coordinator.leader.Backoff;
+import io.keyflow.protocol.runtime.Backoff;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

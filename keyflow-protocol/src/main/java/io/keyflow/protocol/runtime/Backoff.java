@@ -1,4 +1,4 @@
-package io.keyflow.coordinator.leader;
+package io.keyflow.protocol.runtime;
 
 import java.time.Duration;
 
