@@ -79,7 +79,7 @@ public final class ChaosCommand implements Subcommand {
       if (violations.countAll() == 0) {
         directory.discardLogs();
       }
-      return CheckCommand.printVerdict(violations);
+      return ViolationPrinter.printViolations(violations);
     }
   }
 

@@ -9,18 +9,17 @@ import io.keyflow.bench.check.Violations;
 import io.keyflow.bench.report.MergedLoad;
 import io.keyflow.bench.report.RunRecord;
 import io.keyflow.cli.Subcommand;
-import io.keyflow.cli.TerminalText;
 import io.keyflow.connectors.Connectors;
 import io.keyflow.protocol.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code keyflow check}. */
@@ -62,11 +61,7 @@ public final class CheckCommand implements Subcommand {
       description = "A key of the s3 section for --store, such as endpoint.")
   private Map<String, String> s3Options = new HashMap<>();
 
-  @Option(
-      names = "--clock-tolerance",
-      paramLabel = "DURATION",
-      description = "How far the load machines' clocks may differ. Default: 100ms.")
-  private Duration clockTolerance = Duration.ofMillis(100);
+  @Mixin private final ClockToleranceOption clockTolerance = new ClockToleranceOption();
 
   @Override
   public Integer call() throws IOException {
@@ -81,7 +76,7 @@ public final class CheckCommand implements Subcommand {
       var load =
           MergedLoad.mergeRecords(
               recordFiles.stream().map(file -> RunRecord.readFile(file).load()).toList(),
-              clockTolerance,
+              clockTolerance.getDuration(),
               violations);
       System.out.printf(
           "Checked %d records that cover %,d parcels.%n",
@@ -90,7 +85,7 @@ public final class CheckCommand implements Subcommand {
     if (!eventPaths.isEmpty()) {
       checkEvents(violations);
     }
-    return printVerdict(violations.getSummary());
+    return ViolationPrinter.printViolations(violations.getSummary());
   }
 
   private void checkHistories(Violations violations) throws IOException {
@@ -101,7 +96,7 @@ public final class CheckCommand implements Subcommand {
       System.out.printf("Checked %,d answers in %s.%n", result.answerCount(), file);
     }
     if (historyFiles.size() > 1) {
-      spans.checkOrder(clockTolerance, violations);
+      spans.checkOrder(clockTolerance.getDuration(), violations);
     }
   }
 
@@ -116,15 +111,5 @@ public final class CheckCommand implements Subcommand {
         StoreChecker.checkLatestCheckpoint(events, store, violations);
       }
     }
-  }
-
-  /** Prints the violations, and returns the exit code. */
-  static int printVerdict(Violations.Summary violations) {
-    violations
-        .examples()
-        .forEach(
-            example -> System.out.println("VIOLATION " + TerminalText.escapeControls(example)));
-    System.out.println("violation_count=" + violations.countAll());
-    return violations.countAll() == 0 ? 0 : 1;
   }
 }

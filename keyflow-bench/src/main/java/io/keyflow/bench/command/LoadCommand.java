@@ -129,7 +129,7 @@ final class LoadCommand implements Callable<Integer> {
       Json.MAPPER.writeValue(
           output, new RunRecord(record, monitor == null ? null : monitor.createRecord()));
       StepLog.printStep("Verified %,d parcels", record.totals().verifiedParcelCount());
-      return CheckCommand.printVerdict(record.violations());
+      return ViolationPrinter.printViolations(record.violations());
     }
   }
 

@@ -12,7 +12,6 @@ import io.keyflow.bench.report.RunRecord;
 import io.keyflow.cli.CommandException;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,11 +52,7 @@ final class MergeCommand implements Callable<Integer> {
       description = "An event log, a data directory or a directory of those, to check P1 and P2.")
   private List<Path> eventPaths = new ArrayList<>();
 
-  @Option(
-      names = "--clock-tolerance",
-      paramLabel = "DURATION",
-      description = "How far the load machines' clocks may differ. Default: 100ms.")
-  private Duration clockTolerance = Duration.ofMillis(100);
+  @Mixin private final ClockToleranceOption clockTolerance = new ClockToleranceOption();
 
   @Override
   public Integer call() throws IOException {
@@ -65,7 +60,9 @@ final class MergeCommand implements Callable<Integer> {
     var violations = new Violations();
     var load =
         MergedLoad.mergeRecords(
-            records.stream().map(RunRecord::load).toList(), clockTolerance, violations);
+            records.stream().map(RunRecord::load).toList(),
+            clockTolerance.getDuration(),
+            violations);
     ClusterRecord cluster =
         records.stream()
             .flatMap(record -> Stream.ofNullable(record.cluster()))

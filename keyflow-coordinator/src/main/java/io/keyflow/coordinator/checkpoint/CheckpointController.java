@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.checkpoint;
 
-import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -15,7 +14,6 @@ import io.keyflow.protocol.control.CheckpointAcknowledgement;
 import io.keyflow.protocol.control.CheckpointDecline;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.TriggerCheckpoint;
-import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.metadata.AllocateCheckpoint;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -43,23 +41,20 @@ public final class CheckpointController implements LeaderComponent {
 
   private final LeaderContext context;
   private final Membership membership;
-  private final ManifestStore manifestStore;
+  private final ManifestWriter manifestWriter;
   private final CommandWriter writer;
   private final CheckpointSchedule schedule;
   private final CheckpointHistory history;
+  private final FailingWorkerTracker failingWorkers = new FailingWorkerTracker();
   private @Nullable AllocateCheckpoint allocation;
   private @Nullable PendingCheckpoint pending;
   private @Nullable CompletableFuture<CompletedCheckpoint> request;
-  private @Nullable Manifest lastWrittenManifest;
   private String lastFailure = "";
-  private Optional<WorkerSession> lastFailingWorker = Optional.empty();
-  private boolean hasWorkerFailedRepeatedly;
-  private long lastFailureAttempt;
 
   public CheckpointController(LeaderContext context, Membership membership) {
     this.context = context;
     this.membership = membership;
-    this.manifestStore = new ManifestStore(context.getDeployment().store());
+    this.manifestWriter = new ManifestWriter(context);
     this.writer = new CommandWriter(context);
     this.schedule = new CheckpointSchedule(context);
     this.history = new CheckpointHistory(context);
@@ -87,11 +82,7 @@ public final class CheckpointController implements LeaderComponent {
    * delays the next.
    */
   public Optional<WorkerSession> findRepeatedlyFailingWorker() {
-    boolean isRepeated =
-        hasWorkerFailedRepeatedly
-            || (pending != null && pending.findSoleFailingWorker().equals(lastFailingWorker));
-    return lastFailingWorker.filter(
-        _ -> isRepeated && lastFailureAttempt == context.getAttemptNumber());
+    return failingWorkers.findRepeatedlyFailingWorker(context.getAttemptNumber(), pending);
   }
 
   /** Returns the recent checkpoints, oldest first. */
@@ -247,7 +238,7 @@ public final class CheckpointController implements LeaderComponent {
       CompletedCheckpoint completed = MetadataQueries.getLatestCheckpoint(metadata);
       pending = null;
       schedule.recordCompletion();
-      lastFailingWorker = Optional.empty();
+      failingWorkers.recordCompletion();
       history.recordCompleted(checkpoint.createCompletedStatus(completed));
       checkpoint.getResult().complete(completed);
     } else if (metadata.getPendingCheckpointId() != checkpoint.getId()) {
@@ -285,23 +276,9 @@ public final class CheckpointController implements LeaderComponent {
   }
 
   private void writeManifest(PendingCheckpoint checkpoint) {
-    CompletedCheckpoint base = MetadataQueries.getLatestCheckpoint(context.getMetadata());
-    Manifest cached = lastWrittenManifest;
-    Manifest header = checkpoint.getHeader();
-    List<CheckpointAcknowledgement> acknowledgements = checkpoint.getAcknowledgements();
-    context.callBlocking(
-        () -> {
-          Manifest baseManifest =
-              cached != null && cached.getCheckpointId() == base.getCheckpointId()
-                  ? cached
-                  : manifestStore.readManifest(base.getManifestName());
-          Manifest manifest =
-              Manifests.mergeAcknowledgements(header, baseManifest, acknowledgements);
-          manifestStore.writeManifest(Manifests.getName(manifest), manifest);
-          return manifest;
-        },
+    manifestWriter.writeManifest(
+        checkpoint,
         manifest -> {
-          lastWrittenManifest = manifest;
           checkpoint.setCompletion(
               Manifests.createCompletion(
                       manifest,
@@ -319,9 +296,7 @@ public final class CheckpointController implements LeaderComponent {
     pending = null;
     lastFailure = "Checkpoint %d was aborted because %s".formatted(checkpoint.getId(), cause);
     schedule.recordFailure();
-    hasWorkerFailedRepeatedly = lastFailingWorker.equals(checkpoint.findSoleFailingWorker());
-    lastFailingWorker = checkpoint.findSoleFailingWorker();
-    lastFailureAttempt = checkpoint.getAttempt();
+    failingWorkers.recordFailure(checkpoint);
     history.recordAborted(
         checkpoint.createIncompleteStatus(
             context.getMillisSince(checkpoint.getTriggerNanos()), cause));

@@ -22,14 +22,16 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
+import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** TCP connections, with mutual TLS if configured, on one Netty event loop. */
 @SuppressWarnings({"FutureReturnValueIgnored", "AddressSelection"})
@@ -65,17 +67,9 @@ final class NettyTransport implements Transport {
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .childHandler(
                 createInitializer(
-                    channel -> {
-                      tls.ifPresent(
-                          contexts ->
-                              channel
-                                  .pipeline()
-                                  .addLast(
-                                      contexts
-                                          .internalServer()
-                                          .newHandler(channel.alloc(), blockingExecutor)));
-                      new NettyConnection(eventLoop, acceptor).attachChannel(channel);
-                    }))
+                    (contexts, allocator) ->
+                        contexts.internalServer().newHandler(allocator, blockingExecutor),
+                    () -> new NettyConnection(eventLoop, acceptor)))
             .bind(listenHost, port)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -96,21 +90,12 @@ final class NettyTransport implements Transport {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .handler(
                 createInitializer(
-                    channel -> {
-                      tls.ifPresent(
-                          contexts ->
-                              channel
-                                  .pipeline()
-                                  .addLast(
-                                      contexts
-                                          .internalClient()
-                                          .newHandler(
-                                              channel.alloc(),
-                                              endpoint.host(),
-                                              endpoint.port(),
-                                              blockingExecutor)));
-                      connection.attachChannel(channel);
-                    }));
+                    (contexts, allocator) ->
+                        contexts
+                            .internalClient()
+                            .newHandler(
+                                allocator, endpoint.host(), endpoint.port(), blockingExecutor),
+                    () -> connection));
     // A DNS lookup blocks, and the event loop may carry lease renewals.
     blockingExecutor.execute(
         () -> {
@@ -141,12 +126,17 @@ final class NettyTransport implements Transport {
     return ByteBufAllocator.DEFAULT;
   }
 
-  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+  private ChannelInitializer<Channel> createInitializer(
+      BiFunction<TlsContexts, ByteBufAllocator, SslHandler> tlsHandlerFactory,
+      Supplier<NettyConnection> connectionFactory) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        initializer.accept(channel);
+        tls.ifPresent(
+            contexts ->
+                channel.pipeline().addLast(tlsHandlerFactory.apply(contexts, channel.alloc())));
+        connectionFactory.get().attachChannel(channel);
       }
     };
   }

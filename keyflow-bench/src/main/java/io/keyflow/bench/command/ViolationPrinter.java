@@ -1,0 +1,19 @@
+package io.keyflow.bench.command;
+
+import io.keyflow.bench.check.Violations;
+import io.keyflow.cli.TerminalText;
+
+/** The final output of the commands that check the promises. */
+final class ViolationPrinter {
+  private ViolationPrinter() {}
+
+  /** Prints the violations, and returns the exit code. */
+  static int printViolations(Violations.Summary violations) {
+    violations
+        .examples()
+        .forEach(
+            example -> System.out.println("VIOLATION " + TerminalText.escapeControls(example)));
+    System.out.println("violation_count=" + violations.countAll());
+    return violations.countAll() == 0 ? 0 : 1;
+  }
+}

@@ -1,0 +1,35 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.coordinator.membership.WorkerSession;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Detects a worker that alone fails consecutive checkpoints. Confined to the control thread. */
+final class FailingWorkerTracker {
+  private Optional<WorkerSession> lastFailingWorker = Optional.empty();
+  private boolean hasWorkerFailedRepeatedly;
+  private long lastFailureAttempt;
+
+  void recordCompletion() {
+    lastFailingWorker = Optional.empty();
+  }
+
+  void recordFailure(PendingCheckpoint checkpoint) {
+    Optional<WorkerSession> failingWorker = checkpoint.findSoleFailingWorker();
+    hasWorkerFailedRepeatedly = lastFailingWorker.equals(failingWorker);
+    lastFailingWorker = failingWorker;
+    lastFailureAttempt = checkpoint.getAttempt();
+  }
+
+  /**
+   * Counts a delay of {@code pending} as a failure, and ignores attempts other than {@code
+   * attempt}.
+   */
+  Optional<WorkerSession> findRepeatedlyFailingWorker(
+      long attempt, @Nullable PendingCheckpoint pending) {
+    boolean isRepeated =
+        hasWorkerFailedRepeatedly
+            || (pending != null && pending.findSoleFailingWorker().equals(lastFailingWorker));
+    return lastFailingWorker.filter(_ -> isRepeated && lastFailureAttempt == attempt);
+  }
+}

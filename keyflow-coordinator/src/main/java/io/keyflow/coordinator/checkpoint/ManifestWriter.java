@@ -1,0 +1,53 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges a checkpoint's acknowledgements with the manifest of the latest completed checkpoint, and
+ * stores the result.
+ *
+ * <p>Thread ownership: the control thread, which also runs the callbacks. Store calls run on the
+ * blocking executor.
+ */
+final class ManifestWriter {
+  private final LeaderContext context;
+  private final ManifestStore manifestStore;
+  private @Nullable Manifest lastWrittenManifest;
+
+  ManifestWriter(LeaderContext context) {
+    this.context = context;
+    this.manifestStore = new ManifestStore(context.getDeployment().store());
+  }
+
+  void writeManifest(
+      PendingCheckpoint checkpoint, Consumer<Manifest> onWritten, Consumer<Exception> onFailure) {
+    CompletedCheckpoint base = MetadataQueries.getLatestCheckpoint(context.getMetadata());
+    Manifest cached = lastWrittenManifest;
+    Manifest header = checkpoint.getHeader();
+    List<CheckpointAcknowledgement> acknowledgements = checkpoint.getAcknowledgements();
+    context.callBlocking(
+        () -> {
+          Manifest baseManifest =
+              cached != null && cached.getCheckpointId() == base.getCheckpointId()
+                  ? cached
+                  : manifestStore.readManifest(base.getManifestName());
+          Manifest manifest =
+              Manifests.mergeAcknowledgements(header, baseManifest, acknowledgements);
+          manifestStore.writeManifest(Manifests.getName(manifest), manifest);
+          return manifest;
+        },
+        manifest -> {
+          lastWrittenManifest = manifest;
+          onWritten.accept(manifest);
+        },
+        onFailure);
+  }
+}
