@@ -62,7 +62,7 @@ public interface Dataflow extends AutoCloseable {
    */
   IntFunction<DetachedKeyGroup> planRestore(int stageIndex, StageSchema storedSchema);
 
-  /** Estimates how far this worker's sources are behind their input. */
+  /** Estimates how far this worker's sources, channels or keyed tasks are behind their input. */
   long getLagMillis();
 
   /** Returns what the tasks are waiting for and retry by themselves. */

@@ -1,5 +1,6 @@
 package io.keyflow.worker.dataflow;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.keyflow.api.connector.Source;
@@ -178,10 +179,14 @@ public final class TaskGraph implements Dataflow {
   @Override
   public long getLagMillis() {
     long nowNanos = clock.getElapsedNanos();
+    // Until the buffers fill, sources keep up although their records are not applied.
+    long stallNanos =
+        tasks.listKeyedTasks().stream()
+            .mapToLong(task -> task.getStallNanos(nowNanos))
+            .reduce(exchange.getOutageNanos(nowNanos), Math::max);
     return tasks.listSourceTasks().stream()
         .mapToLong(task -> task.getStatus().getLagMillis(nowNanos))
-        .max()
-        .orElse(0);
+        .reduce(NANOSECONDS.toMillis(stallNanos), Math::max);
   }
 
   @Override

@@ -78,6 +78,10 @@ final class PeerConnection implements ConnectionHandler {
     return peerIncarnation;
   }
 
+  long getLastReceiveNanos() {
+    return lastReceiveNanos;
+  }
+
   boolean isEstablished() {
     return isEstablished;
   }

@@ -7,6 +7,7 @@ import io.keyflow.protocol.control.HotKey;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.worker.dataflow.CountingJob.Event;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -164,6 +165,34 @@ class DataflowFlowControlTest {
       assertThat(cluster.workers)
           .extracting(worker -> worker.dataflow.sampleStatistics().getTaskStallMillis())
           .containsExactly(20_000L, 0L);
+    }
+  }
+
+  @Test
+  void reportsLagOfAHungTaskBeforeItsBuffersFill() {
+    try (var cluster = new TestCluster(2, 1).startJob(CountingJob::defineOneStage, 2, Map.of())) {
+      cluster.waitUntilCaughtUp();
+      TestWorker worker = cluster.workers.getFirst();
+      worker.environment.setKeyedTasksPaused(true);
+      appendEvents(cluster, 100);
+      var _ = worker.dataflow.sampleStatistics();
+      cluster.advanceMillis(4000);
+
+      assertThat(worker.dataflow.getLagMillis()).isEqualTo(4000);
+    }
+  }
+
+  @Test
+  void reportsLagOfAnUnreachablePeerBeforeItsBuffersFill() {
+    try (var cluster = new TestCluster(2, 1).startJob(CountingJob::defineOneStage, 2, Map.of())) {
+      cluster.waitUntilCaughtUp();
+      cluster.network.delayFramesFor(Duration.ofSeconds(5));
+      appendEvents(cluster, 100);
+      cluster.advanceMillis(4000);
+      assertThat(cluster.workers.getFirst().dataflow.getLagMillis()).isBetween(3900L, 5000L);
+
+      cluster.advanceMillis(2000);
+      assertThat(cluster.workers.getFirst().dataflow.getLagMillis()).isZero();
     }
   }
 
