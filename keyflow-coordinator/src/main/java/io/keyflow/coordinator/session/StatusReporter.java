@@ -72,8 +72,7 @@ final class StatusReporter {
             .sum(),
         sumStatistic(WorkerStatistics::getSourceLagRecords),
         membership.getJobLagMillis(),
-        latest.getRejectedRecordCount()
-            + sumStatistic(WorkerStatistics::getUncommittedRejectedRecordCount),
+        countRejectedRecords(latest),
         sumRate(WorkerRates::sourceRecordsPerSecond),
         sumRate(WorkerRates::queriesPerSecond),
         sumStatistic(WorkerStatistics::getStateBytes),
@@ -81,6 +80,16 @@ final class StatusReporter {
         waitReasons,
         membership.getWorkers().stream().map(this::createWorkerStatus).toList(),
         tracker.getTimelines());
+  }
+
+  /** Omits samples that precede {@code latest}, because it can contain the same records. */
+  private long countRejectedRecords(CompletedCheckpoint latest) {
+    return latest.getRejectedRecordCount()
+        + sumStatistic(
+            sample ->
+                sample.getCompletedCheckpointId() == latest.getCheckpointId()
+                    ? sample.getUncommittedRejectedRecordCount()
+                    : 0);
   }
 
   private long sumStatistic(ToLongFunction<WorkerStatistics> statistic) {

@@ -38,6 +38,22 @@ class OperationScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void statusNeverCountsARejectedRecordTwice() {
+    startCluster(3);
+    var producer = cluster.getProducer();
+    long initialCount = producer.countMalformedRecords(producer.getEndOffsets());
+    long lastCheckpointId = getLatestCheckpointId() + 3;
+
+    while (getLatestCheckpointId() < lastCheckpointId) {
+      events.runFor(Duration.ofMillis(20));
+      assertThat(driver.getStatus().rejectedRecordCount())
+          .isLessThanOrEqualTo(producer.countMalformedRecords(producer.getEndOffsets()));
+    }
+
+    assertThat(driver.getStatus().rejectedRecordCount()).isGreaterThan(initialCount);
+  }
+
+  @Test
   void refusesToDrainUnknownOrLastWorker() {
     startCluster(1);
 

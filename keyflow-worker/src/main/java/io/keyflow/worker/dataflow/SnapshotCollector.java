@@ -33,9 +33,12 @@ final class SnapshotCollector {
   private long pendingCheckpointId = -1;
   private long pendingSinceNanos;
   private long lastAbortedCheckpointId = -1;
+  private long releasedCheckpointId;
 
-  SnapshotCollector(long attempt, int taskCount, OutputQuota outputQuota, Clock clock) {
+  SnapshotCollector(
+      long attempt, long restoreCheckpointId, int taskCount, OutputQuota outputQuota, Clock clock) {
     this.attempt = attempt;
+    this.releasedCheckpointId = restoreCheckpointId;
     this.taskCount = taskCount;
     this.outputQuota = outputQuota;
     this.clock = clock;
@@ -82,6 +85,12 @@ final class SnapshotCollector {
     Map<Long, List<OutputBlock>> saved = outputsByCheckpoint.headMap(completedCheckpointId, true);
     saved.values().forEach(blocks -> blocks.forEach(outputQuota::releaseBlock));
     saved.clear();
+    releasedCheckpointId = Math.max(releasedCheckpointId, completedCheckpointId);
+  }
+
+  /** Returns the checkpoint after whose barrier the output quota counts. */
+  long getReleasedCheckpointId() {
+    return releasedCheckpointId;
   }
 
   private WorkerSnapshot combineSnapshots(Barrier barrier) {

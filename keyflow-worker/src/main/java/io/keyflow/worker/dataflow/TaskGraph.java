@@ -220,6 +220,8 @@ public final class TaskGraph implements Dataflow {
             current == null
                 ? 0
                 : current.channels().sumQueuedBytes() + current.outputQuota().getUsedBytes())
+        .setCompletedCheckpointId(
+            current == null ? 0 : current.snapshots().getReleasedCheckpointId())
         .setUncommittedRejectedRecordCount(
             current == null ? 0 : current.outputQuota().getRejectedRecordCount())
         .addAllUnreachableIncarnations(exchange.getUnreachableIncarnations())
@@ -238,7 +240,9 @@ public final class TaskGraph implements Dataflow {
       DataflowPlan plan, int workerIndex, DataflowListener attemptListener) {
     var outputQuota = new OutputQuota(settings.shuffle().outputBufferSize().bytes());
     int taskCount = tasks.listSourceTasks().size() + tasks.listKeyedTasks().size();
-    var snapshots = new SnapshotCollector(plan.attempt(), taskCount, outputQuota, clock);
+    var snapshots =
+        new SnapshotCollector(
+            plan.attempt(), plan.restoreCheckpointId(), taskCount, outputQuota, clock);
     var tracker =
         new AttemptTracker(plan.attempt(), tasks, snapshots, controlExecutor, attemptListener);
     AttemptChannels channels =
