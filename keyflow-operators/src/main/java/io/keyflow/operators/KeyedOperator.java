@@ -58,7 +58,7 @@ public interface KeyedOperator extends AutoCloseable {
 
   /**
    * Captures the state at a barrier. Implies {@code commit(baseCheckpointId)} and that every
-   * checkpoint between the two IDs is aborted for good, so an abort needs no call of its own.
+   * checkpoint between the two IDs is aborted permanently, so an abort needs no call of its own.
    *
    * @param baseCheckpointId the completed checkpoint to which the deltas are relative (K3)
    * @param receiver gets the snapshot exactly once, on the task's thread: from {@link

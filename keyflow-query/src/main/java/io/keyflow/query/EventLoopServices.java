@@ -30,7 +30,7 @@ final class EventLoopServices implements AutoCloseable {
       HttpRouter router,
       QueryMetrics metrics) {}
 
-  private static final Logger logger = LoggerFactory.getLogger(EventLoopServices.class);
+  private static final Logger LOG = LoggerFactory.getLogger(EventLoopServices.class);
 
   private final Shared shared;
   private final QueryExecutor executor;
@@ -40,7 +40,7 @@ final class EventLoopServices implements AutoCloseable {
   EventLoopServices(Shared shared, EventExecutor eventLoop) {
     QueryConfig config = shared.config();
     if (config.shortTimeSlice() && !TimeSlice.requestShortSlice()) {
-      logger.info("query.short-time-slice has no effect on this platform");
+      LOG.info("query.short-time-slice has no effect on this platform");
     }
     this.shared = shared;
     this.executor =

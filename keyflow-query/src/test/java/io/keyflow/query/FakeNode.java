@@ -6,8 +6,8 @@ import io.keyflow.protocol.config.NodeConfig;
 import io.keyflow.protocol.config.Settings;
 import io.keyflow.protocol.security.NodeSecurity;
 import io.keyflow.protocol.transport.NodeAddress;
+import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
-import io.keyflow.query.backend.StateReader;
 import io.keyflow.query.http.HttpRoute;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
@@ -113,7 +113,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   }
 
   @Override
-  public StateReader createReader() {
+  public BackendReader createReader() {
     return (viewIndex, keyGroup, key, keyLength, result) -> {
       LocationTable served = table;
       if (!ready || served.getOwner(keyGroup).respAddress().port() != address.port()) {

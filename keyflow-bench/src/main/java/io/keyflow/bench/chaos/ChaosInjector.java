@@ -59,7 +59,7 @@ final class ChaosInjector {
       case ZOMBIE_WORKER -> pauseUntilReplaced(injector.selectWorker());
       case PAUSE_ALL_WORKERS -> workers.forEach(injector::pauseNode);
       case DRAIN_WORKER -> injector.drainWorker(injector.selectWorker());
-      case SLOW_WORKER -> injector.slowNode(injector.selectWorker());
+      case SLOW_WORKER -> injector.throttleNode(injector.selectWorker());
       case HANG_TASK -> hangTask(injector.selectWorker());
       case KILL_LEADER -> injector.killNode(leader);
       case TERMINATE_LEADER -> injector.terminateNode(leader);
@@ -74,11 +74,12 @@ final class ChaosInjector {
       case FULL_COORDINATOR_DISK -> fillCoordinatorDisk(selectElement(coordinators));
       case STALE_MAJORITY -> leaveStaleMajority(leader);
       case KILL_ALL -> allNodes.forEach(injector::killNode);
-      case ISOLATE_WORKER -> cutLinks(injector.selectWorker(), allNodes);
-      case ISOLATE_LEADER -> cutLinks(leader, allNodes);
-      case PARTITION_COORDINATORS -> cutLinks(leader, coordinators);
-      case PARTITION_CONTROL -> cutLinks(injector.selectWorker(), coordinators);
-      case PARTITION_WORKERS -> cutLinks(injector.selectWorker(), List.of(injector.selectWorker()));
+      case ISOLATE_WORKER -> partitionNode(injector.selectWorker(), allNodes);
+      case ISOLATE_LEADER -> partitionNode(leader, allNodes);
+      case PARTITION_COORDINATORS -> partitionNode(leader, coordinators);
+      case PARTITION_CONTROL -> partitionNode(injector.selectWorker(), coordinators);
+      case PARTITION_WORKERS ->
+          partitionNode(injector.selectWorker(), List.of(injector.selectWorker()));
       case PARTITION_ONE_WAY -> dropPackets(selectWorkerOrLeader(), allNodes, random.nextBoolean());
       case KILL_KAFKA -> injector.killNode(TestCluster.KAFKA_NODE);
       case PAUSE_KAFKA -> injector.pauseNode(TestCluster.KAFKA_NODE);
@@ -194,7 +195,7 @@ final class ChaosInjector {
     injector.addUndoAction(node, DiskFaults.rejectWrites(cluster.getProcesses().getNode(node)));
   }
 
-  private void cutLinks(String node, List<String> peers) {
+  private void partitionNode(String node, List<String> peers) {
     dropPackets(node, peers, true);
     dropPackets(node, peers, false);
   }

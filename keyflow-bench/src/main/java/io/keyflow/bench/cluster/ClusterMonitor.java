@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * timings when it fails. Thread-safe.
  */
 public final class ClusterMonitor implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(ClusterMonitor.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterMonitor.class);
 
   private final AdminView admin;
   private final ScheduledExecutorService executor =
@@ -56,7 +56,7 @@ public final class ClusterMonitor implements AutoCloseable {
       status.recoveries().forEach(recovery -> recoveries.put(recovery.attempt(), recovery));
       admin.getCheckpoints().forEach(checkpoint -> checkpoints.put(checkpoint.id(), checkpoint));
     } catch (CommandException exception) {
-      LOGGER.debug("No leader answered", exception);
+      LOG.debug("No leader answered", exception);
     }
   }
 

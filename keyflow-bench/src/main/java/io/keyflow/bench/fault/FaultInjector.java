@@ -100,7 +100,7 @@ public final class FaultInjector {
   }
 
   /** Lets the process run for a tenth of the time. */
-  public void slowNode(String node) {
+  public void throttleNode(String node) {
     addUndoAction(node, new ProcessThrottle(cluster.getProcesses(), node)::close);
   }
 

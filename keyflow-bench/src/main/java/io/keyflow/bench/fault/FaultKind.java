@@ -32,7 +32,7 @@ public enum FaultKind {
       case KILL_WORKER -> injector.killNode(injector.selectWorker());
       case KILL_COORDINATOR -> injector.killNode(injector.getLeader());
       case PAUSE_COORDINATOR -> injector.loseNode(injector.getLeader());
-      case SLOW_WORKER -> injector.slowNode(injector.selectWorker());
+      case SLOW_WORKER -> injector.throttleNode(injector.selectWorker());
       case SECOND_FAILURE -> {
         injector.loseNode(injector.selectWorker());
         injector.waitForNewAttempt();

@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * <p>Each connection has a sending and a receiving virtual thread.
  */
 final class DirectReaders implements AutoCloseable {
-  private static final Logger LOGGER = LoggerFactory.getLogger(DirectReaders.class);
+  private static final Logger LOG = LoggerFactory.getLogger(DirectReaders.class);
   private static final int QUERIES_PER_SECOND = 250;
   private static final int PARCELS_PER_NODE = 16;
   private static final int MAX_PENDING_REQUEST_COUNT = 1000;
@@ -79,12 +79,12 @@ final class DirectReaders implements AutoCloseable {
         try (var connection = new RespConnection(socketFactory, Endpoint.parse(address))) {
           sendQueries(address, connection, parcels);
         } catch (IOException exception) {
-          LOGGER.debug("The direct reader of {} will reconnect", address, exception);
+          LOG.debug("The direct reader of {} will reconnect", address, exception);
         }
         sleepBetweenQueries();
       }
     } catch (InterruptedException | RejectedExecutionException _) {
-      LOGGER.debug("The direct reader of {} was closed", address);
+      LOG.debug("The direct reader of {} was closed", address);
     }
   }
 

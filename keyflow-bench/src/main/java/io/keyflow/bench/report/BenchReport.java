@@ -54,7 +54,7 @@ public final class BenchReport {
     report.addSteadyState(steady.alignToSeconds());
     report.addCheckpoints(steady);
     report.addFaults(faults);
-    report.addVerdict(violations);
+    report.addValidity(violations);
     return report.json;
   }
 
@@ -200,7 +200,7 @@ public final class BenchReport {
     }
   }
 
-  private void addVerdict(Violations.Summary violations) {
+  private void addValidity(Violations.Summary violations) {
     json.setAll(Json.MAPPER.<ObjectNode>valueToTree(load.totals()));
     json.put("violation_count", violations.countAll());
     json.set("violations", Json.MAPPER.valueToTree(violations.examples()));

@@ -40,9 +40,9 @@ class DirectReadersTest {
 
   @Test
   void detectsAFormerOwnerThatNoRedirectNamesAnyMore() throws IOException {
-    String zombie = startServer(key -> formatAnswer(key, 1));
+    String formerOwner = startServer(key -> formatAnswer(key, 1));
     String successor = startServer(key -> formatAnswer(key, 2));
-    var owner = new AtomicReference<>(zombie);
+    var owner = new AtomicReference<>(formerOwner);
     LoadContext context = createContext(startServer(_ -> "-MOVED 0 " + owner.get() + "\r\n"));
 
     try (var _ = new DirectReaders(context)) {
@@ -57,7 +57,7 @@ class DirectReadersTest {
     }
 
     assertThat(context.violations().getSummary().examples())
-        .allMatch(example -> example.startsWith("P4") && example.endsWith(zombie));
+        .allMatch(example -> example.startsWith("P4") && example.endsWith(formerOwner));
   }
 
   private static LoadContext createContext(String seedAddress) {

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  * <p>Thread ownership: confined to the control thread.
  */
 public final class LeaderSession implements ControlServer.Listener {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LeaderSession.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
   private static final Duration WAIT_REPORT_INTERVAL = Duration.ofSeconds(2);
 
   private final LeaderContext context;
@@ -185,7 +185,7 @@ public final class LeaderSession implements ControlServer.Listener {
     Set<WaitReason.Code> codes = EnumSet.noneOf(WaitReason.Code.class);
     for (WaitReason reason : getWaitReasons()) {
       if (codes.add(reason.code()) && !reportedWaitCodes.contains(reason.code())) {
-        LOGGER.info("{}: {}", reason.code(), reason.message());
+        LOG.info("{}: {}", reason.code(), reason.message());
       }
     }
     reportedWaitCodes = codes;

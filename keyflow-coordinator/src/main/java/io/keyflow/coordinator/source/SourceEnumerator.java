@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * {@link #close} after a call that is in progress when the term ends.
  */
 final class SourceEnumerator {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SourceEnumerator.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SourceEnumerator.class);
 
   private final String sourceName;
   private final Source source;
@@ -86,7 +86,7 @@ final class SourceEnumerator {
               .toList());
       reportedPositions = positions;
     } catch (IOException e) {
-      LOGGER.warn(
+      LOG.warn(
           "Cannot report the offsets of source {} to lag monitors; recovery does not use them: {}",
           sourceName,
           e.toString());
@@ -97,7 +97,7 @@ final class SourceEnumerator {
     try (SplitEnumerator _ = enumerator) {
       enumerator = null;
     } catch (IOException e) {
-      LOGGER.warn("Cannot close the enumerator of source {}", sourceName, e);
+      LOG.warn("Cannot close the enumerator of source {}", sourceName, e);
     }
   }
 }

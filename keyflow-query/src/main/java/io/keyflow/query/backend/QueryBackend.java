@@ -36,7 +36,7 @@ public interface QueryBackend {
   List<String> getViewNames();
 
   /** Creates the reader of one event loop, on that thread. The default never has a value. */
-  default StateReader createReader() {
+  default BackendReader createReader() {
     return (_, _, _, _, _) -> false;
   }
 }

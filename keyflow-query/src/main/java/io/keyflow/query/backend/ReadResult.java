@@ -1,6 +1,6 @@
 package io.keyflow.query.backend;
 
-/** Reusable output parameter of {@link StateReader#read}. Confined to one event loop. */
+/** Reusable output parameter of {@link BackendReader#read}. Confined to one event loop. */
 public final class ReadResult {
   private static final byte[] JSON_NULL = {'n', 'u', 'l', 'l'};
 

@@ -2,9 +2,9 @@ package io.keyflow.query.execution;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.ReadResult;
-import io.keyflow.query.backend.StateReader;
 import io.keyflow.query.limits.OverloadDetector;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
@@ -28,7 +28,7 @@ public final class QueryExecutor implements AutoCloseable {
 
   private static final int DURATION_SAMPLE_INTERVAL = 64;
 
-  private final StateReader reader;
+  private final BackendReader reader;
   private final List<String> viewNames;
   private final ByteBuf[] encodedViewNames;
   private final LocationService locations;

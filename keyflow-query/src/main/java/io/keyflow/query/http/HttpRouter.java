@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Finds and authorizes a request's route, and runs its handler off the event loop. Immutable. */
 public final class HttpRouter {
-  private static final Logger logger = LoggerFactory.getLogger(HttpRouter.class);
+  private static final Logger LOG = LoggerFactory.getLogger(HttpRouter.class);
   private static final Set<String> CREDENTIAL_HEADERS =
       Set.of("authorization", "proxy-authorization", "cookie");
 
@@ -79,7 +79,7 @@ public final class HttpRouter {
     if (cause instanceof IllegalArgumentException) {
       return ApiResponse.ofError(400, message);
     }
-    logger.warn("An HTTP handler failed", cause);
+    LOG.warn("An HTTP handler failed", cause);
     return ApiResponse.ofError(500, message);
   }
 

@@ -9,15 +9,14 @@ import org.slf4j.event.Level;
 
 /** Closes failed connections without letting clients fill the log. */
 public final class ConnectionFailures {
-  private static final Logger logger = LoggerFactory.getLogger(ConnectionFailures.class);
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectionFailures.class);
 
   private ConnectionFailures() {}
 
   /** Closes the connection. Resets and TLS errors are logged only at debug level. */
   public static void closeAfterFailure(ChannelHandlerContext context, Throwable cause) {
     boolean causedByClient = cause instanceof IOException || cause instanceof CodecException;
-    logger
-        .atLevel(causedByClient ? Level.DEBUG : Level.WARN)
+    LOG.atLevel(causedByClient ? Level.DEBUG : Level.WARN)
         .setCause(cause)
         .log("Closing the query connection from {}", context.channel().remoteAddress());
     var _ = context.close();

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.keyflow.protocol.security.Permission;
 import io.keyflow.query.RawConnection;
+import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
-import io.keyflow.query.backend.StateReader;
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.QueryMetrics;
@@ -105,7 +105,7 @@ class RespFuzzTest {
     }
 
     @Override
-    public StateReader createReader() {
+    public BackendReader createReader() {
       return (_, _, _, _, result) -> {
         result.setAbsent(1, Long.MAX_VALUE, Long.MIN_VALUE);
         return true;

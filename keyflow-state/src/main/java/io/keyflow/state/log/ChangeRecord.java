@@ -111,8 +111,8 @@ final class ChangeRecord {
       addedLength = input.readVarInt();
       addedCount = Math.min(addedLength, 1);
     }
-    if (!isPlausible(keptCount, keptLength)
-        || !isPlausible(addedCount, addedLength)
+    if (!isValidLength(keptCount, keptLength)
+        || !isValidLength(addedCount, addedLength)
         || addedCount > cell.getMaxCount() - keptCount) {
       throw new DecodeException(
           "State %d cannot keep %d elements (%d bytes) and add %d (%d bytes)"
@@ -123,7 +123,7 @@ final class ChangeRecord {
         addedCount, input.getArray(), input.skipBytes(addedLength), addedLength);
   }
 
-  private static boolean isPlausible(int elementCount, int length) {
+  private static boolean isValidLength(int elementCount, int length) {
     return elementCount == 0 ? length == 0 : elementCount > 0 && length >= elementCount;
   }
 

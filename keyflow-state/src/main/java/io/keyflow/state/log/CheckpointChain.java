@@ -110,7 +110,7 @@ final class CheckpointChain {
     }
   }
 
-  /** Forgets everything since the last completed checkpoint. */
+  /** Discards everything since the last completed checkpoint. */
   void discardChanges() {
     releasePendingBlock();
     takeDeletions().forEach(SharedBytes::release);

@@ -117,7 +117,7 @@ public final class Snapshotter {
     completeCheckpoint(checkpointId);
     for (CheckpointChain chain : chains.values()) {
       chain.discardChanges();
-      chain.getGroup().forgetChanges();
+      chain.getGroup().resetDirtyTracking();
     }
     completedCheckpointId = checkpointId;
     pendingCheckpointId = NO_CHECKPOINT;

@@ -28,7 +28,7 @@ final class Compaction {
         && garbageBytes > MIN_URGENT_GARBAGE_BYTES;
   }
 
-  static boolean isWorthwhile(KeyGroup group) {
+  static boolean exceedsBackgroundThreshold(KeyGroup group) {
     return group.getGarbageBytes() * BACKGROUND_DIVISOR > group.getEntryBytes();
   }
 }

@@ -118,7 +118,7 @@ public final class KeyedStore implements AutoCloseable {
 
   /**
    * Starts a snapshot of the present state, which {@link #runMaintenance} continues and passes to
-   * {@code receiver}. Every checkpoint between the two IDs must be aborted for good.
+   * {@code receiver}. Every checkpoint between the two IDs must be aborted permanently.
    */
   public void startSnapshot(
       long checkpointId,

@@ -108,7 +108,7 @@ final class Maintenance {
       return costBytes;
     }
     if (Compaction.isUrgent(group)
-        || (compactionBudgetBytes > 0 && Compaction.isWorthwhile(group))) {
+        || (compactionBudgetBytes > 0 && Compaction.exceedsBackgroundThreshold(group))) {
       long entryCount = group.getEntryCount();
       long allocatedBytes = group.getAllocatedBytes();
       long chunkBytes = group.compactOldestChunk();

@@ -185,7 +185,7 @@ public final class KeyGroup {
   }
 
   /** Ends a rollback, which has marked every entry clean. */
-  public void forgetChanges() {
+  public void resetDirtyTracking() {
     if (dirtyBytes > 0) {
       clearDirtyIndex();
       dirtyBytes = 0;

@@ -88,7 +88,7 @@ class HealthScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void removesNobodyWhenHotKeySaturatesOneWorker() {
+  void removesNoWorkerWhenHotKeySaturatesOneWorker() {
     startCluster(3);
 
     cluster.getProducer().setHotKeyFraction(0.9);
@@ -117,7 +117,7 @@ class HealthScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void removesNobodyWhenWholeClusterIsSlow() {
+  void removesNoWorkerWhenWholeClusterIsSlow() {
     startCluster(3);
 
     cluster.getWorkers().forEach(worker -> worker.getSlowdown().activateFor(PERMANENT));
@@ -127,7 +127,7 @@ class HealthScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void removesNobodyDuringSourceOrStoreOutage() {
+  void removesNoWorkerDuringSourceOrStoreOutage() {
     startCluster(3);
 
     cluster.getSource().getOutage().activateFor(Duration.ofSeconds(30));

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Thread ownership: the control thread.
  *
- * <p>Invariants: entering an attempt releases the previous lease for good (L2). Queries are served
- * only in CAUGHT_UP (R2).
+ * <p>Invariants: entering an attempt releases the previous lease permanently (L2). Queries are
+ * served only in CAUGHT_UP (R2).
  */
 final class AttemptLifecycle {
   private static final Logger LOG = LoggerFactory.getLogger(AttemptLifecycle.class);

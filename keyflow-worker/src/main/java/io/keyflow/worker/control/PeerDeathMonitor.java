@@ -40,7 +40,7 @@ final class PeerDeathMonitor {
     }
   }
 
-  /** Forgets workers outside the current attempt, because no earlier lease remains. */
+  /** Stops tracking workers outside the current attempt, because no earlier lease remains. */
   void onAttemptActivated() {
     formerPeers.clear();
     deadIncarnations.retainAll(successors);

@@ -156,7 +156,7 @@ public final class WorkerController {
     return drain.getOutcome();
   }
 
-  /** Stops serving and processing for good, then completes {@link #getTermination}. */
+  /** Stops serving and processing permanently, then completes {@link #getTermination}. */
   public void requestStop() {
     scheduler.execute(
         () -> {

@@ -81,7 +81,9 @@ public final class ProcessLocks implements DeathDetector, Closeable {
     return isUnlocked(directory.resolve(getFileName(incarnation)));
   }
 
-  /** Declares this worker dead. Call it only after the worker has released its lease for good. */
+  /**
+   * Declares this worker dead. Call it only after the worker has released its lease permanently.
+   */
   @Override
   public void close() throws IOException {
     FileChannel channel = LOCKED_CHANNELS.remove(fileName);

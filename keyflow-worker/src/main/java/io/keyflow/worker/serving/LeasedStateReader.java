@@ -2,8 +2,8 @@ package io.keyflow.worker.serving;
 
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.operators.ViewReader;
+import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.ReadResult;
-import io.keyflow.query.backend.StateReader;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.serving.ServingState.Ownership;
 import io.keyflow.worker.shuffle.TaskPartitioner;
@@ -18,7 +18,7 @@ import java.util.List;
  *
  * <p>Thread ownership: one query thread.
  */
-final class LeasedStateReader implements StateReader {
+final class LeasedStateReader implements BackendReader {
   private record ViewRoute(int indexInStage, List<ViewReader> readersByTask) {}
 
   private final ServingState serving;

@@ -1,8 +1,8 @@
 package io.keyflow.worker.serving;
 
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
-import io.keyflow.query.backend.StateReader;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.worker.dataflow.Dataflow;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class WorkerQueryBackend implements QueryBackend {
   }
 
   @Override
-  public StateReader createReader() {
+  public BackendReader createReader() {
     return new LeasedStateReader(graph, dataflow, serving);
   }
 }

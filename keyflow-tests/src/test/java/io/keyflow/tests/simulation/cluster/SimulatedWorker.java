@@ -6,8 +6,8 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.protocol.config.NodeConfig;
 import io.keyflow.protocol.config.Settings;
+import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.ReadResult;
-import io.keyflow.query.backend.StateReader;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.tests.simulation.check.AnswerChecker;
 import io.keyflow.tests.simulation.connector.SimulatedStore;
@@ -42,8 +42,8 @@ public final class SimulatedWorker {
   private final FaultPeriod queryHang;
   private final FaultPeriod userCodeFailure;
   private final WorkerController controller;
-  private final StateReader serverReader;
-  private final StateReader probeReader;
+  private final BackendReader serverReader;
+  private final BackendReader probeReader;
   private final SimulatedQueryServer queryServer;
   private boolean isProbing;
 
@@ -177,7 +177,7 @@ public final class SimulatedWorker {
     probeReader.close();
   }
 
-  private Optional<ReadResult> readAndCheck(StateReader reader, String view, String key) {
+  private Optional<ReadResult> readAndCheck(BackendReader reader, String view, String key) {
     byte[] keyBytes = key.getBytes(UTF_8);
     ReadResult result = new ReadResult();
     AnswerChecker.Answer previous = cluster.getAnswerChecker().getLatestAnswer(view, key);

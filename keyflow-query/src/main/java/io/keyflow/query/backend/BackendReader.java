@@ -1,7 +1,7 @@
 package io.keyflow.query.backend;
 
 /** Reads views of keyed state. Confined to the event loop that created it; never blocks. */
-public interface StateReader extends AutoCloseable {
+public interface BackendReader extends AutoCloseable {
   /**
    * Reads one key in the order of invariant L4: the serving attempt, the value, then the lease and
    * the attempt again. A {@link RuntimeException} from a view function fails only this query.

@@ -1,0 +1,29 @@
+# Journal
+
+Design decisions with their measurements and failed options. [docs/](../docs/architecture.md) describes the current system.
+
+| Area | Entry | Subject |
+|---|---|---|
+| Results | [final-measurements](final-measurements.md) | The final code and its peers on one machine |
+| | [fleet](fleet.md) | From 10 to 1,000 workers on separate machines |
+| | [baseline](baseline.md) | The figures with which later changes are compared |
+| | [recovery-time](recovery-time.md) | The phases of a recovery, and each fast path's own gain |
+| | [throughput](throughput.md) | Throughput and freshness of the data plane |
+| Jobs | [job-api](job-api.md) | Windows, watermarks, the Kafka sink, the file source and schema evolution |
+| | [codecs](codecs.md) | JSON decoding and the binary form of records |
+| Data plane | [kafka-source](kafka-source.md) | Fetch settings, recreated topics and lag |
+| | [shuffle](shuffle.md) | Channels, credit and barrier alignment |
+| | [keyed-state](keyed-state.md) | The off-heap store: time per event, readers and memory |
+| Checkpoints | [deltas-and-rollback](deltas-and-rollback.md) | Incremental snapshots and in-memory rollback |
+| | [checkpoint-format](checkpoint-format.md) | The layout of checkpoint objects |
+| | [savepoints](savepoints.md) | Savepoints and operator restores |
+| Control plane | [coordinator](coordinator.md) | Level-triggered control and unhealthy workers |
+| | [consensus](consensus.md) | Ratis settings, the start-up gate and failover time |
+| | [process-environment](process-environment.md) | The injected environment, configuration and the local cluster |
+| Queries | [query-server](query-server.md) | Peak rate, tail latency and clients that do not read |
+| | [query-client](query-client.md) | How the Java client finds a new owner |
+| Testing | [benchmark](benchmark.md) | The load generator and its oracle |
+| | [fault-harness](fault-harness.md) | Fault injection into real processes, and the checker |
+| | [simulation](simulation.md) | The deterministic simulation and the mutations that it detects |
+| Audits | [audit-assumptions](audit-assumptions.md) | The use of Kafka, S3, Ratis and Netty |
+| | [audit-design](audit-design.md) | Duplicated logic, class responsibilities, dead code and names |

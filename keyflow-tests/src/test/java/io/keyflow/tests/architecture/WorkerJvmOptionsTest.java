@@ -1,0 +1,45 @@
+package io.keyflow.tests.architecture;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+/** The JVM silently ignores a {@code CompileCommand} whose class or method has been renamed. */
+class WorkerJvmOptionsTest {
+  private static final Path OPTIONS_FILE = Path.of("../keyflow-dist/src/conf/worker.jvm");
+  private static final String DONT_INLINE_PREFIX = "-XX:CompileCommand=dontinline,";
+
+  @Test
+  void everyDontInlinePatternMatchesAMethod() throws IOException {
+    List<String> methodNames =
+        new ClassFileImporter()
+                .withImportOption(new ImportOption.DoNotIncludeTests())
+                .importPackages("io.keyflow", "org.apache.kafka.clients")
+                .stream()
+                .flatMap(type -> type.getMethods().stream())
+                .map(method -> method.getOwner().getName() + "::" + method.getName())
+                .toList();
+    List<String> patterns =
+        Files.readAllLines(OPTIONS_FILE).stream()
+            .filter(line -> line.startsWith(DONT_INLINE_PREFIX))
+            .map(line -> line.substring(DONT_INLINE_PREFIX.length()))
+            .toList();
+
+    assertThat(patterns)
+        .isNotEmpty()
+        .allMatch(
+            pattern -> methodNames.stream().anyMatch(compileGlob(pattern).asMatchPredicate()),
+            "matches a method");
+  }
+
+  private static Pattern compileGlob(String glob) {
+    return Pattern.compile(Pattern.quote(glob).replace("*", "\\E.*\\Q"));
+  }
+}
