@@ -8,7 +8,7 @@ builds and clusters on the same cores (load average 40 to 196), so an idle machi
 | Path | Result |
 |---|---|
 | Fresh clone, empty Maven repository, 2 cores, `java` 17: `bin/keyflow demo --duration 30s` | Exit 0 after 3 min 20 s, downloads and build included; all 5,000 parcels matched |
-| `mvn verify` in that clone, on the same 2 cores | A first run hit a compile error, since fixed. The second was stopped for lack of time after 28 min: the linters, unit tests and simulation had passed, and 9 of 14 process-level test classes had run. `BadInputIT` failed (see below) |
+| `mvn verify` in that clone, on the same 2 cores | A first run hit a compile error, since fixed. The second was stopped for lack of time after 27 min: the linters, unit tests and simulation had passed, and 9 of 14 process-level test classes had run. `BadInputIT` failed (see below) |
 | `bash .ci/run` in a fresh clone, 16 cores | First run: 29 min, 1 of 52 process-level tests failed (see below). Second run, at 0a0cc6b with 4 Maven threads: 15 min 47 s, no failure |
 | Ctrl-C during `demo`, in a terminal | Exit 130 after 0.9 s; none of the 7 processes and no directory remained |
 | The README's console example, on other ports | Output as shown |
