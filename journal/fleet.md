@@ -63,6 +63,20 @@ With `shuffle.message-budget=250`, 8 brokers and 12 MinIO servers, on `f8ef3c7` 
 - With 16 cold JVMs on 8 cores, up to 190 workers missed their heartbeats during the first attempt, were evicted and rejoined.
   `coordinator.md` has the fix, which came after these runs.
 
+## The secured acceptance run
+
+[docs/performance.md](../docs/performance.md#fleet) has its figures (seed 20270108). What it showed beyond them:
+
+- Freshness p99 was 446 ms over 10 minutes, against 164 ms over 16 s in the earlier run without TLS. The brokers also had 4 cores
+  instead of 8, and the workers a smaller young generation. The cause was not isolated.
+- With 200 workers, 60 late queries in one second restart the recovery clock. One stall of 129 ms on a load machine turned a
+  recovery of 2.7 s into 10.2 s. It is reported as 10.2 s.
+- All five recoveries ended with the restore from MinIO (2.2-3.2 s), so a faster store is the next gain. The lease bounds it at 2.1 s.
+- The slow worker was not drained within its 25 s. It kept up, so no query suffered.
+- During the cold start after the power loss, a worker was removed as slow, which cost a second attempt of 5.6 s.
+- Earlier, on `f86c5e1`, rejoining eight workers refused queries for 3.4 s. The warm-up for joining workers came afterwards, and a
+  planned move was not timed on the fleet again.
+
 ## What breaks first at 10,000 workers (on paper)
 
 1. **Key groups.** 16,384 over 10,000 is one or two each: a 2x imbalance, and a lost worker cannot be spread.
