@@ -26,4 +26,5 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [fault-harness](fault-harness.md) | Fault injection into real processes, and the checker |
 | | [simulation](simulation.md) | The deterministic simulation and the mutations that it detects |
 | Audits | [audit-assumptions](audit-assumptions.md) | The use of Kafka, S3, Ratis and Netty |
+| | [audit-promises](audit-promises.md) | An independent record of clients under faults, and the changes to fault tests |
 | | [audit-design](audit-design.md) | Duplicated logic, class responsibilities, dead code and names |
