@@ -68,3 +68,6 @@ On commit `35b5f68`, `keyflow chaos --seed 2027 --fault-count 200 --faketime-lib
 `s3-errors` in 26 minutes, at a load average of 70-160. It had no violation in 1,010,549 answers, 15,148 events
 and 142 served attempts over 71 Raft terms, and all 30,000 parcels equalled the oracle after 6.1M scans.
 `keyflow check` on its files agreed. No chaos run has used more than the `smoke` load.
+
+The same 200 faults on `ef74c88`, after the TTL fix, took 17 minutes: no violation over 139 served attempts, and all 30,000
+parcels equalled the oracle after 3.9M scans.
