@@ -28,3 +28,4 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | Audits | [audit-assumptions](audit-assumptions.md) | The use of Kafka, S3, Ratis and Netty |
 | | [audit-promises](audit-promises.md) | An independent record of clients under faults, and the changes to fault tests |
 | | [audit-design](audit-design.md) | Duplicated logic, class responsibilities, dead code and names |
+| | [audit-new-user](audit-new-user.md) | The README, the distribution, the tutorial and the dashboard, as a new user meets them |
