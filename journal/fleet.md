@@ -77,6 +77,11 @@ With `shuffle.message-budget=250`, 8 brokers and 12 MinIO servers, on `f8ef3c7` 
 - Earlier, on `f86c5e1`, rejoining eight workers refused queries for 3.4 s. The warm-up for joining workers came afterwards, and a
   planned move was not timed on the fleet again.
 
+## 200 workers on one machine
+
+`keyflow bench --profile peyto --fault pause-worker` on 32 vCPUs started in 83 s and preloaded in 219 s. A limit of 400 s ended it
+67 s after the fault, before it had printed a result, so there is no figure and no comparison with the oracle.
+
 ## What breaks first at 10,000 workers (on paper)
 
 1. **Key groups.** 16,384 over 10,000 is one or two each: a 2x imbalance, and a lost worker cannot be spread.
