@@ -124,3 +124,8 @@ Three drains of each were planned. The other three were skipped at a deadline th
   the target only because seven ran on warm code. Every first fault took over 3 s, and first faults are what is
   comparable with the baseline: 3.27 against 4.19 s.
 - Replay is still the largest phase that can shrink: 1.1-1.6 s after the restore.
+
+## Three alternations of `--drain`
+
+On the development guest (family 26, otherwise idle, cores 0-23), in millions of scans/s: `baseline` 2.12, 2.07, 2.04;
+`a1209d2` 2.46, 2.22, 2.06. All six runs were valid. The order is the opposite of series B's.
