@@ -131,6 +131,57 @@ class ExampleJobsTest {
     }
   }
 
+  @Test
+  void itemStockIsRemovedAtZeroAndAfterItsTtl() {
+    try (var harness =
+        new JobHarness(new ItemStockJob(), Map.of("ttl-seconds", "60"))
+            .withRestoreAfterEachRecord()) {
+      sendMovement(harness, "a", 5);
+      sendMovement(harness, "b", 2);
+      sendMovement(harness, "a", -1);
+      sendMovement(harness, "b", -2);
+      assertThat(harness.queryJson("stock", "a")).contains("4");
+      assertThat(harness.queryJson("stock", "b")).isEmpty();
+
+      harness.advanceTime(Duration.ofSeconds(61));
+      assertThat(harness.queryJson("stock", "a")).isEmpty();
+    }
+  }
+
+  @Test
+  void warehouseAuditCoversTheItemsInStock() {
+    try (var harness = new JobHarness(new WarehouseStockJob()).withRestoreAfterEachRecord()) {
+      sendMovement(harness, "a", 5);
+      sendMovement(harness, "b", 2);
+      sendMovement(harness, "c", 1);
+      sendMovement(harness, "b", -2);
+
+      assertThat(harness.queryJson("stock", "w")).contains("6");
+      assertThat(harness.queryJson("audit", "w"))
+          .contains("{\"item_count\":2,\"checksum\":" + (5 * 'a' + 'c') + "}");
+    }
+  }
+
+  @Test
+  void idleStockIsRemovedOneHourAfterItsLastMovement() {
+    try (var harness = new JobHarness(new IdleStockJob()).withRestoreAfterEachRecord()) {
+      sendMovement(harness, "a", 5);
+      harness.advanceTime(Duration.ofMinutes(59));
+      sendMovement(harness, "a", 1);
+      harness.advanceTime(Duration.ofMinutes(59));
+      assertThat(harness.queryJson("stock", "a")).contains("6");
+
+      harness.advanceTime(Duration.ofMinutes(2));
+      assertThat(harness.queryJson("stock", "a")).isEmpty();
+    }
+  }
+
+  private static void sendMovement(JobHarness harness, String itemId, int quantity) {
+    harness.sendRecord(
+        "movements",
+        "{\"item_id\":\"%s\",\"warehouse_id\":\"w\",\"quantity\":%d}".formatted(itemId, quantity));
+  }
+
   private static void sendScans(JobHarness harness, String... scans) {
     Stream.of(scans).forEach(scan -> harness.sendRecord("scans", scan));
   }

@@ -27,10 +27,11 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
     name = "bench",
     description = "Measures the parcel job on a new local cluster, and checks every answer.",
-    subcommands = {LoadCommand.class, MergeCommand.class})
+    subcommands = {LoadCommand.class, MergeCommand.class, ScenariosCommand.class})
 public final class BenchCommand implements Subcommand {
   @Mixin private final WorkloadOptions workloadOptions = new WorkloadOptions();
   @Mixin private final TestClusterOptions clusterOptions = new TestClusterOptions();
+  @Mixin private final WorkerProcessOptions workerOptions = new WorkerProcessOptions();
   @Mixin private final ReportOptions reportOptions = new ReportOptions();
 
   @Option(
@@ -62,19 +63,6 @@ public final class BenchCommand implements Subcommand {
           "Length of the steady-state measurement. Default: 30s, or until the first fault.")
   private @Nullable Duration duration;
 
-  @Option(
-      names = "--worker-cores",
-      paramLabel = "N",
-      description =
-          "Confines the workers to N cores and all else to the others. Default: 8 for dense, else 0 (off).")
-  private @Nullable Integer workerCoreCount;
-
-  @Option(
-      names = "--worker-jvm-option",
-      paramLabel = "OPTION",
-      description = "Adds a JVM option to each worker.")
-  private List<String> workerJvmOptions = new ArrayList<>();
-
   @Override
   public Integer call() throws IOException, InterruptedException {
     faults.removeIf(FaultKind.NONE::equals);
@@ -85,7 +73,7 @@ public final class BenchCommand implements Subcommand {
     Profile profile = workloadOptions.profile;
     Workload workload = workloadOptions.createWorkload(clusterOptions.getPartitionCount(profile));
     StepLog.printStep("Profile %s, seed %d", profile, workload.seed());
-    CorePinning pinning = reserveCores(profile);
+    CorePinning pinning = workerOptions.reserveCores(profile);
     ObjectNode report;
     try (RunDirectory directory = clusterOptions.createDirectory();
         TestCluster cluster = clusterOptions.startCluster(directory, profile, pinning);
@@ -110,17 +98,5 @@ public final class BenchCommand implements Subcommand {
         report
             .put("profile", profile.toString())
             .put("worker_core_count", pinning.getWorkerCoreCount()));
-  }
-
-  private CorePinning reserveCores(Profile profile) {
-    int coreCount =
-        Math.max(0, requireNonNullElse(workerCoreCount, profile.cluster.workerCoreCount()));
-    CorePinning pinning = CorePinning.reserveCores(coreCount, workerJvmOptions);
-    if (pinning.getWorkerCoreCount() != coreCount) {
-      StepLog.printStep(
-          "Reserving %d cores for the workers needs Linux and 2 more cores, so all processes share all cores",
-          coreCount);
-    }
-    return pinning;
   }
 }

@@ -26,9 +26,13 @@ final class ReportOptions {
   /** Prints the summary, writes the file and returns the exit code: 1 for an invalid run. */
   int publishReport(JsonNode report) throws IOException {
     System.out.println(ReportSummary.formatReport(report));
+    writeFile(report);
+    return report.path("valid").asBoolean() ? 0 : 1;
+  }
+
+  void writeFile(JsonNode report) throws IOException {
     if (jsonFile != null) {
       Files.writeString(jsonFile, report.toPrettyString() + "\n");
     }
-    return report.path("valid").asBoolean() ? 0 : 1;
   }
 }

@@ -12,7 +12,7 @@ final class BulkScanLoad implements AutoCloseable {
   private final LoadContext context;
   private final List<ScanProducer> producers;
 
-  BulkScanLoad(LoadContext context, ScanProducer.Mode mode) {
+  BulkScanLoad(LoadContext context, RecordProducer.Mode mode) {
     this.context = context;
     producers =
         Stream.generate(() -> new ScanProducer(context, mode))

@@ -50,12 +50,12 @@ public final class LoadGenerator implements AutoCloseable {
             new Timeline());
     clients = new QueryClients(context);
     verifier = new StateVerifier(context, clients);
-    freshnessProbe = new FreshnessProbe(context, clients);
+    freshnessProbe = new FreshnessProbe(workload, context.timeline());
   }
 
   /** Fills every parcel's history through Kafka, and returns when the job has applied the scans. */
   public void preloadHistories() {
-    try (var bulkLoad = new BulkScanLoad(context, ScanProducer.Mode.BULK)) {
+    try (var bulkLoad = new BulkScanLoad(context, RecordProducer.Mode.BULK)) {
       bulkLoad.produceHistories();
       waitUntilApplied(bulkLoad.getRecentParcels());
     }
@@ -76,7 +76,7 @@ public final class LoadGenerator implements AutoCloseable {
    * and returns that call's result when the last scans of every producer are visible to queries.
    */
   public <T> T drainBacklog(long scanCount, Supplier<T> beforeCommit) {
-    try (var bulkLoad = new BulkScanLoad(context, ScanProducer.Mode.TRANSACTION)) {
+    try (var bulkLoad = new BulkScanLoad(context, RecordProducer.Mode.TRANSACTION)) {
       bulkLoad.produceBacklog(scanCount, nextStreamIndex++);
       int[] recentParcels = bulkLoad.getRecentParcels();
       T result = beforeCommit.get();
@@ -104,7 +104,8 @@ public final class LoadGenerator implements AutoCloseable {
     int streamIndex = nextStreamIndex++;
     for (int index = 0; index < threadCount; index++) {
       scanLoads.add(
-          new ScanLoad(context, shard.getPart(index, threadCount), streamIndex, freshnessProbe));
+          new ScanLoad(
+              context, shard.getPart(index, threadCount), streamIndex, clients, freshnessProbe));
     }
   }
 

@@ -11,7 +11,7 @@ import java.util.Map;
  */
 public record LoadTarget(Map<String, String> kafkaProperties, String topic, ClusterAccess access) {
   /** Returns the coordinators' RESP addresses, as HOST:PORT. */
-  List<String> getSeedAddresses() {
+  public List<String> getSeedAddresses() {
     return access.coordinators().stream().map(Object::toString).toList();
   }
 }

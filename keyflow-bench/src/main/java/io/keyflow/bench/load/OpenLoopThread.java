@@ -7,12 +7,13 @@ import java.util.function.LongConsumer;
  * Calls an action at a fixed rate with its scheduled time in microseconds. The schedule never
  * shifts: after a delay, all overdue calls are made at once.
  */
-final class OpenLoopThread implements AutoCloseable {
+public final class OpenLoopThread implements AutoCloseable {
   private final CompletableFuture<?> completion;
   private volatile boolean isClosed;
 
   /** Starts the thread, which sleeps for at least {@code minSleepMicros} when it is ahead. */
-  OpenLoopThread(String name, double callsPerSecond, long minSleepMicros, LongConsumer action) {
+  public OpenLoopThread(
+      String name, double callsPerSecond, long minSleepMicros, LongConsumer action) {
     completion =
         CompletableFuture.runAsync(
             () -> runSchedule(callsPerSecond, minSleepMicros, action),

@@ -39,10 +39,8 @@ final class QueryLoad implements AutoCloseable {
       return;
     }
     long scheduledMillis = scheduledMicros / 1000;
-    timeline.recordValue(Counter.QUERIES, scheduledMillis, 1);
-    if (LoadClock.getMillis() - scheduledMillis > Counter.MAX_SEND_DELAY_MILLIS) {
-      timeline.recordValue(Counter.LATE_QUERIES, scheduledMillis, 1);
-    }
+    timeline.recordSend(
+        Counter.QUERIES, Counter.LATE_QUERIES, scheduledMillis, LoadClock.getMillis());
     var _ =
         clients
             .queryLocation(sentCount++, parcelIndex)

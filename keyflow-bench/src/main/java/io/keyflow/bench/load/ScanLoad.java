@@ -7,6 +7,7 @@ import io.keyflow.bench.workload.ParcelSampler;
 import io.keyflow.bench.workload.Shard;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Produces one shard's scans on an open-loop schedule. Every instance steps through the same seeded
@@ -23,6 +24,7 @@ final class ScanLoad implements AutoCloseable {
 
   private final LoadContext context;
   private final Shard shard;
+  private final QueryClients clients;
   private final FreshnessProbe freshnessProbe;
   private final ParcelSampler sampler;
   private final ScanProducer producer;
@@ -30,12 +32,18 @@ final class ScanLoad implements AutoCloseable {
   private final OpenLoopThread thread;
   private long sentCount;
 
-  ScanLoad(LoadContext context, Shard shard, int streamIndex, FreshnessProbe freshnessProbe) {
+  ScanLoad(
+      LoadContext context,
+      Shard shard,
+      int streamIndex,
+      QueryClients clients,
+      FreshnessProbe freshnessProbe) {
     this.context = context;
     this.shard = shard;
+    this.clients = clients;
     this.freshnessProbe = freshnessProbe;
     sampler = ParcelSampler.createForScans(context.workload(), streamIndex);
-    producer = new ScanProducer(context, ScanProducer.Mode.LIVE);
+    producer = new ScanProducer(context, RecordProducer.Mode.LIVE);
     thread =
         new OpenLoopThread(
             "scans-" + shard.index(),
@@ -53,18 +61,24 @@ final class ScanLoad implements AutoCloseable {
     long nowMillis = nowMicros / 1000;
     long scheduledMillis = scheduledMicros / 1000;
     int scanCount = producer.sendScan(parcelIndex);
-    context.timeline().recordValue(Counter.SCANS, scheduledMillis, 1);
-    if (nowMillis - scheduledMillis > Counter.MAX_SEND_DELAY_MILLIS) {
-      context.timeline().recordValue(Counter.LATE_SCANS, scheduledMillis, 1);
-    }
-    if (++sentCount % freshnessProbe.getScansPerProbe() == 0) {
-      freshnessProbe.startProbe(parcelIndex, scanCount, nowMicros);
+    context.timeline().recordSend(Counter.SCANS, Counter.LATE_SCANS, scheduledMillis, nowMillis);
+    if (++sentCount % freshnessProbe.getEventsPerProbe() == 0) {
+      freshnessProbe.startProbe(nowMicros, () -> queryVisibility(parcelIndex, scanCount));
     }
     scansNotYetDue.add(new SentScan(parcelIndex, scanCount, nowMillis + MAX_GOOD_STALENESS_MILLIS));
     while (scansNotYetDue.element().dueMillis() <= nowMillis) {
       SentScan scan = scansNotYetDue.remove();
       context.oracle().setDueCount(scan.parcelIndex(), scan.scanCount());
     }
+  }
+
+  private CompletableFuture<Boolean> queryVisibility(int parcelIndex, int scanCount) {
+    return clients
+        .queryLocation(0, parcelIndex)
+        .thenApply(
+            outcome ->
+                outcome.answer() != null
+                    && context.oracle().reflectsScans(parcelIndex, outcome.answer(), scanCount));
   }
 
   /** Stops the schedule and waits until Kafka has acknowledged every scan. */

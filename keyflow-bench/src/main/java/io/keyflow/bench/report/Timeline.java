@@ -56,6 +56,15 @@ public final class Timeline {
         .accumulateAndGet(getSlotIndex(timeMillis), value, counter::mergeValues);
   }
 
+  /** Counts one send in {@code counter}, and also in {@code lateCounter} if it was late. */
+  public void recordSend(
+      Counter counter, Counter lateCounter, long scheduledMillis, long sentMillis) {
+    recordValue(counter, scheduledMillis, 1);
+    if (sentMillis - scheduledMillis > Counter.MAX_SEND_DELAY_MILLIS) {
+      recordValue(lateCounter, scheduledMillis, 1);
+    }
+  }
+
   public void recordDuration(Distribution distribution, long timeMillis, long durationMicros) {
     getSecond(timeMillis)
         .getHistogram(distribution)

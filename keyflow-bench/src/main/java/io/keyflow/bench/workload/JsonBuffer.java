@@ -10,27 +10,27 @@ public final class JsonBuffer {
   private byte[] bytes = new byte[512];
   private int length;
 
-  JsonBuffer appendBytes(byte[] fragment) {
+  public JsonBuffer appendBytes(byte[] fragment) {
     reserveBytes(fragment.length);
     System.arraycopy(fragment, 0, bytes, length, fragment.length);
     length += fragment.length;
     return this;
   }
 
-  JsonBuffer appendCharacter(char asciiCharacter) {
+  public JsonBuffer appendCharacter(char asciiCharacter) {
     reserveBytes(1);
     bytes[length++] = (byte) asciiCharacter;
     return this;
   }
 
-  JsonBuffer appendNumber(long value) {
+  public JsonBuffer appendNumber(long value) {
     reserveBytes(MAX_NUMBER_LENGTH);
     length = NumberOutput.outputLong(value, bytes, length);
     return this;
   }
 
   /** Returns a copy of the content and empties the buffer. */
-  byte[] takeBytes() {
+  public byte[] takeBytes() {
     byte[] content = Arrays.copyOf(bytes, length);
     length = 0;
     return content;

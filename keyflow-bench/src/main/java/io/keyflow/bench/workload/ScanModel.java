@@ -35,13 +35,13 @@ public final class ScanModel {
 
   private final long seed;
   private final int partitionCount;
-  private final double hotPartitionShare;
+  private final Workload.Skew skew;
   private final ScanContent content;
 
   public ScanModel(Workload workload) {
     seed = RandomBits.mixBits(workload.seed());
     partitionCount = workload.partitionCount();
-    hotPartitionShare = workload.skew().hotPartitionShare();
+    skew = workload.skew();
     content = workload.createContent();
   }
 
@@ -60,12 +60,7 @@ public final class ScanModel {
   }
 
   public int getPartition(int parcelIndex, int scanIndex) {
-    long bits = getBits(parcelIndex, scanIndex, PARTITION_OFFSET);
-    if (hotPartitionShare == 0 || partitionCount == 1) {
-      return RandomBits.selectIndex(bits, partitionCount);
-    }
-    boolean isHot = (bits & 0xFFFFFF) < hotPartitionShare * 0x1000000;
-    return isHot ? 0 : 1 + RandomBits.selectIndex(bits, partitionCount - 1);
+    return skew.selectPartition(getBits(parcelIndex, scanIndex, PARTITION_OFFSET), partitionCount);
   }
 
   public Scan getScan(int parcelIndex, int scanIndex) {

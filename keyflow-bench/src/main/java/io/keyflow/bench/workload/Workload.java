@@ -33,6 +33,15 @@ public record Workload(
       requireRange("--hot-key-query-share", hotKeyQueryShare, 0, 1);
       requireRange("--hot-partition-share", hotPartitionShare, 0, 1);
     }
+
+    /** Maps uniform random {@code bits} to a partition. */
+    public int selectPartition(long bits, int partitionCount) {
+      if (hotPartitionShare == 0 || partitionCount == 1) {
+        return RandomBits.selectIndex(bits, partitionCount);
+      }
+      boolean isHot = (bits & 0xFFFFFF) < hotPartitionShare * 0x1000000;
+      return isHot ? 0 : 1 + RandomBits.selectIndex(bits, partitionCount - 1);
+    }
   }
 
   public Workload {

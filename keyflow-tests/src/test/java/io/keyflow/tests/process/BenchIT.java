@@ -48,6 +48,35 @@ class BenchIT {
   }
 
   @Test
+  void scenariosCompareEveryKeyWithTheOracle() throws Exception {
+    Path jsonFile = directory.resolve("scenarios.json");
+
+    String output =
+        runKeyflow(
+                "bench",
+                "scenarios",
+                "new-keys",
+                "maps",
+                "--workers=1",
+                "--worker-cores=0",
+                "--scale=0.002",
+                "--duration=1s",
+                "--json",
+                jsonFile)
+            .output();
+
+    assertThat(jsonFile).as(output).exists();
+    assertThat(Json.MAPPER.readTree(jsonFile).values())
+        .hasSize(2)
+        .allSatisfy(
+            report -> {
+              assertThat(report.path("events_per_second").asLong()).isPositive();
+              assertThat(report.path("verified_key_count").asInt()).isGreaterThanOrEqualTo(1000);
+              assertThat(report.path("violation_count").asInt(-1)).as(output).isZero();
+            });
+  }
+
+  @Test
   void loadProcessesReuseAPreloadedClusterOnlyWithItsSeed() throws Exception {
     try (var cluster = new ClusterFixture(directory, 1, Map.of())) {
       runLoad(cluster, 0, "--seed=1", "--preload").assertSuccess();
