@@ -45,7 +45,7 @@ final class StageOperator<O> implements KeyedOperator {
         if (output.isFull()) {
           return position;
         }
-        processRecord(batch, position, keyHashes[index]);
+        processRecord(batch, position, index);
         position += RecordLayout.getRecordSize(batch, position);
       }
     }
@@ -162,7 +162,7 @@ final class StageOperator<O> implements KeyedOperator {
     return recordCount;
   }
 
-  private void processRecord(byte[] batch, int start, int keyHash) {
+  private void processRecord(byte[] batch, int start, int keyIndex) {
     int keyOffset = start + RecordLayout.HEADER_BYTES;
     int keyLength = RecordLayout.getKeyLength(batch, start);
     int payloadLength =
@@ -170,7 +170,12 @@ final class StageOperator<O> implements KeyedOperator {
     StageInput<?, O> input = stage.inputs().get(RecordLayout.getInputIndex(batch, start));
     RecordLayout.readMetadata(batch, start, metadata);
     store.beginTransaction(
-        RecordLayout.getKeyGroup(batch, start), batch, keyOffset, keyLength, keyHash);
+        RecordLayout.getKeyGroup(batch, start),
+        batch,
+        keyOffset,
+        keyLength,
+        keyHashes[keyIndex],
+        store.getProbeHint(keyIndex));
     try {
       callFunction(input, batch, keyOffset + keyLength, payloadLength);
     } catch (RuntimeException | AssertionError | LinkageError | StackOverflowError e) {

@@ -1,6 +1,5 @@
 package io.keyflow.state.log;
 
-import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.state.memory.SharedBytes;
 import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.Entry;
@@ -54,8 +53,9 @@ final class BlockBuilder {
 
   /** Encodes the remaining entries through the empty {@code buffer}. */
   SegmentedBlock buildBlock(SegmentBuffer buffer, Prefetcher prefetcher) {
-    capturedRecords.moveTo(buffer);
-    RecordWriter.writeVersionFloor(buffer.getOutput(), versionFloor);
+    segments.addAll(capturedRecords.takeLastSegments());
+    RecordWriter.writeVersionFloor(buffer, versionFloor);
+    buffer.endRecord();
     LongConsumer encoder =
         entry -> {
           if (group.isDirty(entry)) {
@@ -75,17 +75,19 @@ final class BlockBuilder {
     return new SegmentedBlock(header, segments);
   }
 
-  private void encodeEntry(long entry, SegmentBuffer buffer) {
-    ByteWriter output = buffer.getOutput();
+  private void encodeEntry(long entry, SegmentBuffer output) {
     EntryShape shape = group.getSchema().getShape(Entry.getKind(entry));
     RecordWriter.beginUpdate(output, group.getSchema(), entry);
     for (Cell cell : shape.getCells()) {
       int length = cell.getLength(entry);
-      if (encodesAllEntries ? length > 0 : cell.isDirty(entry)) {
+      boolean isIncluded = encodesAllEntries ? length > 0 : cell.isDirty(entry);
+      if (isIncluded && !cell.isList()) {
+        RecordWriter.writeValue(output, cell, entry);
+      } else if (isIncluded) {
         int keptCount = encodesAllEntries ? 0 : cell.getBaseCount(entry);
         int keptLength = encodesAllEntries ? 0 : cell.getBaseLength(entry);
         int addedCount = cell.getCount(entry) - keptCount;
-        RecordWriter.writeCell(
+        RecordWriter.writeList(
             output,
             cell,
             entry,
@@ -97,7 +99,7 @@ final class BlockBuilder {
       }
     }
     RecordWriter.endUpdate(output);
-    buffer.endRecord();
+    output.endRecord();
     if (Entry.hasAnyDirtyMark(entry)) {
       shape.markClean(entry);
     }

@@ -82,18 +82,20 @@ final class ChangeRecord {
   }
 
   private void readCells(ByteReader input, boolean isUndo) {
-    int nextSlotTag = input.readVarInt();
+    change.clearCells();
+    for (int slotTag = input.readVarInt(); slotTag != END_OF_CELLS; slotTag = input.readVarInt()) {
+      readCell(input, getUnchangedCell(slotTag - 1), isUndo);
+    }
+  }
+
+  private CellChange getUnchangedCell(int slot) {
     for (CellChange cellChange : change.getCells()) {
-      if (cellChange.getCell().getSlot() + 1 == nextSlotTag) {
-        readCell(input, cellChange, isUndo);
-        nextSlotTag = input.readVarInt();
-      } else {
-        cellChange.clear();
+      if (cellChange.getCell().getSlot() == slot && !cellChange.isPresent()) {
+        return cellChange;
       }
     }
-    if (nextSlotTag != END_OF_CELLS) {
-      throw new DecodeException("The stage has no value or list state " + (nextSlotTag - 1));
-    }
+    throw new DecodeException(
+        "The stage has no value or list state %d, or a record repeats it".formatted(slot));
   }
 
   private static void readCell(ByteReader input, CellChange cellChange, boolean isUndo) {

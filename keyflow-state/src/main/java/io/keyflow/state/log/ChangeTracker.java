@@ -1,6 +1,5 @@
 package io.keyflow.state.log;
 
-import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.CellChange;
@@ -8,7 +7,6 @@ import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryChange;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the changes of events so that they can be undone and checkpointed. It marks what changed,
@@ -24,6 +22,7 @@ public final class ChangeTracker {
   private final TableSchema schema;
   private final UndoLog undoLog;
   private final Snapshotter snapshotter;
+  private boolean isUndoRecordOpen;
 
   public ChangeTracker(TableSchema schema, UndoLog undoLog, Snapshotter snapshotter) {
     this.schema = schema;
@@ -45,6 +44,7 @@ public final class ChangeTracker {
 
   /** Deletes the entry whose key {@code change} has. The change's cells are overwritten. */
   public void deleteEntry(KeyGroup group, long entry, EntryChange change) {
+    change.clearCells();
     for (CellChange cellChange : change.getCells()) {
       cellChange.setEmpty();
     }
@@ -66,13 +66,11 @@ public final class ChangeTracker {
   }
 
   private void trackCreation(KeyGroup group, long entry, EntryChange change) {
-    group.markDirty(entry, true);
+    group.markDirty(entry, change.getKey(), true);
     int dirtyBytes = change.getKey().getLength() + RECORD_OVERHEAD_BYTES;
-    for (CellChange cellChange : change.getCells()) {
-      if (cellChange.isPresent()) {
-        cellChange.getCell().markDirty(entry, 0, 0);
-        dirtyBytes += cellChange.getAddedLength();
-      }
+    for (CellChange cell = change.getFirstChangedCell(); cell != null; cell = cell.getNext()) {
+      cell.getCell().markDirty(entry, 0, 0);
+      dirtyBytes += cell.getAddedLength();
     }
     group.addDirtyBytes(dirtyBytes);
     if (undoLog.isRecording()) {
@@ -82,54 +80,56 @@ public final class ChangeTracker {
   }
 
   private void trackUpdate(KeyGroup group, long entry, EntryChange change) {
-    boolean isFirstChange = !group.isDirty(entry);
-    if (isFirstChange && group.isSnapshotInProgress()) {
-      snapshotter.captureEntry(group, entry);
-    }
-    boolean needsUndo = undoLog.isRecording() && !Entry.isCreatedSinceBarrier(entry);
-
-    ByteWriter undo = null;
-    if (needsUndo && (isFirstChange || destroysBase(entry, change))) {
-      undo = undoLog.beginRecord(group);
-      RecordWriter.beginUpdate(undo, schema, entry);
-    }
     int dirtyBytes = 0;
-    if (isFirstChange) {
-      group.markDirty(entry, false);
-      dirtyBytes = change.getKey().getLength() + RECORD_OVERHEAD_BYTES;
-    }
-    for (CellChange cellChange : change.getCells()) {
-      if (cellChange.isPresent()) {
-        dirtyBytes += trackCell(entry, cellChange, undo);
+    if (!group.isDirty(entry)) {
+      if (group.isSnapshotInProgress()) {
+        snapshotter.captureEntry(group, entry);
       }
+      group.markDirty(entry, change.getKey(), false);
+      dirtyBytes = change.getKey().getLength() + RECORD_OVERHEAD_BYTES;
+      openUndoRecord(group, entry);
+    }
+    for (CellChange cell = change.getFirstChangedCell(); cell != null; cell = cell.getNext()) {
+      dirtyBytes +=
+          cell.getCell().isList() ? trackList(group, entry, cell) : trackValue(group, entry, cell);
     }
     group.addDirtyBytes(dirtyBytes);
-    if (undo != null) {
-      RecordWriter.endUpdate(undo);
+    if (isUndoRecordOpen) {
+      isUndoRecordOpen = false;
+      RecordWriter.endUpdate(undoLog.getBuffer());
       undoLog.endRecord();
     }
   }
 
-  /** Returns true if the change is the first to a cell, or drops elements of a cell's base. */
-  private static boolean destroysBase(long entry, EntryChange change) {
-    for (CellChange cellChange : change.getCells()) {
-      Cell cell = cellChange.getCell();
-      if (cellChange.isPresent()
-          && (!cell.isDirty(entry)
-              || (cell.getBaseCount(entry) > 0
-                  && cellChange.getKeptCount() < cell.getCount(entry)))) {
-        return true;
-      }
+  /** Starts the update's undo record, once. Returns false if the entry needs none. */
+  private boolean openUndoRecord(KeyGroup group, long entry) {
+    if (!isUndoRecordOpen && undoLog.isRecording() && !Entry.isCreatedSinceBarrier(entry)) {
+      isUndoRecordOpen = true;
+      RecordWriter.beginUpdate(undoLog.beginRecord(group), schema, entry);
     }
-    return false;
+    return isUndoRecordOpen;
   }
 
-  /** Shrinks the cell's base by what the change drops, and returns the growth of its delta. */
-  private static int trackCell(long entry, CellChange change, @Nullable ByteWriter undo) {
+  /** Logs the value on its first change, and returns the growth of its delta. */
+  private int trackValue(KeyGroup group, long entry, CellChange change) {
     Cell cell = change.getCell();
-    int count = cell.getCount(entry);
+    int length = cell.getLength(entry);
+    if (cell.isDirty(entry)) {
+      return change.getAddedLength() - length;
+    }
+    cell.markDirty(entry, 0, 0);
+    if (openUndoRecord(group, entry)) {
+      RecordWriter.writeValue(undoLog.getBuffer(), cell, entry);
+    }
+    return change.getAddedLength();
+  }
+
+  /** Shrinks the list's base by what the change drops, and returns the growth of its delta. */
+  private int trackList(KeyGroup group, long entry, CellChange change) {
+    Cell cell = change.getCell();
     int length = cell.getLength(entry);
     boolean isDirty = cell.isDirty(entry);
+    int count = cell.getCount(entry);
     int baseCount = isDirty ? cell.getBaseCount(entry) : count;
     int baseLength = isDirty ? cell.getBaseLength(entry) : length;
     int droppedLength = length - change.getKeptLength();
@@ -138,9 +138,16 @@ public final class ChangeTracker {
     baseCount -= droppedBaseCount;
     baseLength -= droppedBaseLength;
     cell.markDirty(entry, baseCount, baseLength);
-    if (undo != null && (!isDirty || droppedBaseCount > 0)) {
-      RecordWriter.writeCell(
-          undo, cell, entry, baseCount, baseLength, droppedBaseCount, 0, droppedBaseLength);
+    if ((!isDirty || droppedBaseCount > 0) && openUndoRecord(group, entry)) {
+      RecordWriter.writeList(
+          undoLog.getBuffer(),
+          cell,
+          entry,
+          baseCount,
+          baseLength,
+          droppedBaseCount,
+          0,
+          droppedBaseLength);
     }
     return change.getAddedLength() - (droppedLength - droppedBaseLength);
   }

@@ -50,7 +50,7 @@ final class CheckpointChain {
     if (deletions == null) {
       deletions = new SegmentBuffer();
     }
-    RecordWriter.writeDeletion(deletions.getOutput(), group.getSchema(), entry);
+    RecordWriter.writeDeletion(deletions, group.getSchema(), entry);
     deletions.endRecord();
   }
 
@@ -117,7 +117,7 @@ final class CheckpointChain {
   }
 
   private List<SharedBytes> takeDeletions() {
-    List<SharedBytes> segments = deletions == null ? List.of() : deletions.takeSegments();
+    List<SharedBytes> segments = deletions == null ? List.of() : deletions.takeLastSegments();
     deletions = null;
     return segments;
   }

@@ -1,70 +1,102 @@
 package io.keyflow.state.log;
 
-import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.state.memory.Allocator;
+import io.keyflow.state.memory.Memory;
 import io.keyflow.state.memory.SharedBytes;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Collects records in a heap buffer that stays in the cache, and moves them off-heap in segments of
- * whole records.
+ * Collects records off-heap, in segments of whole records. A segment is cut from the start of the
+ * open chunk, whose remainder serves the next one until {@link #clear} frees it.
  *
  * <p>Thread ownership: the store's writer.
  */
 final class SegmentBuffer {
+  private static final int MIN_CHUNK_BYTES = 1 << 10;
+  private static final int MAX_CHUNK_BYTES = 32 << 10;
 
-  private static final int SEGMENT_BYTES = 32 << 10;
-
-  private final ByteWriter output = new ByteWriter(0);
   private final List<SharedBytes> segments = new ArrayList<>();
   private long segmentBytes;
+  private long nextChunkBytes = MIN_CHUNK_BYTES;
+  private boolean isChunkDivisible;
+  private long start;
+  private long recordStart;
+  private long position;
+  private long limit;
 
-  ByteWriter getOutput() {
-    return output;
+  /** Returns the position, with room for {@code byteCount} bytes. The open record may move. */
+  long ensureWritable(int byteCount) {
+    if (byteCount > limit - position) {
+      openChunk(byteCount);
+    }
+    return position;
   }
 
-  /** Marks a record boundary, and returns true if that completed a segment. */
-  boolean endRecord() {
-    if (output.getPosition() < SEGMENT_BYTES) {
-      return false;
-    }
-    completeSegment();
-    return true;
+  void setPosition(long position) {
+    this.position = position;
+  }
+
+  void endRecord() {
+    recordStart = position;
   }
 
   long getSizeBytes() {
-    return segmentBytes + output.getPosition();
+    return segmentBytes + position - start;
   }
 
   /** Empties the buffer. The caller must release the returned segments. */
   List<SharedBytes> takeSegments() {
-    if (output.getPosition() > 0) {
-      completeSegment();
-    }
+    cutSegment();
     List<SharedBytes> result = List.copyOf(segments);
     segments.clear();
     segmentBytes = 0;
     return result;
   }
 
-  /** Moves all records to {@code target}, which must be empty. */
-  void moveTo(SegmentBuffer target) {
-    target.segments.addAll(segments);
-    target.segmentBytes = segmentBytes;
-    target.output.writeBytes(output.getArray(), 0, output.getPosition());
-    segments.clear();
-    segmentBytes = 0;
-    output.reset();
+  /** Like {@link #takeSegments}, and frees the open chunk. */
+  List<SharedBytes> takeLastSegments() {
+    List<SharedBytes> result = takeSegments();
+    replaceChunk(Memory.NULL, 0);
+    return result;
   }
 
+  /** Frees all memory. */
   void clear() {
-    output.reset();
-    takeSegments().forEach(SharedBytes::release);
+    takeLastSegments().forEach(SharedBytes::release);
   }
 
-  private void completeSegment() {
-    segments.add(new SharedBytes(output.getArray(), output.getPosition()));
-    segmentBytes += output.getPosition();
-    output.reset();
+  private void openChunk(int byteCount) {
+    long openRecordBytes = position - recordStart;
+    long size = Allocator.roundUpSize(Math.max(nextChunkBytes, openRecordBytes + byteCount));
+    long chunk = Allocator.INSTANCE.allocateChunk(size);
+    Memory.copyBytes(recordStart, chunk, openRecordBytes);
+    cutSegment();
+    replaceChunk(chunk, size);
+    position += openRecordBytes;
+    nextChunkBytes = Math.min(2 * nextChunkBytes, MAX_CHUNK_BYTES);
+  }
+
+  private void cutSegment() {
+    long length = recordStart - start;
+    if (length > 0) {
+      long size = isChunkDivisible ? Allocator.roundUpSize(length) : limit - start;
+      segments.add(new SharedBytes(start, size, Math.toIntExact(length)));
+      segmentBytes += length;
+      start += size;
+      recordStart = start;
+      position = start;
+    }
+  }
+
+  private void replaceChunk(long chunk, long size) {
+    if (limit > start) {
+      Allocator.INSTANCE.freeChunk(start, limit - start);
+    }
+    isChunkDivisible = Allocator.isDivisible(size);
+    start = chunk;
+    recordStart = chunk;
+    position = chunk;
+    limit = chunk + size;
   }
 }

@@ -96,6 +96,7 @@ public final class Snapshotter {
     }
     var snapshot = new RetainedSnapshot(List.copyOf(builtBlocks));
     builtBlocks.clear();
+    buffer.clear();
     receiver = null;
     snapshotReceiver.accept(snapshot);
     return false;

@@ -1,6 +1,5 @@
 package io.keyflow.state.log;
 
-import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.state.memory.SharedBytes;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
@@ -89,13 +88,18 @@ public final class UndoLog {
   }
 
   /** Returns the output for one change record. The log must be recording. */
-  ByteWriter beginRecord(KeyGroup group) {
-    buffer.getOutput().writeVarInt(group.getId());
-    return buffer.getOutput();
+  SegmentBuffer beginRecord(KeyGroup group) {
+    RecordWriter.writeKeyGroup(buffer, group.getId());
+    return buffer;
+  }
+
+  SegmentBuffer getBuffer() {
+    return buffer;
   }
 
   void endRecord() {
-    if (buffer.endRecord()) {
+    buffer.endRecord();
+    if (getSizeBytes() > limitBytes) {
       enforceLimit();
     }
   }
@@ -113,7 +117,7 @@ public final class UndoLog {
     if (isRecording) {
       long sizeBytes = buffer.getSizeBytes();
       closedGenerations.addLast(
-          new Generation(startCheckpointId, buffer.takeSegments(), sizeBytes));
+          new Generation(startCheckpointId, buffer.takeLastSegments(), sizeBytes));
       closedBytes += sizeBytes;
     }
   }

@@ -28,6 +28,14 @@ public final class Allocator {
     return (size + unit - 1) & -unit;
   }
 
+  /**
+   * Returns true if a chunk may be freed in parts, each of a {@linkplain #roundUpSize rounded}
+   * size.
+   */
+  public static boolean isDivisible(long size) {
+    return roundUpSize(size) < PAGE_BYTES;
+  }
+
   /** Returns the address of {@code size > 0} uninitialized bytes, aligned to a cache line. */
   public synchronized long allocateChunk(long size) {
     long roundedSize = roundUpSize(size);

@@ -5,7 +5,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
@@ -30,11 +29,16 @@ public final class Memory {
 
   static final MemorySegment RANGE = VirtualMemory.reserveRange(1L << ADDRESS_BITS, PAGE_BYTES);
 
-  private static final long BASE = RANGE.address();
   private static final long SIZE = RANGE.byteSize();
   private static final boolean IS_DIRECT =
       Object.class.getModule().isOpen("jdk.internal.misc", Memory.class.getModule());
   private static final long ARRAY_BASE = IS_DIRECT ? UnsafeApi.arrayBaseOffset(byte[].class) : 0;
+
+  /**
+   * Not final: the compiler would add each field offset to the constant, and then needs three more
+   * instructions for each access.
+   */
+  private static long base = RANGE.address();
 
   private Memory() {}
 
@@ -43,30 +47,53 @@ public final class Memory {
   }
 
   public static int getInt(long address) {
+    return getInt(address, 0);
+  }
+
+  /**
+   * Reads a field. Accesses with the same {@code address} and a constant {@code offset} share one
+   * address computation. The offset must not be negative, and must be far below the page size.
+   */
+  public static int getInt(long address, int offset) {
     return IS_DIRECT
-        ? UnsafeApi.getInt(null, toPointer(address))
-        : RANGE.get(JAVA_INT_UNALIGNED, address);
+        ? UnsafeApi.getInt(null, toPointer(address) + offset)
+        : RANGE.get(JAVA_INT_UNALIGNED, address + offset);
   }
 
   public static void putInt(long address, int value) {
+    putInt(address, 0, value);
+  }
+
+  /** Writes a field; see {@link #getInt(long, int)}. */
+  public static void putInt(long address, int offset, int value) {
     if (IS_DIRECT) {
-      UnsafeApi.putInt(null, toPointer(address), value);
+      UnsafeApi.putInt(null, toPointer(address) + offset, value);
     } else {
-      RANGE.set(JAVA_INT_UNALIGNED, address, value);
+      RANGE.set(JAVA_INT_UNALIGNED, address + offset, value);
     }
   }
 
   public static long getLong(long address) {
+    return getLong(address, 0);
+  }
+
+  /** Reads a field; see {@link #getInt(long, int)}. */
+  public static long getLong(long address, int offset) {
     return IS_DIRECT
-        ? UnsafeApi.getLong(null, toPointer(address))
-        : RANGE.get(JAVA_LONG_UNALIGNED, address);
+        ? UnsafeApi.getLong(null, toPointer(address) + offset)
+        : RANGE.get(JAVA_LONG_UNALIGNED, address + offset);
   }
 
   public static void putLong(long address, long value) {
+    putLong(address, 0, value);
+  }
+
+  /** Writes a field; see {@link #getInt(long, int)}. */
+  public static void putLong(long address, int offset, long value) {
     if (IS_DIRECT) {
-      UnsafeApi.putLong(null, toPointer(address), value);
+      UnsafeApi.putLong(null, toPointer(address) + offset, value);
     } else {
-      RANGE.set(JAVA_LONG_UNALIGNED, address, value);
+      RANGE.set(JAVA_LONG_UNALIGNED, address + offset, value);
     }
   }
 
@@ -92,13 +119,35 @@ public final class Memory {
     }
   }
 
+  /** Copies between ranges that do not overlap. */
   public static void copyBytes(long sourceAddress, long destinationAddress, long length) {
     if (IS_DIRECT) {
       UnsafeApi.copyMemory(
-          toPointer(sourceAddress, length), toPointer(destinationAddress, length), length);
+          null,
+          toPointer(sourceAddress, length),
+          null,
+          toPointer(destinationAddress, length),
+          length);
     } else {
       MemorySegment.copy(RANGE, sourceAddress, RANGE, destinationAddress, length);
     }
+  }
+
+  /**
+   * Returns the sum of the bytes at {@code offset} from each address, in as few instructions as
+   * possible.
+   */
+  public static int sumBytes(long[] addresses, int count, int offset) {
+    long start = base + offset;
+    long mask = RANGE.byteSize() - 1;
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum +=
+          IS_DIRECT
+              ? UnsafeApi.getByte(null, start + (addresses[index] & mask))
+              : getByte(addresses[index] + offset);
+    }
+    return sum;
   }
 
   public static void clearBytes(long address, long length) {
@@ -109,14 +158,20 @@ public final class Memory {
    * Masks instead of checking: the size is a power of two, and mapped padding follows the range.
    */
   private static long toPointer(long address) {
-    return BASE + (address & (SIZE - 1));
+    return base + (address & (SIZE - 1));
   }
 
   private static long toPointer(long address, long length) {
-    return BASE + Objects.checkFromIndexSize(address, length, SIZE);
+    if ((address | length | (SIZE - address) | (SIZE - address - length)) < 0) {
+      throw new IndexOutOfBoundsException(address);
+    }
+    return base + address;
   }
 
   private static long toArrayOffset(byte[] array, int offset, int length) {
-    return ARRAY_BASE + Objects.checkFromIndexSize(offset, length, array.length);
+    if (offset < 0 || length < 0 || length > array.length - offset) {
+      throw new IndexOutOfBoundsException(offset);
+    }
+    return ARRAY_BASE + offset;
   }
 }

@@ -6,14 +6,21 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** An immutable, reference-counted, off-heap byte string. Thread-safe. */
 public final class SharedBytes {
   private final long address;
+  private final long chunkSize;
   private final int length;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
   /** Copies the first {@code length > 0} bytes of {@code source}. The caller owns one reference. */
   public SharedBytes(byte[] source, int length) {
-    this.address = Allocator.INSTANCE.allocateChunk(length);
-    this.length = length;
+    this(Allocator.INSTANCE.allocateChunk(length), length, length);
     Memory.putBytes(address, source, 0, length);
+  }
+
+  /** Takes over a chunk whose first {@code length} bytes are the string. */
+  public SharedBytes(long address, long chunkSize, int length) {
+    this.address = address;
+    this.chunkSize = chunkSize;
+    this.length = length;
   }
 
   public int getLength() {
@@ -35,7 +42,7 @@ public final class SharedBytes {
 
   public void release() {
     if (referenceCount.decrementAndGet() == 0) {
-      Allocator.INSTANCE.freeChunk(address, length);
+      Allocator.INSTANCE.freeChunk(address, chunkSize);
     }
   }
 }

@@ -52,6 +52,7 @@ final class ChildWriter {
 
   void writeTimer(
       KeyGroup group, EntryKey rootKey, int domain, long timestamp, boolean isRegistered) {
+    change.clearCells();
     childKey.setTimer(rootKey, domain, timestamp);
     long entry = group.findEntry(childKey);
     if (isRegistered && entry == Memory.NULL) {

@@ -52,12 +52,6 @@ public final class Elements {
     return input.readBytes(input.readVarInt());
   }
 
-  public static void skipElements(ByteReader input, int count) {
-    for (int index = 0; index < count; index++) {
-      input.skipBytes(input.readVarInt());
-    }
-  }
-
   private static void insertLongPrefix(ByteWriter output, int start, int length) {
     int prefixLength = Math.ceilDiv(Integer.SIZE - Integer.numberOfLeadingZeros(length), 7);
     byte[] array = output.ensureWritable(prefixLength);

@@ -70,6 +70,7 @@ final class KeyGroupConverter {
 
   private void copyTimer(StoredTimer timer) {
     selectKey(timer.key());
+    childChange.clearCells();
     childChange.getKey().setTimer(rootChange.getKey(), timer.domain(), timer.timestamp());
     target.applyChange(Memory.NULL, childChange);
   }

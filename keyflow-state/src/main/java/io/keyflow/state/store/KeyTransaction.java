@@ -37,7 +37,7 @@ public final class KeyTransaction implements KeyState {
   private final EntryChange change;
   private final EntryKey key;
   private final EntryKey mapEntryKey;
-  private final PendingCell[] cells;
+  private final PendingCell[] cellsBySlot;
   private final PendingMap[] maps;
   private final List<TimerWrite> timerWrites = new ArrayList<>();
   private final ByteWriter scratch = new ByteWriter();
@@ -59,7 +59,10 @@ public final class KeyTransaction implements KeyState {
     key = change.getKey();
     mapEntryKey = new EntryKey(schema);
     EntryShape shape = schema.getShape(Entry.ROOT);
-    cells = Arrays.stream(shape.getCells()).map(PendingCell::new).toArray(PendingCell[]::new);
+    cellsBySlot = new PendingCell[schema.getLayout().slots().size()];
+    for (CellChange cell : change.getCells()) {
+      cellsBySlot[cell.getCell().getSlot()] = new PendingCell(cell);
+    }
     maps = Arrays.stream(shape.getMapFields()).map(PendingMap::new).toArray(PendingMap[]::new);
     group = new KeyGroup(0, schema);
   }
@@ -71,7 +74,7 @@ public final class KeyTransaction implements KeyState {
 
   @Override
   public ByteReader readElements(int slot) {
-    return getCell(slot).readResult(entry, copier, scratch, result);
+    return getCell(slot).readResult(entry, scratch, result);
   }
 
   @Override
@@ -116,7 +119,7 @@ public final class KeyTransaction implements KeyState {
 
   /** Appends to a list, or replaces a value. */
   public <T> void addElement(int slot, Codec<T> codec, T value) {
-    getCell(slot).addElement(codec, value);
+    getCell(slot).addElement(entry, codec, value);
     hasStateWrites = true;
   }
 
@@ -124,7 +127,7 @@ public final class KeyTransaction implements KeyState {
    * Like {@link #addElement}, for a value that is already in the binary form of the state's codec.
    */
   public void addEncodedElement(int slot, byte[] array, int offset, int length) {
-    getCell(slot).addEncodedElement(array, offset, length);
+    getCell(slot).addEncodedElement(entry, array, offset, length);
     hasStateWrites = true;
   }
 
@@ -171,6 +174,7 @@ public final class KeyTransaction implements KeyState {
       return;
     }
     boolean hasState = prepareChange(sourceTimestamp);
+    long oldEntry = entry;
     SequenceLock lock = group.getLock();
     lock.beginWrite();
     if (hasStateWrites) {
@@ -180,14 +184,17 @@ public final class KeyTransaction implements KeyState {
       writeTimers();
     }
     lock.endWrite();
-    Compaction.compactAfterWrite(group);
+    if (entry != oldEntry || maps.length > 0 || !timerWrites.isEmpty()) {
+      Compaction.compactAfterWrite(group);
+    }
   }
 
   /** Starts a transaction, and discards the uncommitted writes of the previous one. */
-  void begin(KeyGroup keyGroup, byte[] array, int offset, int length, int hash) {
+  void begin(KeyGroup keyGroup, byte[] array, int offset, int length, int hash, long probeHint) {
     discardWrites();
     group = keyGroup;
     key.wrapHashedBytes(Entry.ROOT, array, offset, length, hash);
+    key.setProbeHint(probeHint);
     entry = keyGroup.findEntry(key);
     if (entry != Memory.NULL && clock.isExpired(Entry.getTimestamp(entry))) {
       removeExpiredKey();
@@ -205,9 +212,7 @@ public final class KeyTransaction implements KeyState {
   }
 
   private void discardWrites() {
-    for (PendingCell cell : cells) {
-      cell.reset();
-    }
+    change.clearCells();
     for (PendingMap map : maps) {
       map.reset();
     }
@@ -218,15 +223,12 @@ public final class KeyTransaction implements KeyState {
 
   /** Does the work that needs no write section. Returns true if the key will have any state. */
   private boolean prepareChange(long sourceTimestamp) {
-    boolean hasState = false;
+
     long addedBytes = childWriteBytes;
-    CellChange[] cellChanges = change.getCells();
-    for (int index = 0; index < cells.length; index++) {
-      CellChange cellChange = cellChanges[index];
-      cells[index].fillChange(entry, cellChange);
-      hasState |= cellChange.getLengthAfter(entry) > 0;
-      addedBytes += cellChange.isPresent() ? cellChange.getAddedLength() : 0;
+    for (CellChange cell = change.getFirstChangedCell(); cell != null; cell = cell.getNext()) {
+      addedBytes += cell.getAddedLength();
     }
+    boolean hasState = addedBytes > childWriteBytes || keepsAnyElement();
     int maxCreatedCount = timerWrites.size();
     for (PendingMap map : maps) {
       hasState |= map.getResultSize(entry) > 0;
@@ -246,6 +248,15 @@ public final class KeyTransaction implements KeyState {
     }
     group.reserveEntries(maxCreatedCount);
     return hasState;
+  }
+
+  private boolean keepsAnyElement() {
+    for (CellChange cell : change.getCells()) {
+      if (cell.getLengthAfter(entry) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** The root entry is created before its map entries and removed after them. */
@@ -291,7 +302,7 @@ public final class KeyTransaction implements KeyState {
   }
 
   private PendingCell getCell(int slot) {
-    return cells[schema.getFieldIndex(slot)];
+    return cellsBySlot[slot];
   }
 
   private PendingMap getMap(int slot) {

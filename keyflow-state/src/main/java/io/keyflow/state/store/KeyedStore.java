@@ -78,10 +78,20 @@ public final class KeyedStore implements AutoCloseable {
     return transaction;
   }
 
-  /** Begins a transaction on a key of at most 65,535 bytes, which must not change until it ends. */
-  public void beginTransaction(int keyGroup, byte[] array, int offset, int length, int keyHash) {
+  /** Returns the hint for {@link #beginTransaction} of a key of the last {@link #prefetchKeys}. */
+  public long getProbeHint(int keyIndex) {
+    return prefetcher.getProbeHint(keyIndex);
+  }
+
+  /**
+   * Begins a transaction on a key of at most 65,535 bytes, which must not change until it ends.
+   *
+   * @param probeHint shortens the lookup; 0 if the key was not prefetched
+   */
+  public void beginTransaction(
+      int keyGroup, byte[] array, int offset, int length, int keyHash, long probeHint) {
     Objects.checkIndex(length, EntryKey.MAX_ROOT_KEY_BYTES + 1);
-    transaction.begin(directory.getGroup(keyGroup), array, offset, length, keyHash);
+    transaction.begin(directory.getGroup(keyGroup), array, offset, length, keyHash, probeHint);
   }
 
   /** Returns the timestamp of the earliest timer of a time domain, or {@link #NO_TIMER}. */
@@ -96,7 +106,7 @@ public final class KeyedStore implements AutoCloseable {
     KeyGroup group = directory.getGroup(timerIndex.findFirstKeyGroup(domain));
     timerKey.loadFromEntry(group.getFirstTimerEntry(domain));
     EntryKey key = timerKey.getRootKey();
-    transaction.begin(group, key.getArray(), key.getOffset(), key.getLength(), key.getHash());
+    transaction.begin(group, key.getArray(), key.getOffset(), key.getLength(), key.getHash(), 0);
     transaction.deleteTimer(domain, timerKey.getTimerTimestamp());
   }
 

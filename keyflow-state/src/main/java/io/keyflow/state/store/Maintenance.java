@@ -134,7 +134,7 @@ final class Maintenance {
             // Starting a transaction on an expired key removes it.
             expiredKey.loadFromEntry(entry);
             transaction.begin(
-                group, expiredKey.getArray(), 0, expiredKey.getLength(), expiredKey.getHash());
+                group, expiredKey.getArray(), 0, expiredKey.getLength(), expiredKey.getHash(), 0);
           } else {
             group.setOldestTimestamp(Math.min(group.getOldestTimestamp(), timestamp));
           }

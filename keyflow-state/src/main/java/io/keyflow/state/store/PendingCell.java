@@ -3,89 +3,97 @@ package io.keyflow.state.store;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
-import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.CellChange;
 
-/** The uncommitted writes of one transaction to a value or a list. */
+/**
+ * The uncommitted writes of one transaction to a value or a list. Each write updates the cell's
+ * change, whose added elements are always the end of the buffer. A key without an entry has the
+ * null address, which reads as empty cells.
+ */
 final class PendingCell {
   private final Cell cell;
+  private final CellChange change;
   private final ByteWriter added = new ByteWriter();
   private final ByteReader addedReader = new ByteReader();
-  private int addedCount;
-  private boolean isCleared;
 
-  PendingCell(Cell cell) {
-    this.cell = cell;
-  }
-
-  void reset() {
-    added.reset();
-    addedCount = 0;
-    isCleared = false;
+  PendingCell(CellChange change) {
+    this.cell = change.getCell();
+    this.change = change;
   }
 
   void clearElements() {
-    reset();
-    isCleared = true;
+    added.reset();
+    change.setEmpty();
   }
 
-  <T> void addElement(Codec<T> codec, T value) {
+  <T> void addElement(long entry, Codec<T> codec, T value) {
+    int start = beginElement();
     Elements.encodeElement(added, codec, value);
-    addedCount++;
+    endElement(entry, start);
   }
 
-  void addEncodedElement(byte[] array, int offset, int length) {
+  void addEncodedElement(long entry, byte[] array, int offset, int length) {
+    int start = beginElement();
     Elements.writeElement(added, array, offset, length);
-    addedCount++;
+    endElement(entry, start);
   }
 
   int getResultCount(long entry) {
-    return Math.min(getStoredCount(entry) + addedCount, cell.getMaxCount());
+    return change.isPresent() ? change.getResultCount() : cell.getCount(entry);
   }
 
   /** Points {@code result} at the elements that the cell would have after the commit. */
-  ByteReader readResult(long entry, EntryCopier copier, ByteWriter scratch, ByteReader result) {
+  ByteReader readResult(long entry, ByteWriter scratch, ByteReader result) {
+    int storedLength = cell.getLength(entry);
+    int keptLength = change.isPresent() ? change.getKeptLength() : storedLength;
+    int addedLength = change.isPresent() ? change.getAddedLength() : 0;
     scratch.reset();
-    if (!isCleared) {
-      copier.copyCell(cell, entry, scratch);
+    byte[] array = scratch.ensureWritable(keptLength + addedLength);
+    cell.copyTo(entry, storedLength - keptLength, keptLength, array, 0);
+    if (addedLength > 0) {
+      System.arraycopy(
+          added.getArray(), added.getPosition() - addedLength, array, keptLength, addedLength);
     }
-    if (addedCount == 0) {
-      return result.wrap(scratch.getArray(), 0, scratch.getPosition());
-    }
-    scratch.writeBytes(added.getArray(), 0, added.getPosition());
-    result.wrap(scratch.getArray(), 0, scratch.getPosition());
-    Elements.skipElements(result, getStoredCount(entry) + addedCount - cell.getMaxCount());
-    return result;
+    return result.wrap(array, 0, keptLength + addedLength);
   }
 
-  /** Describes the writes as a change to the stored cell. */
-  void fillChange(long entry, CellChange change) {
-    if (addedCount == 0 && !isCleared) {
-      change.clear();
-      return;
+  private int beginElement() {
+    if (!change.isPresent()) {
+      added.reset();
     }
-    int storedCount = getStoredCount(entry);
-    int keptCount = Math.min(storedCount, cell.getMaxCount() - addedCount);
-    if (keptCount > 0) {
-      int keptLength = cell.getLength(entry) - cell.skipElements(entry, storedCount - keptCount);
-      change.setKeptElements(false, keptCount, keptLength);
+    return added.getPosition();
+  }
+
+  private void endElement(long entry, int start) {
+    if (cell.isList()) {
+      appendToList(entry, start);
     } else {
       change.setKeptElements(false, 0, 0);
+      change.setAddedElements(1, added.getArray(), start, added.getPosition() - start);
     }
-    int start = 0;
-    if (keptCount < 0) {
-      Elements.skipElements(addedReader.wrap(added.getArray(), 0, added.getPosition()), -keptCount);
-      start = addedReader.getPosition();
-    }
-    change.setAddedElements(
-        Math.min(addedCount, cell.getMaxCount()),
-        added.getArray(),
-        start,
-        added.getPosition() - start);
   }
 
-  private int getStoredCount(long entry) {
-    return isCleared || entry == Memory.NULL ? 0 : cell.getCount(entry);
+  private void appendToList(long entry, int elementStart) {
+    boolean isChanged = change.isPresent();
+    int storedLength = cell.getLength(entry);
+    int keptCount = isChanged ? change.getKeptCount() : cell.getCount(entry);
+    int keptLength = isChanged ? change.getKeptLength() : storedLength;
+    int addedCount = isChanged ? change.getAddedCount() : 0;
+    int addedStart = isChanged ? elementStart - change.getAddedLength() : elementStart;
+    if (keptCount + addedCount == cell.getMaxCount()) {
+      if (keptCount > 0) {
+        keptCount--;
+        keptLength = storedLength - cell.skipElement(entry, storedLength - keptLength);
+      } else {
+        addedCount--;
+        addedReader.wrap(added.getArray(), addedStart, elementStart - addedStart);
+        addedReader.skipBytes(addedReader.readVarInt());
+        addedStart = addedReader.getPosition();
+      }
+    }
+    change.setKeptElements(false, keptCount, keptLength);
+    change.setAddedElements(
+        addedCount + 1, added.getArray(), addedStart, added.getPosition() - addedStart);
   }
 }

@@ -77,7 +77,12 @@ final class RecoveryWarmUp {
       int keyIndex = (int) (KEY_COUNT * Math.pow(random.nextDouble(), 3));
       byte[] key = ("warm-up-key-" + keyIndex + "-of-usual-length").getBytes(UTF_8);
       store.beginTransaction(
-          keyIndex % KEY_GROUP_COUNT, key, 0, key.length, store.computeKeyHash(key, 0, key.length));
+          keyIndex % KEY_GROUP_COUNT,
+          key,
+          0,
+          key.length,
+          store.computeKeyHash(key, 0, key.length),
+          0);
       writeStates(store.getTransaction());
     }
   }

@@ -95,24 +95,39 @@ public final class Cell {
     }
   }
 
-  /** Returns the position that follows the oldest {@code elementCount} elements. */
-  public int skipElements(long entry, int elementCount) {
-    int length = getLength(entry);
-    int position = 0;
-    for (int i = 0; i < elementCount; i++) {
-      int next = Memory.getByte(getAddress(entry, position++));
-      int elementLength = next & 0x7F;
-      for (int shift = 7; next < 0 && position < length; shift += 7) {
-        next = Memory.getByte(getAddress(entry, position++));
-        elementLength |= (next & 0x7F) << shift;
-      }
-      if (elementLength < 0 || elementLength > length - position) {
-        throw new IllegalStateException(
-            "Element %d of state %d ends beyond the list's %d bytes".formatted(i, slot, length));
-      }
-      position += elementLength;
+  /** Copies {@code length} bytes from {@code position} to an address. */
+  public void copyTo(long entry, int position, int length, long destination) {
+    long data = getDataAddress(entry);
+    int capacity = getCapacity(entry);
+    int start = wrapIndex(getHead(entry), position, capacity);
+    int firstLength = Math.min(length, capacity - start);
+    Memory.copyBytes(data + start, destination, firstLength);
+    if (firstLength < length) {
+      Memory.copyBytes(data, destination + firstLength, length - firstLength);
     }
-    return position;
+  }
+
+  /** Returns the position that follows the element at {@code start}. */
+  public int skipElement(long entry, int start) {
+    int length = getLength(entry);
+    int position = start;
+    int next = Memory.getByte(getAddress(entry, position++));
+    int elementLength = next & 0x7F;
+    for (int shift = 7; next < 0 && position < length; shift += 7) {
+      next = Memory.getByte(getAddress(entry, position++));
+      elementLength |= (next & 0x7F) << shift;
+    }
+    if (elementLength < 0 || elementLength > length - position) {
+      throw new IllegalStateException(
+          "The element at %d of state %d ends beyond the list's %d bytes"
+              .formatted(start, slot, length));
+    }
+    return position + elementLength;
+  }
+
+  /** Returns the address of a value, or of the ring of a list. */
+  public long getDataAddress(long entry) {
+    return entry + (getField(entry, DATA_OFFSET) & ~DIRTY_FLAG);
   }
 
   long getAddress(long entry, int position) {
@@ -132,10 +147,10 @@ public final class Cell {
     if (isList) {
       applyListChange(entry, change);
     } else {
+      setField(entry, LENGTH, change.getAddedLength());
       Memory.putBytes(
           getDataAddress(entry), change.getArray(), change.getOffset(), change.getAddedLength());
     }
-    setField(entry, LENGTH, change.getResultLength());
   }
 
   /** Gives the cell its space in a new entry. */
@@ -149,13 +164,7 @@ public final class Cell {
     int sourceLength = getLength(source);
     int length = change.isPresent() ? change.getKeptLength() : sourceLength;
     int position = change.isPrepend() ? 0 : sourceLength - length;
-    long sourceData = getDataAddress(source);
-    long targetData = getDataAddress(target);
-    int capacity = getCapacity(source);
-    int start = wrapIndex(getHead(source), position, capacity);
-    int firstLength = Math.min(length, capacity - start);
-    Memory.copyBytes(sourceData + start, targetData, firstLength);
-    Memory.copyBytes(sourceData, targetData + firstLength, length - firstLength);
+    copyTo(source, position, length, getDataAddress(target));
     setField(target, LENGTH, length);
     if (isList) {
       setField(target, HEAD, 0);
@@ -175,30 +184,27 @@ public final class Cell {
       start = wrapIndex(head, change.getKeptLength(), capacity);
     }
     long data = getDataAddress(entry);
+    setField(entry, HEAD, head);
+    setField(entry, COUNT, change.getResultCount());
+    setField(entry, LENGTH, change.getResultLength());
     int firstLength = Math.min(addedLength, capacity - start);
     Memory.putBytes(data + start, change.getArray(), change.getOffset(), firstLength);
     if (firstLength < addedLength) {
       Memory.putBytes(
           data, change.getArray(), change.getOffset() + firstLength, addedLength - firstLength);
     }
-    setField(entry, HEAD, head);
-    setField(entry, COUNT, change.getResultCount());
   }
 
   private int getHead(long entry) {
     return isList ? getField(entry, HEAD) : 0;
   }
 
-  private long getDataAddress(long entry) {
-    return entry + (getField(entry, DATA_OFFSET) & ~DIRTY_FLAG);
-  }
-
   private int getField(long entry, int field) {
-    return Memory.getInt(entry + fieldOffset + field);
+    return Memory.getInt(entry + fieldOffset, field);
   }
 
   private void setField(long entry, int field, int value) {
-    Memory.putInt(entry + fieldOffset + field, value);
+    Memory.putInt(entry + fieldOffset, field, value);
   }
 
   private static int wrapIndex(int index, int distance, int capacity) {

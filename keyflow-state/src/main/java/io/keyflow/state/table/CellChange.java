@@ -1,6 +1,7 @@
 package io.keyflow.state.table;
 
 import io.keyflow.state.memory.Memory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable description of a change to one cell: keep some elements at one end and add others. An
@@ -8,6 +9,8 @@ import io.keyflow.state.memory.Memory;
  */
 public final class CellChange {
   private final Cell cell;
+  private final EntryChange owner;
+  private @Nullable CellChange next;
   private boolean isPresent;
   private boolean isPrepend;
   private int keptCount;
@@ -17,12 +20,16 @@ public final class CellChange {
   private byte[] array = new byte[0];
   private int offset;
 
-  CellChange(Cell cell) {
+  CellChange(Cell cell, EntryChange owner) {
+    this.owner = owner;
     this.cell = cell;
   }
 
   public void setKeptElements(boolean isPrepend, int count, int length) {
-    this.isPresent = true;
+    if (!isPresent) {
+      isPresent = true;
+      next = owner.pushChangedCell(this);
+    }
     this.isPrepend = isPrepend;
     this.keptCount = count;
     this.keptLength = length;
@@ -42,9 +49,17 @@ public final class CellChange {
     setAddedElements(0, array, 0, 0);
   }
 
-  /** Makes this change leave the cell as it is. */
-  public void clear() {
+  void clear() {
     isPresent = false;
+  }
+
+  /** Returns the next in the list of {@link EntryChange#getFirstChangedCell}. */
+  public @Nullable CellChange getNext() {
+    return next;
+  }
+
+  public int getAddedCount() {
+    return addedCount;
   }
 
   public Cell getCell() {

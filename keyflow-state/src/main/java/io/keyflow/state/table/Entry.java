@@ -36,42 +36,42 @@ public final class Entry {
   private Entry() {}
 
   public static int getKind(long entry) {
-    return Memory.getInt(entry + KEY_DESCRIPTOR_OFFSET) & ((1 << KIND_BITS) - 1);
+    return Memory.getInt(entry, KEY_DESCRIPTOR_OFFSET) & ((1 << KIND_BITS) - 1);
   }
 
   public static int getKeyLength(long entry) {
-    return Memory.getInt(entry + KEY_DESCRIPTOR_OFFSET) >>> KIND_BITS;
+    return Memory.getInt(entry, KEY_DESCRIPTOR_OFFSET) >>> KIND_BITS;
   }
 
   public static long getVersion(long rootEntry) {
-    return Memory.getLong(rootEntry + FIRST_WORD_OFFSET);
+    return Memory.getLong(rootEntry, FIRST_WORD_OFFSET);
   }
 
   /** Returns the source time of the key's last change. */
   public static long getTimestamp(long rootEntry) {
-    return Memory.getLong(rootEntry + SECOND_WORD_OFFSET);
+    return Memory.getLong(rootEntry, SECOND_WORD_OFFSET);
   }
 
   /** Returns true if the entry has a change that no block holds yet. */
   public static boolean hasAnyDirtyMark(long entry) {
-    return (Memory.getInt(entry + HASH_OFFSET) & (DIRTY_FLAG | (DIRTY_FLAG << 1))) != 0;
+    return (Memory.getInt(entry, HASH_OFFSET) & (DIRTY_FLAG | (DIRTY_FLAG << 1))) != 0;
   }
 
   public static boolean isCreatedSinceBarrier(long entry) {
-    return (Memory.getInt(entry + HASH_OFFSET) & CREATED_FLAG) != 0;
+    return (Memory.getInt(entry, HASH_OFFSET) & CREATED_FLAG) != 0;
   }
 
   static void markClean(long entry) {
-    Memory.putInt(entry + HASH_OFFSET, getHash(entry));
+    Memory.putInt(entry, HASH_OFFSET, getHash(entry));
   }
 
   static boolean isDirty(long entry, int intervalParity) {
-    return (Memory.getInt(entry + HASH_OFFSET) & (DIRTY_FLAG << intervalParity)) != 0;
+    return (Memory.getInt(entry, HASH_OFFSET) & (DIRTY_FLAG << intervalParity)) != 0;
   }
 
   static void markDirty(long entry, int intervalParity, boolean isCreated) {
     int flags = (DIRTY_FLAG << intervalParity) | (isCreated ? CREATED_FLAG : 0);
-    Memory.putInt(entry + HASH_OFFSET, getHash(entry) | flags);
+    Memory.putInt(entry, HASH_OFFSET, getHash(entry) | flags);
   }
 
   static int getSize(long entry) {
@@ -83,23 +83,23 @@ public final class Entry {
   }
 
   static int getHash(long entry) {
-    return Memory.getInt(entry + HASH_OFFSET) & ((1 << HASH_BITS) - 1);
+    return Memory.getInt(entry, HASH_OFFSET) & ((1 << HASH_BITS) - 1);
   }
 
   static void setVersionAndTimestamp(long rootEntry, long version, long timestamp) {
-    Memory.putLong(rootEntry + FIRST_WORD_OFFSET, version);
-    Memory.putLong(rootEntry + SECOND_WORD_OFFSET, timestamp);
+    Memory.putLong(rootEntry, FIRST_WORD_OFFSET, version);
+    Memory.putLong(rootEntry, SECOND_WORD_OFFSET, timestamp);
   }
 
   static void writeKey(long entry, EntryKey key) {
-    Memory.putInt(entry + KEY_DESCRIPTOR_OFFSET, getKeyDescriptor(key));
-    Memory.putInt(entry + HASH_OFFSET, key.getHash());
+    Memory.putInt(entry, KEY_DESCRIPTOR_OFFSET, getKeyDescriptor(key));
+    Memory.putInt(entry, HASH_OFFSET, key.getHash());
     Memory.putBytes(
         key.getShape().getKeyAddress(entry), key.getArray(), key.getOffset(), key.getLength());
   }
 
   static boolean hasKey(long entry, EntryKey key) {
-    return Memory.getInt(entry + KEY_DESCRIPTOR_OFFSET) == getKeyDescriptor(key)
+    return Memory.getInt(entry, KEY_DESCRIPTOR_OFFSET) == getKeyDescriptor(key)
         && key.equalsBytesAt(key.getShape().getKeyAddress(entry));
   }
 

@@ -18,15 +18,12 @@ final class EntryAllocation {
 
   /** Returns true if every changed cell fits its capacity and leaves most of it in use. */
   static boolean fitsInPlace(long entry, EntryChange change) {
-    for (CellChange cellChange : change.getCells()) {
-      if (cellChange.isPresent()) {
-        int length = cellChange.getResultLength();
-        int spareBytes = cellChange.getCell().getCapacity(entry) - length;
-        if (spareBytes < 0
-            || (spareBytes > length + MIN_RECLAIMED_BYTES
-                && spareBytes > Entry.getSize(entry) / 8)) {
-          return false;
-        }
+    for (CellChange cell = change.getFirstChangedCell(); cell != null; cell = cell.getNext()) {
+      int length = cell.getResultLength();
+      int spareBytes = cell.getCell().getCapacity(entry) - length;
+      if (spareBytes < 0
+          || (spareBytes > length + MIN_RECLAIMED_BYTES && spareBytes > Entry.getSize(entry) / 8)) {
+        return false;
       }
     }
     return true;

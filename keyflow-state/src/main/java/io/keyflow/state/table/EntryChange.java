@@ -1,6 +1,7 @@
 package io.keyflow.state.table;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reusable description of the update of one entry, which is created if it does not exist. Events,
@@ -9,6 +10,7 @@ import java.util.Arrays;
 public final class EntryChange {
   private final EntryKey key;
   private final CellChange[][] cellsByKind = new CellChange[Entry.TIMER + 1][];
+  private @Nullable CellChange firstChangedCell;
   private long version;
   private long timestamp;
 
@@ -17,7 +19,7 @@ public final class EntryChange {
     for (int kind = 0; kind < cellsByKind.length; kind++) {
       cellsByKind[kind] =
           Arrays.stream(schema.getShape(kind).getCells())
-              .map(CellChange::new)
+              .map(cell -> new CellChange(cell, this))
               .toArray(CellChange[]::new);
     }
   }
@@ -29,6 +31,19 @@ public final class EntryChange {
   /** Returns one change for each cell that an entry of the key's kind has. */
   public CellChange[] getCells() {
     return cellsByKind[key.getKind()];
+  }
+
+  /** Returns the head of the list of the cell changes that are present, in no particular order. */
+  public @Nullable CellChange getFirstChangedCell() {
+    return firstChangedCell;
+  }
+
+  /** Makes this change leave every cell as it is. Required before reuse for another kind of key. */
+  public void clearCells() {
+    for (CellChange cell = firstChangedCell; cell != null; cell = cell.getNext()) {
+      cell.clear();
+    }
+    firstChangedCell = null;
   }
 
   /** Sets the header fields of a root entry. */
@@ -43,5 +58,12 @@ public final class EntryChange {
 
   long getTimestamp() {
     return timestamp;
+  }
+
+  /** Makes {@code cell} the head of the list, and returns the previous head. */
+  @Nullable CellChange pushChangedCell(CellChange cell) {
+    CellChange previous = firstChangedCell;
+    firstChangedCell = cell;
+    return previous;
   }
 }

@@ -35,6 +35,7 @@ public final class EntryKey {
   private int length;
   private int kind;
   private int hash;
+  private long probeHint;
   private @Nullable EntryKey rootKey;
 
   public EntryKey(TableSchema schema) {
@@ -53,6 +54,12 @@ public final class EntryKey {
     this.offset = offset;
     this.length = length;
     this.hash = hash;
+    probeHint = 0;
+  }
+
+  /** Sets the bucket and the entry that a lookup tries first. An outdated hint is harmless. */
+  public void setProbeHint(long probeHint) {
+    this.probeHint = probeHint;
   }
 
   /** Copies the key of a stored entry. */
@@ -152,6 +159,10 @@ public final class EntryKey {
       }
     }
     return (int) ((foldProduct(state ^ lastWord) * HASH_MULTIPLIER) >>> (64 - Entry.HASH_BITS));
+  }
+
+  long getProbeHint() {
+    return probeHint;
   }
 
   EntryShape getShape() {

@@ -29,34 +29,32 @@ final class HashIndex {
     return (long) capacity * Long.BYTES;
   }
 
+  /** With a correct hint, reading the entry does not have to wait for the bucket. */
   long findEntry(EntryKey key) {
-    int hash = key.getHash();
-    int index = getHomeIndex(hash, capacity);
-    // The probe limit matters only to a reader that races with a resize.
-    for (int remaining = capacity; remaining > 0; remaining--, index = getNextIndex(index)) {
-      long bucket = getBucket(index);
-      if (bucket == EMPTY) {
-        break;
-      }
-      if (getHash(bucket) == hash && Entry.hasKey(getEntry(bucket), key)) {
-        return getEntry(bucket);
-      }
-    }
-    return Memory.NULL;
+    long entry = getHintedEntry(key.getProbeHint());
+    boolean isHintCorrect =
+        entry != Memory.NULL
+            && getEntry(getBucket(getHintedIndex(key.getProbeHint()))) == entry
+            && Entry.hasKey(entry, key);
+    return isHintCorrect ? entry : probeForEntry(key);
   }
 
   long getHomeAddress(int hash) {
     return table + (long) getHomeIndex(hash, capacity) * Long.BYTES;
   }
 
-  /** Returns the first entry with this hash, or the null address, without reading any entry. */
-  long findCandidate(int hash) {
+  /** Returns the index and the entry of the first bucket that is empty or has this hash. */
+  long findProbeHint(int hash) {
     for (int index = getHomeIndex(hash, capacity); ; index = getNextIndex(index)) {
       long bucket = getBucket(index);
       if (bucket == EMPTY || getHash(bucket) == hash) {
-        return getEntry(bucket);
+        return ((long) index << Memory.ADDRESS_BITS) | getEntry(bucket);
       }
     }
+  }
+
+  static long getHintedEntry(long probeHint) {
+    return probeHint & ((1L << Memory.ADDRESS_BITS) - 1);
   }
 
   /** Adds an entry, after {@link #growFor} has made room for it. */
@@ -89,8 +87,11 @@ final class HashIndex {
     size--;
   }
 
-  void markDirty(long entry) {
-    int index = findIndex(entry);
+  void markDirty(long entry, long probeHint) {
+    int index = getHintedIndex(probeHint);
+    if (getEntry(getBucket(index)) != entry) {
+      index = findIndex(entry);
+    }
     setBucket(index, getBucket(index) | DIRTY_BIT);
   }
 
@@ -164,6 +165,23 @@ final class HashIndex {
     }
     table = newTable;
     capacity = newCapacity;
+  }
+
+  private long probeForEntry(EntryKey key) {
+    int index = getHomeIndex(key.getHash(), capacity);
+    // The probe limit matters only to a reader that races with a resize.
+    for (int remaining = capacity; remaining > 0; remaining--, index = getNextIndex(index)) {
+      long bucket = getBucket(index);
+      if (bucket == EMPTY
+          || (getHash(bucket) == key.getHash() && Entry.hasKey(getEntry(bucket), key))) {
+        return getEntry(bucket);
+      }
+    }
+    return Memory.NULL;
+  }
+
+  private int getHintedIndex(long probeHint) {
+    return (int) (probeHint >>> Memory.ADDRESS_BITS) & Math.max(0, capacity - 1);
   }
 
   private int findIndex(long entry) {

@@ -22,6 +22,10 @@ public final class KeyGroup {
   private final HashIndex index = new HashIndex();
   private final EntryArena arena = new EntryArena();
   private final TimerHeap[] timerHeaps = {new TimerHeap(), new TimerHeap()};
+
+  /** The arena's live bytes, copied so that an update in place need not load the arena. */
+  private long entryBytes;
+
   private int keyCount;
   private long versionFloor;
   private long oldestTimestamp = Long.MAX_VALUE;
@@ -64,10 +68,8 @@ public final class KeyGroup {
       entry = EntryAllocation.allocateEntry(arena, oldEntry, change);
       replaceEntry(oldEntry, entry);
     }
-    for (CellChange cellChange : change.getCells()) {
-      if (cellChange.isPresent()) {
-        cellChange.getCell().applyChange(entry, cellChange);
-      }
+    for (CellChange cell = change.getFirstChangedCell(); cell != null; cell = cell.getNext()) {
+      cell.getCell().applyChange(entry, cell);
     }
     if (change.getKey().getKind() == Entry.ROOT) {
       Entry.setVersionAndTimestamp(entry, change.getVersion(), change.getTimestamp());
@@ -90,7 +92,7 @@ public final class KeyGroup {
       default -> timerHeaps[key.getNamespace()].removeEntry(entry);
     }
     index.removeEntry(entry);
-    arena.freeEntry(entry);
+    freeEntry(entry);
   }
 
   /** Grows the index for {@code count} more entries, without excluding readers meanwhile. */
@@ -137,9 +139,9 @@ public final class KeyGroup {
   }
 
   /** Marks a clean entry as changed since the last barrier. */
-  public void markDirty(long entry, boolean isCreated) {
+  public void markDirty(long entry, EntryKey key, boolean isCreated) {
     Entry.markDirty(entry, intervalParity, isCreated);
-    index.markDirty(entry);
+    index.markDirty(entry, key.getProbeHint());
   }
 
   /** Adjusts the estimated size of the next delta. */
@@ -181,7 +183,7 @@ public final class KeyGroup {
 
   /** Lists a dirty entry in the index again. */
   public void restoreDirtyIndex(long entry) {
-    index.markDirty(entry);
+    index.markDirty(entry, 0);
   }
 
   /** Ends a rollback, which has marked every entry clean. */
@@ -234,7 +236,7 @@ public final class KeyGroup {
 
   /** Returns the size of the live entries, with their spare capacity. */
   public long getEntryBytes() {
-    return arena.getLiveBytes();
+    return entryBytes;
   }
 
   public long getIndexBytes() {
@@ -252,6 +254,7 @@ public final class KeyGroup {
     for (TimerHeap heap : timerHeaps) {
       heap.clear();
     }
+    entryBytes = 0;
     keyCount = 0;
     versionFloor = 0;
     oldestTimestamp = Long.MAX_VALUE;
@@ -273,6 +276,7 @@ public final class KeyGroup {
       default -> timerHeaps[key.getNamespace()].addEntry(key.getTimerTimestamp(), entry);
     }
     index.insertEntry(key.getHash(), entry);
+    entryBytes = arena.getLiveBytes();
     return entry;
   }
 
@@ -286,7 +290,12 @@ public final class KeyGroup {
   /** Redirects every reference to {@code oldEntry} to its copy, and frees it. */
   private void replaceEntry(long oldEntry, long entry) {
     redirectReferences(oldEntry, entry);
-    arena.freeEntry(oldEntry);
+    freeEntry(oldEntry);
+  }
+
+  private void freeEntry(long entry) {
+    arena.freeEntry(entry);
+    entryBytes = arena.getLiveBytes();
   }
 
   private void redirectReferences(long oldEntry, long entry) {

@@ -17,14 +17,17 @@ public final class Prefetcher {
   public static final int BATCH_SIZE = 32;
 
   private static final int MAX_ENTRY_LINES = 4;
+  private static final int ELEMENT_LINES = 2;
   private static final int SMALL_ENTRY_BYTES = 96;
+  private static final int LIKELY_PROBE_BYTES = 24;
   private static final int BUCKETS_PER_DRAIN = 128;
 
   private final Cell[] listCells;
   private final KeyGroup[] groups = new KeyGroup[BATCH_SIZE];
   private final int[] hashes = new int[BATCH_SIZE];
+  private final long[] probeHints = new long[BATCH_SIZE];
   private final long[] entries = new long[BUCKETS_PER_DRAIN];
-  private final long[] addresses = new long[BUCKETS_PER_DRAIN * MAX_ENTRY_LINES];
+  private final long[] addresses = new long[BUCKETS_PER_DRAIN];
   private int keyCount;
 
   /** Java has no prefetch instruction: storing the sum keeps the compiler from removing loads. */
@@ -52,9 +55,11 @@ public final class Prefetcher {
       return;
     }
     loadKeyGroups(count);
-    loadAddresses(count);
+    loadAddresses(addresses, count, 0);
+    loadAddresses(addresses, count, LIKELY_PROBE_BYTES);
     for (int i = 0; i < count; i++) {
-      entries[i] = groups[i].getIndex().findCandidate(hashes[i]);
+      probeHints[i] = groups[i].getIndex().findProbeHint(hashes[i]);
+      entries[i] = HashIndex.getHintedEntry(probeHints[i]);
     }
     loadHeaders(groups[0], count);
     for (Cell cell : listCells) {
@@ -62,13 +67,17 @@ public final class Prefetcher {
       for (int i = 0; i < count; i++) {
         long entry = entries[i];
         if (Entry.getKind(entry) == Entry.ROOT) {
-          addressCount = addElementLines(addressCount, cell.getAddress(entry, 0));
-          addressCount =
-              addElementLines(addressCount, cell.getAddress(entry, cell.getLength(entry)));
+          addresses[addressCount++] = cell.getAddress(entry, 0);
+          addresses[addressCount++] = cell.getAddress(entry, cell.getLength(entry));
         }
       }
-      loadAddresses(addressCount);
+      loadLines(addresses, addressCount, ELEMENT_LINES);
     }
+  }
+
+  /** Returns the {@linkplain EntryKey#setProbeHint probe hint} of a key of the last batch. */
+  public long getProbeHint(int keyIndex) {
+    return probeHints[keyIndex];
   }
 
   /** Empties the dirty index of a key group, and passes on each of its entries, prefetched. */
@@ -92,7 +101,7 @@ public final class Prefetcher {
     }
     for (int i = 0; i < count; i++) {
       KeyGroup group = groups[i];
-      sum += group.getLock().getWriteDepth() + group.getEntryBytes() + group.getGarbageBytes();
+      sum += group.getLock().getWriteDepth();
       addresses[i] = group.getIndex().getHomeAddress(hashes[i]);
     }
     loadedSum += sum;
@@ -104,11 +113,10 @@ public final class Prefetcher {
       for (int i = 0; i < count; i++) {
         long entry = entries[i];
         if (Entry.getKind(entry) == Entry.ROOT && cell.isDirty(entry)) {
-          addressCount =
-              addElementLines(addressCount, cell.getAddress(entry, cell.getBaseLength(entry)));
+          addresses[addressCount++] = cell.getAddress(entry, cell.getBaseLength(entry));
         }
       }
-      loadAddresses(addressCount);
+      loadLines(addresses, addressCount, ELEMENT_LINES);
     }
   }
 
@@ -116,28 +124,17 @@ public final class Prefetcher {
   private void loadHeaders(KeyGroup sample, int count) {
     boolean hasSmallEntries =
         sample.getEntryBytes() < (long) sample.getEntryCount() * SMALL_ENTRY_BYTES;
-    int entryLineCount = hasSmallEntries ? 2 : MAX_ENTRY_LINES;
-    int addressCount = 0;
-    for (int i = 0; i < count; i++) {
-      for (int line = 0; line < entryLineCount; line++) {
-        addresses[addressCount++] = entries[i] + (long) line * CACHE_LINE_BYTES;
-      }
-    }
-    loadAddresses(addressCount);
+    loadLines(entries, count, hasSmallEntries ? 2 : MAX_ENTRY_LINES);
   }
 
-  private int addElementLines(int addressCount, long element) {
-    addresses[addressCount] = element;
-    addresses[addressCount + 1] = element + CACHE_LINE_BYTES;
-
-    return addressCount + 2;
+  /** Loads the first line of every address first, because that one also misses the TLB. */
+  private void loadLines(long[] starts, int count, int lineCount) {
+    for (int line = 0; line < lineCount; line++) {
+      loadAddresses(starts, count, line * CACHE_LINE_BYTES);
+    }
   }
 
-  private void loadAddresses(int count) {
-    int sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += Memory.getByte(addresses[i]);
-    }
-    loadedSum += sum;
+  private void loadAddresses(long[] starts, int count, int offset) {
+    loadedSum += Memory.sumBytes(starts, count, offset);
   }
 }

@@ -10,6 +10,7 @@ import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.StateLayout;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -37,6 +38,7 @@ final class TestStore implements AutoCloseable {
   record Block(long checkpointId, int keyGroup, boolean isSelfContained, byte[] bytes) {}
 
   final StoreFactory factory;
+  private final Map<String, Long> probeHints = new HashMap<>();
   final KeyedStore store;
   final int keyGroupCount;
   private final List<Block> completedBlocks = new ArrayList<>();
@@ -61,8 +63,13 @@ final class TestStore implements AutoCloseable {
 
   KeyTransaction beginTransaction(String key) {
     byte[] bytes = key.getBytes(UTF_8);
-    store.beginTransaction(
-        getKeyGroup(key), bytes, 0, bytes.length, store.computeKeyHash(bytes, 0, bytes.length));
+    int keyHash = store.computeKeyHash(bytes, 0, bytes.length);
+    // A batch applies several events after one prefetch, so use the hint from the key's last event.
+    long outdatedHint = probeHints.getOrDefault(key, 0L);
+    store.addPrefetchKey(getKeyGroup(key), keyHash);
+    store.prefetchKeys();
+    probeHints.put(key, store.getProbeHint(0));
+    store.beginTransaction(getKeyGroup(key), bytes, 0, bytes.length, keyHash, outdatedHint);
     return store.getTransaction();
   }
 
