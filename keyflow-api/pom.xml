@@ -26,4 +26,24 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <!-- Repeats the codec tests with direct access to strings, as in a worker. -->
+          <execution>
+            <id>direct-string-access</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>${argLine} --add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
+              <includes><include>**/codec/*Test.java</include></includes>
+              <reportNameSuffix>direct-string-access</reportNameSuffix>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -56,37 +56,57 @@ public final class KeyGroups {
   }
 
   private static int findByte(byte[] bytes, int start, int end, char target) {
-    int index = start;
-    for (; index <= end - Long.BYTES; index += Long.BYTES) {
+    if (end - start < Long.BYTES) {
+      for (int index = start; index < end; index++) {
+        if (bytes[index] == target) {
+          return index;
+        }
+      }
+      return -1;
+    }
+    // The last word overlaps the one before it.
+    int lastIndex = end - Long.BYTES;
+    for (int index = start; ; index = Math.min(index + Long.BYTES, lastIndex)) {
       long difference = (long) INT64.get(bytes, index) ^ (LOW_BITS * target);
       long zeroBytes = (difference - LOW_BITS) & ~difference & HIGH_BITS;
       if (zeroBytes != 0) {
         return index + Long.numberOfTrailingZeros(zeroBytes) / Byte.SIZE;
       }
-    }
-    for (; index < end; index++) {
-      if (bytes[index] == target) {
-        return index;
+      if (index == lastIndex) {
+        return -1;
       }
     }
-    return -1;
   }
 
   private static int computeCrc16(byte[] bytes, int start, int end) {
-    int crc = 0;
-    int index = start;
-    for (; index <= end - Long.BYTES; index += Long.BYTES) {
-      // The high byte of the CRC combines with the first input byte.
-      long word = (long) INT64.get(bytes, index) ^ Character.reverseBytes((char) crc);
-      crc = 0;
-      for (int lane = 0; lane < Long.BYTES; lane++) {
-        crc ^= CRC_TABLE[(7 - lane) * 256 + ((int) (word >>> (lane * Byte.SIZE)) & 0xFF)];
+    if (start == end || start > bytes.length - Long.BYTES) {
+      int crc = 0;
+      for (int index = start; index < end; index++) {
+        crc = ((crc << 8) & 0xFFFF) ^ CRC_TABLE[((crc >>> 8) ^ bytes[index]) & 0xFF];
       }
+      return crc;
     }
-    for (; index < end; index++) {
-      crc = ((crc << 8) & 0xFFFF) ^ CRC_TABLE[((crc >>> 8) ^ bytes[index]) & 0xFF];
+    // Leading zero bytes do not change this CRC, so they pad the input to whole words.
+    int paddingLength = (start - end) & (Long.BYTES - 1);
+    int crc = computeWordCrc((long) INT64.get(bytes, start) << (paddingLength * Byte.SIZE));
+    for (int index = start + Long.BYTES - paddingLength; index != end; index += Long.BYTES) {
+      // The high byte of the CRC combines with the first input byte.
+      crc = computeWordCrc((long) INT64.get(bytes, index) ^ Character.reverseBytes((char) crc));
     }
     return crc;
+  }
+
+  private static int computeWordCrc(long word) {
+    int low = (int) word;
+    int high = (int) (word >>> 32);
+    return CRC_TABLE[7 * 256 + (low & 0xFF)]
+        ^ CRC_TABLE[6 * 256 + ((low >>> 8) & 0xFF)]
+        ^ CRC_TABLE[5 * 256 + ((low >>> 16) & 0xFF)]
+        ^ CRC_TABLE[4 * 256 + (low >>> 24)]
+        ^ CRC_TABLE[3 * 256 + (high & 0xFF)]
+        ^ CRC_TABLE[2 * 256 + ((high >>> 8) & 0xFF)]
+        ^ CRC_TABLE[256 + ((high >>> 16) & 0xFF)]
+        ^ CRC_TABLE[high >>> 24];
   }
 
   private static char[] buildCrcTable() {

@@ -113,8 +113,23 @@ public final class ByteReader {
   }
 
   public long readSignedVarLong() {
-    long zigzag = readVarLong();
+    long word = ByteScanner.getPaddedWord(array, position);
+    long finalBytes = ~word & ByteScanner.HIGH_BITS;
+    int byteCount = ByteScanner.findNonZeroByte(finalBytes) + 1;
+    long zigzag;
+    if (finalBytes == 0 || byteCount > limit - position) {
+      zigzag = readVarLong();
+    } else {
+      position += byteCount;
+      zigzag = joinSevenBitGroups(word & (finalBytes ^ (finalBytes - 1)));
+    }
     return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  private static long joinSevenBitGroups(long word) {
+    long pairs = (word & 0x007F007F007F007FL) | ((word >>> 1) & 0x3F803F803F803F80L);
+    long quads = (pairs & 0x00003FFF00003FFFL) | ((pairs >>> 2) & 0x0FFFC0000FFFC000L);
+    return (quads & 0x0FFFFFFFL) | ((quads >>> 32) << 28);
   }
 
   /** Returns a copy of the next {@code byteCount} bytes. */
@@ -131,7 +146,7 @@ public final class ByteReader {
     int header = readVarInt();
     int byteCount = header >>> 1;
     if ((header & ByteWriter.UNICODE_FLAG) == 0) {
-      return ByteScanner.createAsciiString(array, skipBytes(byteCount), byteCount);
+      return AsciiStrings.createString(array, skipBytes(byteCount), byteCount);
     }
     return readBoolean()
         ? ByteBuffer.wrap(array, skipBytes(byteCount), byteCount).asCharBuffer().toString()

@@ -1,58 +1,59 @@
 package io.keyflow.api.codec;
 
-import java.util.Arrays;
-
-/** Scans short byte ranges eight bytes at a time. */
+/**
+ * Scans short byte ranges one word at a time. A word is eight bytes in little-endian order, so its
+ * low byte comes first in the array.
+ */
 final class ByteScanner {
-  private static final long HIGH_BITS = 0x8080808080808080L;
-  private static final long LOW_BITS = 0x0101010101010101L;
+  static final long HIGH_BITS = 0x8080808080808080L;
+  static final long LOW_BITS = 0x0101010101010101L;
 
   private ByteScanner() {}
 
-  private static long getWord(byte[] array, int offset) {
+  static long getWord(byte[] array, int offset) {
     return (long) ByteWriter.INT64.get(array, offset);
   }
 
+  /** Like {@link #getWord}, but bytes past the end of the array are zero. */
+  static long getPaddedWord(byte[] array, int offset) {
+    return offset < array.length - (Long.BYTES - 1)
+        ? getWord(array, offset)
+        : getPartialWord(array, offset);
+  }
+
+  private static long getPartialWord(byte[] array, int offset) {
+    long word = 0;
+    for (int index = array.length - 1; index >= offset; index--) {
+      word = (word << Byte.SIZE) | (array[index] & 0xFF);
+    }
+    return word;
+  }
+
+  /** Returns the index of the first byte of {@code word} that is not zero, or 8. */
+  static int findNonZeroByte(long word) {
+    return Long.numberOfTrailingZeros(word) >>> 3;
+  }
+
   /**
-   * Returns the offset of the first quote, backslash, control character or non-ASCII byte, or
-   * {@code limit}.
+   * Returns the offset of the first quote, backslash, control character or non-ASCII byte. There
+   * must be one at least eight bytes before the end of the array.
    */
-  static int findEndOfPlainText(byte[] array, int startOffset, int limit) {
-    int offset = startOffset;
-    for (; limit - offset >= Long.BYTES; offset += Long.BYTES) {
-      long word = getWord(array, offset);
-      // A subtraction sets the high bit of a matching byte. Borrows affect only bytes after a
-      // match.
-      long quotes = (word ^ (LOW_BITS * '"')) - LOW_BITS;
-      long backslashes = (word ^ (LOW_BITS * '\\')) - LOW_BITS;
-      long controlCharacters = word - LOW_BITS * ' ';
-      long matches = (word | quotes | backslashes | controlCharacters) & HIGH_BITS;
+  static int findEndOfPlainText(byte[] array, int startOffset) {
+    for (int offset = startOffset; ; offset += Long.BYTES) {
+      long matches = matchSpecialBytes(getWord(array, offset));
       if (matches != 0) {
-        return offset + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
+        return offset + findNonZeroByte(matches);
       }
     }
-    while (offset < limit
-        && array[offset] >= ' '
-        && array[offset] != '"'
-        && array[offset] != '\\') {
-      offset++;
-    }
-    return offset;
   }
 
-  /** Compares {@code prefix} with the bytes at {@code offset}, which must exist. */
-  static boolean startsWith(byte[] array, int offset, byte[] prefix) {
-    int lastWordIndex = prefix.length - Long.BYTES;
-    if (lastWordIndex >= 0 && lastWordIndex <= Long.BYTES) {
-      return getWord(array, offset) == getWord(prefix, 0)
-          && getWord(array, offset + lastWordIndex) == getWord(prefix, lastWordIndex);
-    }
-    return Arrays.equals(array, offset, offset + prefix.length, prefix, 0, prefix.length);
-  }
-
-  // This constructor is exact for ASCII and, unlike those with a charset, small enough to inline.
-  @SuppressWarnings("deprecation")
-  static String createAsciiString(byte[] array, int offset, int length) {
-    return new String(array, 0, offset, length);
+  /** Returns a word whose first byte that is not zero marks the first byte that is not plain. */
+  static long matchSpecialBytes(long word) {
+    // A subtraction sets the high bit of a matching byte. Borrows affect only bytes after a match.
+    // Flipping bit 1 turns the quote into 0x20, which directly follows the control characters.
+    long quotesAndControls = (word ^ (LOW_BITS * 2)) - LOW_BITS * 0x21;
+    long backslashes = (word ^ (LOW_BITS * '\\')) - LOW_BITS;
+    // A non-ASCII byte keeps its high bit in at least one of the two.
+    return (quotesAndControls | backslashes) & HIGH_BITS;
   }
 }

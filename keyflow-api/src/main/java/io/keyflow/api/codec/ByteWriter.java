@@ -10,7 +10,8 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * A reusable, growing byte array. Fixed-width numbers are little-endian.
+ * A reusable, growing byte array. Fixed-width numbers are little-endian. A write of a string or a
+ * signed varint may also change bytes after the new position.
  *
  * <p>Thread ownership: confined to one thread at a time.
  */
@@ -111,6 +112,26 @@ public final class ByteWriter {
     INT64.set(array, offset, value);
   }
 
+  /** Writes the first {@code byteCount} bytes of a {@linkplain ByteScanner word}. */
+  void writeWord(long word, int byteCount) {
+    INT64.set(ensureWritable(Long.BYTES), position, word);
+    position += byteCount;
+  }
+
+  /** Like two calls of {@link #writeWord}, with one capacity check. */
+  void writeWords(long firstWord, int firstByteCount, long secondWord, int secondByteCount) {
+    byte[] target = ensureWritable(2 * Long.BYTES);
+    int offset = position;
+    INT64.set(target, offset, firstWord);
+    INT64.set(target, offset + firstByteCount, secondWord);
+    position = offset + firstByteCount + secondByteCount;
+  }
+
+  /** Advances over bytes that the caller has stored after {@link #ensureWritable}. */
+  void advancePosition(int byteCount) {
+    position += byteCount;
+  }
+
   public void writeDouble(double value) {
     writeLong(Double.doubleToLongBits(value));
   }
@@ -135,7 +156,18 @@ public final class ByteWriter {
 
   /** Writes {@code value} in zigzag encoding, which keeps small negative numbers short. */
   public void writeSignedVarLong(long value) {
-    writeVarLong((value << 1) ^ (value >> 63));
+    long zigzag = (value << 1) ^ (value >> 63);
+    if (zigzag >>> 56 != 0) {
+      writeVarLong(zigzag);
+      return;
+    }
+    // Spreads eight groups of 7 bits over eight bytes.
+    long word = (zigzag & 0x0FFFFFFFL) | ((zigzag >>> 28) << 32);
+    word = (word & 0x00003FFF00003FFFL) | ((word & 0x0FFFC0000FFFC000L) << 2);
+    word += word & 0x3F803F803F803F80L;
+    int leadingZeros = Long.numberOfLeadingZeros(word | 1);
+    long continuationBits = ByteScanner.HIGH_BITS & (-1L >>> leadingZeros);
+    writeWord(word | continuationBits, Long.BYTES - (leadingZeros >>> 3));
   }
 
   /** Writes {@code source} without a length prefix. */
@@ -154,9 +186,15 @@ public final class ByteWriter {
    * @throws IllegalArgumentException if {@code value} has an unpaired surrogate
    */
   public int writeUtf8(String value) {
-    if (tryWriteAscii(value)) {
-      return value.length();
+    int length = value.length();
+    if (!AsciiStrings.tryCopy(value, ensureWritable(length + Long.BYTES), position, false)) {
+      return writeGeneralUtf8(value);
     }
+    position += length;
+    return length;
+  }
+
+  private int writeGeneralUtf8(String value) {
     if (hasUnpairedSurrogate(value)) {
       throw new IllegalArgumentException(
           "The string has an unpaired surrogate, which UTF-8 cannot encode");
@@ -170,12 +208,15 @@ public final class ByteWriter {
    * Writes any string losslessly, unpaired surrogates included, for {@link ByteReader#readString}.
    */
   public void writeString(String value) {
-    if (value.length() <= MAX_SHORT_STRING_LENGTH) {
-      writeByte(value.length() << 1);
-      if (tryWriteAscii(value)) {
+    int length = value.length();
+    if (length <= MAX_SHORT_STRING_LENGTH) {
+      byte[] target = ensureWritable(1 + length + Long.BYTES);
+      int offset = position;
+      if (AsciiStrings.tryCopy(value, target, offset + 1, false)) {
+        target[offset] = (byte) (length << 1);
+        position = offset + 1 + length;
         return;
       }
-      position--;
     }
     writeGeneralString(value);
   }
@@ -193,21 +234,6 @@ public final class ByteWriter {
       writeBoolean(false);
       writeBytes(utf8);
     }
-  }
-
-  private boolean tryWriteAscii(String value) {
-    int length = value.length();
-    byte[] target = ensureWritable(length);
-    int offset = position;
-    for (int index = 0; index < length; index++) {
-      char character = value.charAt(index);
-      if (character >= 0x80) {
-        return false;
-      }
-      target[offset + index] = (byte) character;
-    }
-    position = offset + length;
-    return true;
   }
 
   private static boolean hasUnpairedSurrogate(String value) {

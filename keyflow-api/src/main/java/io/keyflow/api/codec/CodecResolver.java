@@ -99,7 +99,19 @@ final class CodecResolver {
       }
     }
     enclosingRecords.remove(type);
-    return RecordCodec.create(type, fields);
+    checkUniqueNames(type, fields);
+    return RecordCodecGenerator.generateCodec(type, fields);
+  }
+
+  private static void checkUniqueNames(Class<?> type, List<RecordField> fields) {
+    Set<String> names = new HashSet<>();
+    for (RecordField field : fields) {
+      if (!names.add(field.getName())) {
+        throw new IllegalArgumentException(
+            "%s has two components with the JSON name '%s'"
+                .formatted(type.getSimpleName(), field.getName()));
+      }
+    }
   }
 
   private Codec<?> resolveType(

@@ -1,7 +1,5 @@
 package io.keyflow.api.codec;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 /** Bytes are not a valid encoding of the expected type. The message names the cause. */
 public final class DecodeException extends RuntimeException {
   private static final long serialVersionUID = 1;
@@ -22,12 +20,7 @@ public final class DecodeException extends RuntimeException {
 
   /** Returns a prefix of input text as a JSON string, so that a message stays on one line. */
   static String quoteText(String text) {
-    var output = new ByteWriter();
-    new JsonWriter(output)
-        .writeString(
-            text.length() > MAX_QUOTED_LENGTH
-                ? text.substring(0, MAX_QUOTED_LENGTH) + "..."
-                : text);
-    return new String(output.toByteArray(), UTF_8);
+    return JsonWriter.quoteString(
+        text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text);
   }
 }

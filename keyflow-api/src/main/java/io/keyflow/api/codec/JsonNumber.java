@@ -55,7 +55,7 @@ public final class JsonNumber {
       return Double.parseDouble(toString());
     }
     // Both operands are exact doubles, so the quotient is correctly rounded.
-    return (double) unscaledValue / (double) Math.powExact(10L, getScale());
+    return (double) unscaledValue / (double) DecimalDigits.getPowerOfTen(getScale());
   }
 
   public BigDecimal toBigDecimal() {
@@ -85,24 +85,6 @@ public final class JsonNumber {
     return (int) (packedValue & SCALE_MASK);
   }
 
-  private void writeCompactDigits(JsonWriter output) {
-    long unscaledValue = packedValue >> SCALE_BITS;
-    ByteWriter bytes = output.getOutput();
-    if (unscaledValue < 0) {
-      bytes.writeByte('-');
-    }
-    long magnitude = Math.abs(unscaledValue);
-    long divisor = Math.powExact(10L, getScale());
-    output.writeLong(magnitude / divisor);
-    if (divisor > 1) {
-      // Adding the divisor pads the fraction with zeros behind a leading 1, which becomes the
-      // point.
-      int pointOffset = bytes.getPosition();
-      output.writeLong(divisor + magnitude % divisor);
-      bytes.getArray()[pointOffset] = '.';
-    }
-  }
-
   private record NumberCodec() implements ImmutableValueCodec<JsonNumber> {
     @Override
     public void encode(JsonNumber value, ByteWriter output) {
@@ -123,7 +105,7 @@ public final class JsonNumber {
     @Override
     public void writeJson(JsonNumber value, JsonWriter output) {
       if (value.text == null) {
-        value.writeCompactDigits(output);
+        output.writeDecimal(value.packedValue >> SCALE_BITS, value.getScale());
       } else {
         output.getOutput().writeUtf8(value.text);
       }

@@ -1,5 +1,9 @@
 package io.keyflow.api.codec;
 
+import static io.keyflow.api.codec.ByteScanner.getWord;
+import static io.keyflow.api.codec.DecimalDigits.countLeadingDigits;
+import static io.keyflow.api.codec.DecimalDigits.getPowerOfTen;
+import static io.keyflow.api.codec.DecimalDigits.parseWord;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Objects;
@@ -11,35 +15,53 @@ import java.util.Objects;
  * DecodeException} on unexpected input.
  *
  * <p>Thread ownership: confined to one thread.
+ *
+ * <p>Invariant: the array holds a copy of the document and then {@code PADDING_BYTES} zeros. No
+ * token contains a zero, so scans need not compare their offset with the limit.
  */
 public final class JsonReader {
-  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
-  private static final byte[] NULL = "null".getBytes(UTF_8);
-  private static final byte[] TRUE = "true".getBytes(UTF_8);
-  private static final byte[] FALSE = "false".getBytes(UTF_8);
-  private static final int END_OF_INPUT = -1;
+  private static final JsonLiteral BYTE_ORDER_MARK = JsonLiteral.of("\uFEFF");
+  private static final JsonLiteral END_OF_NAME = JsonLiteral.of("\":");
+  private static final int PADDING_BYTES = 2 * Long.BYTES;
+  private static final int MAX_UNUSED_BYTES = 64 * 1024;
   private static final int MAX_NUMBER_LENGTH = 1000;
   private static final int MAX_DIGITS_WITHOUT_OVERFLOW = 18;
   private static final int MAX_EXCERPT_BYTES = 24;
 
-  private byte[] array = new byte[0];
-  private int documentOffset;
+  private byte[] array = new byte[PADDING_BYTES];
   private int position;
   private int limit;
   private boolean isAtContainerStart;
 
   /** Reads a whole document that holds one value. A leading byte order mark is ignored. */
-  public <T> T readDocument(Codec<T> codec, byte[] array, int offset, int length) {
-    this.documentOffset = Objects.checkFromIndexSize(offset, length, array.length);
-    this.array = array;
-    this.position = offset;
-    this.limit = offset + length;
-    tryReadBytes(BYTE_ORDER_MARK);
+  public <T> T readDocument(Codec<T> codec, byte[] source, int offset, int length) {
+    copyDocument(source, offset, length);
+    tryReadLiteral(BYTE_ORDER_MARK);
     T value = codec.readJson(this);
-    if (peekToken() != END_OF_INPUT) {
-      throw createSyntaxError("the end of the record");
+    if (position < limit) {
+      expectEndOfInput();
     }
     return value;
+  }
+
+  private void copyDocument(byte[] source, int offset, int length) {
+    Objects.checkFromIndexSize(offset, length, source.length);
+    int capacity = Math.addExact(length, PADDING_BYTES);
+    if (capacity > array.length || array.length - capacity > MAX_UNUSED_BYTES) {
+      array = new byte[capacity];
+    }
+    System.arraycopy(source, offset, array, 0, length);
+    ByteWriter.INT64.set(array, length, 0L);
+    ByteWriter.INT64.set(array, length + Long.BYTES, 0L);
+    position = 0;
+    limit = length;
+  }
+
+  private void expectEndOfInput() {
+    skipWhitespace();
+    if (position < limit) {
+      throw createSyntaxError("the end of the record");
+    }
   }
 
   public void beginObject() {
@@ -62,9 +84,35 @@ public final class JsonReader {
     return name;
   }
 
-  /** Reads the next name only if its bytes, with quotes and colon, equal {@code encodedName}. */
-  boolean tryReadEncodedName(byte[] encodedName) {
-    return peekToken() == '"' && tryReadBytes(encodedName);
+  /** Reads a member's name and the following colon, and returns its index in {@code names}. */
+  int readNameIndex(NameTable names) {
+    if (peekToken() == '"') {
+      int startOffset = position;
+      int quoteOffset = ByteScanner.findEndOfPlainText(array, startOffset + 1);
+      if (END_OF_NAME.isAt(array, quoteOffset)) {
+        position = quoteOffset + END_OF_NAME.length();
+        return names.findIndex(array, startOffset, position);
+      }
+    }
+    return names.findIndex(readName());
+  }
+
+  /**
+   * Reads {@code opening}, a brace and the first name, and returns true if it comes next. Otherwise
+   * acts like {@link #beginObject} and returns false.
+   */
+  boolean beginObjectWith(JsonLiteral opening) {
+    if (tryReadLiteral(opening)) {
+      isAtContainerStart = false;
+      return true;
+    }
+    beginObject();
+    return false;
+  }
+
+  /** Reads a comma and a name only if one of these two spellings comes next. */
+  boolean tryReadNextName(JsonLiteral compact, JsonLiteral spaced) {
+    return tryReadLiteral(compact) || (array[position + 1] == ' ' && tryReadLiteral(spaced));
   }
 
   public void beginArray() {
@@ -79,12 +127,12 @@ public final class JsonReader {
 
   /** Reads the next value only if it is null. */
   public boolean tryReadNull() {
-    return peekToken() == 'n' && tryReadBytes(NULL);
+    return peekToken() == 'n' && tryReadLiteral(JsonLiteral.NULL);
   }
 
   public boolean readBoolean() {
     boolean value = peekToken() == 't';
-    if (!tryReadBytes(value ? TRUE : FALSE)) {
+    if (!tryReadLiteral(value ? JsonLiteral.TRUE : JsonLiteral.FALSE)) {
       throw createSyntaxError("true or false");
     }
     return value;
@@ -102,6 +150,29 @@ public final class JsonReader {
    * Reads a number whose value is exactly a 64-bit integer, such as {@code 1200} or {@code 1.2e3}.
    */
   public long readLong() {
+    int signLength = peekToken() == '-' ? 1 : 0;
+    int startOffset = position + signLength;
+    long word = getWord(array, startOffset);
+    int digitCount = countLeadingDigits(word);
+    if (!isIntegerPart(word, digitCount)) {
+      return readGeneralLong();
+    }
+    long magnitude = parseWord(word, digitCount);
+    int endOffset = startOffset + digitCount;
+    if (isDigit(array[endOffset])) {
+      word = getWord(array, endOffset);
+      digitCount = countLeadingDigits(word);
+      magnitude = magnitude * getPowerOfTen(digitCount) + parseWord(word, digitCount);
+      endOffset += digitCount;
+    }
+    if (!isEndOfNumber(array[endOffset])) {
+      return readGeneralLong();
+    }
+    position = endOffset;
+    return signLength == 0 ? magnitude : -magnitude;
+  }
+
+  private long readGeneralLong() {
     boolean isNegative = peekToken() == '-';
     int startOffset = position;
     long magnitude = readIntegerPart(isNegative);
@@ -130,6 +201,28 @@ public final class JsonReader {
   }
 
   public JsonNumber readNumber() {
+    int signLength = peekToken() == '-' ? 1 : 0;
+    int startOffset = position + signLength;
+    long word = getWord(array, startOffset);
+    int pointIndex = countLeadingDigits(word);
+    if (pointIndex < Long.BYTES
+        && isIntegerPart(word, pointIndex)
+        && array[startOffset + pointIndex] == '.') {
+      // Without its point, a decimal of up to eight digits is one word.
+      long fractionMask = -1L << (Byte.SIZE * pointIndex);
+      word = (word & ~fractionMask) | (getWord(array, startOffset + 1) & fractionMask);
+      int digitCount = countLeadingDigits(word);
+      int endOffset = startOffset + digitCount + 1;
+      long magnitude = parseWord(word, digitCount);
+      if (digitCount > pointIndex && magnitude != 0 && isEndOfNumber(array[endOffset])) {
+        position = endOffset;
+        return new JsonNumber(signLength == 0 ? magnitude : -magnitude, digitCount - pointIndex);
+      }
+    }
+    return readGeneralNumber();
+  }
+
+  private JsonNumber readGeneralNumber() {
     boolean isNegative = peekToken() == '-';
     int startOffset = position;
     long magnitude = readIntegerPart(isNegative);
@@ -151,12 +244,12 @@ public final class JsonReader {
   public String readString() {
     expectToken('"', "a string");
     int startOffset = position;
-    int endOffset = ByteScanner.findEndOfPlainText(array, startOffset, limit);
-    if (endOffset == limit || array[endOffset] != '"') {
+    int endOffset = ByteScanner.findEndOfPlainText(array, startOffset);
+    if (array[endOffset] != '"') {
       return readGeneralString(startOffset);
     }
     position = endOffset + 1;
-    return ByteScanner.createAsciiString(array, startOffset, endOffset - startOffset);
+    return AsciiStrings.createString(array, startOffset, endOffset - startOffset);
   }
 
   /** Validates and discards the next value. */
@@ -183,9 +276,8 @@ public final class JsonReader {
       position = Math.min(limit, position + (nextByte == '\\' ? 2 : 1));
     }
     int length = position++ - startOffset;
-    return hasEscape
-        ? JsonSyntax.unescapeString(JsonSyntax.decodeUtf8(array, startOffset - 1, length + 2))
-        : JsonSyntax.decodeUtf8(array, startOffset, length);
+    String text = JsonSyntax.decodeUtf8(array, startOffset, length);
+    return hasEscape ? JsonSyntax.unescapeString(text) : text;
   }
 
   private long readIntegerPart(boolean isNegative) {
@@ -204,7 +296,7 @@ public final class JsonReader {
     byte[] bytes = array;
     long value = prefix;
     int offset = position;
-    while (offset < limit && bytes[offset] >= '0' && bytes[offset] <= '9') {
+    while (isDigit(bytes[offset])) {
       value = value * 10 + (bytes[offset++] - '0');
     }
     if (offset == position) {
@@ -226,6 +318,19 @@ public final class JsonReader {
     return true;
   }
 
+  /** Returns whether {@code word} starts with digits that have no leading zero. */
+  private static boolean isIntegerPart(long word, int digitCount) {
+    return (byte) word == '0' ? digitCount == 1 : digitCount > 0;
+  }
+
+  private static boolean isDigit(int character) {
+    return character >= '0' && character <= '9';
+  }
+
+  private static boolean isEndOfNumber(int character) {
+    return character <= ',' || character == '}' || character == ']';
+  }
+
   private static boolean isExponentMarker(int character) {
     return character == 'e' || character == 'E';
   }
@@ -236,7 +341,7 @@ public final class JsonReader {
       throw new DecodeException(
           "The number has %d characters, the limit is %d".formatted(length, MAX_NUMBER_LENGTH));
     }
-    return new JsonNumber(ByteScanner.createAsciiString(array, startOffset, length));
+    return new JsonNumber(AsciiStrings.createString(array, startOffset, length));
   }
 
   private boolean advanceInContainer(char closingBracket, String expectation) {
@@ -259,11 +364,11 @@ public final class JsonReader {
     position++;
   }
 
-  private boolean tryReadBytes(byte[] expected) {
-    if (expected.length > limit - position || !ByteScanner.startsWith(array, position, expected)) {
+  private boolean tryReadLiteral(JsonLiteral expected) {
+    if (!expected.isAt(array, position)) {
       return false;
     }
-    position += expected.length;
+    position += expected.length();
     return true;
   }
 
@@ -283,7 +388,7 @@ public final class JsonReader {
   }
 
   private int peekByte() {
-    return position < limit ? array[position] & 0xFF : END_OF_INPUT;
+    return array[position] & 0xFF;
   }
 
   private DecodeException createSyntaxError(String expectation) {
@@ -293,7 +398,7 @@ public final class JsonReader {
         "Expected %s at byte %d, found %s"
             .formatted(
                 expectation,
-                position - documentOffset,
+                position,
                 excerpt.isEmpty() ? "the end of the record" : DecodeException.quoteText(excerpt)));
   }
 }

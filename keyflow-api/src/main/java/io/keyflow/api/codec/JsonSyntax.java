@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.HexFormat;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.ObjectReadContext;
@@ -11,17 +12,23 @@ import tools.jackson.core.TokenStreamFactory;
 import tools.jackson.core.json.JsonFactory;
 
 /**
- * The parts of JSON that {@link JsonReader} leaves to Jackson and the JDK: escapes, UTF-8 and
- * arbitrary nesting.
+ * The parts of JSON that {@link JsonReader} does not read in place: escapes, UTF-8 and arbitrary
+ * nesting.
  */
 final class JsonSyntax {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(TokenStreamFactory.Feature.CHARSET_DETECTION).build();
 
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
+
   private JsonSyntax() {}
 
   /** Decodes UTF-8, and rejects malformed bytes instead of replacing them. */
   static String decodeUtf8(byte[] array, int offset, int length) {
+    String text = new String(array, offset, length, UTF_8);
+    if (text.indexOf(REPLACEMENT_CHARACTER) < 0) {
+      return text;
+    }
     try {
       return UTF_8.newDecoder().decode(ByteBuffer.wrap(array, offset, length)).toString();
     } catch (CharacterCodingException e) {
@@ -29,14 +36,46 @@ final class JsonSyntax {
     }
   }
 
-  /** Returns the value of a quoted string literal. */
-  static String unescapeString(String literal) {
-    try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), literal)) {
-      parser.nextToken();
-      return parser.getString();
-    } catch (JacksonException e) {
-      throw new DecodeException(e.getOriginalMessage(), e);
+  /**
+   * Replaces the escape sequences of {@code text}, which does not end in an unescaped backslash.
+   */
+  static String unescapeString(String text) {
+    char[] characters = text.toCharArray();
+    int length = 0;
+    for (int index = 0; index < characters.length; length++) {
+      char character = characters[index++];
+      if (character == '\\') {
+        character = parseEscape(text, index);
+        index += characters[index] == 'u' ? 5 : 1;
+      }
+      characters[length] = character;
     }
+    return new String(characters, 0, length);
+  }
+
+  /** Returns the character of the escape sequence whose backslash precedes {@code index}. */
+  private static char parseEscape(String text, int index) {
+    return switch (text.charAt(index)) {
+      case '"', '\\', '/' -> text.charAt(index);
+      case 'b' -> '\b';
+      case 'f' -> '\f';
+      case 'n' -> '\n';
+      case 'r' -> '\r';
+      case 't' -> '\t';
+      case 'u' -> {
+        try {
+          yield (char) HexFormat.fromHexDigits(text, index + 1, index + 5);
+        } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+          throw createEscapeError(text.substring(index - 1, Math.min(index + 5, text.length())));
+        }
+      }
+      default -> throw createEscapeError(text.substring(index - 1, index + 1));
+    };
+  }
+
+  private static DecodeException createEscapeError(String sequence) {
+    return new DecodeException(
+        "The string has the invalid escape sequence " + DecodeException.quoteText(sequence));
   }
 
   /**

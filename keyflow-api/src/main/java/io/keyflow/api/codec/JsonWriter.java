@@ -1,5 +1,9 @@
 package io.keyflow.api.codec;
 
+import static io.keyflow.api.codec.DecimalDigits.WORD_RADIX;
+import static io.keyflow.api.codec.DecimalDigits.formatWord;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.HexFormat;
 import tools.jackson.core.io.NumberOutput;
 
@@ -19,6 +23,12 @@ public final class JsonWriter {
     this.output = output;
   }
 
+  static String quoteString(String text) {
+    var output = new ByteWriter();
+    new JsonWriter(output).writeString(text);
+    return new String(output.toByteArray(), UTF_8);
+  }
+
   public ByteWriter getOutput() {
     return output;
   }
@@ -35,9 +45,13 @@ public final class JsonWriter {
   }
 
   /** Like {@link #writeName}, for a name that is already quoted and followed by a colon. */
-  void writeEncodedName(byte[] encodedName) {
+  void writeEncodedName(JsonLiteral name) {
     writeCommaUnlessAfter('{');
-    output.writeBytes(encodedName);
+    name.writeTo(output);
+  }
+
+  void writeLiteral(JsonLiteral literal) {
+    literal.writeTo(output);
   }
 
   public void endObject() {
@@ -58,11 +72,11 @@ public final class JsonWriter {
   }
 
   public void writeNull() {
-    output.writeUtf8("null");
+    JsonLiteral.NULL.writeTo(output);
   }
 
   public void writeBoolean(boolean value) {
-    output.writeUtf8(Boolean.toString(value));
+    (value ? JsonLiteral.TRUE : JsonLiteral.FALSE).writeTo(output);
   }
 
   public void writeInt(int value) {
@@ -70,8 +84,52 @@ public final class JsonWriter {
   }
 
   public void writeLong(long value) {
-    byte[] target = output.ensureWritable(MAX_LONG_LENGTH);
-    output.setPosition(NumberOutput.outputLong(value, target, output.getPosition()));
+    if (value < 0 || value >= WORD_RADIX * WORD_RADIX) {
+      byte[] target = output.ensureWritable(MAX_LONG_LENGTH);
+      output.setPosition(NumberOutput.outputLong(value, target, output.getPosition()));
+    } else if (value < WORD_RADIX) {
+      long digits = formatWord(value);
+      int zeroCount = Math.min(DecimalDigits.countLeadingZeros(digits), Long.BYTES - 1);
+      output.writeWord(digits >>> (Byte.SIZE * zeroCount), Long.BYTES - zeroCount);
+    } else {
+      long highPart = value / WORD_RADIX;
+      long digits = formatWord(highPart);
+      int zeroCount = DecimalDigits.countLeadingZeros(digits);
+      output.writeWords(
+          digits >>> (Byte.SIZE * zeroCount),
+          Long.BYTES - zeroCount,
+          formatWord(value - highPart * WORD_RADIX),
+          Long.BYTES);
+    }
+  }
+
+  /** Writes {@code unscaledValue} with a point before its last {@code scale} digits. */
+  void writeDecimal(long unscaledValue, int scale) {
+    output.ensureWritable(1)[output.getPosition()] = '-';
+    output.advancePosition((int) (unscaledValue >>> 63));
+    long magnitude = Math.abs(unscaledValue);
+    if (magnitude >= WORD_RADIX || scale == 0 || scale >= Long.BYTES) {
+      writeGeneralDecimal(magnitude, DecimalDigits.getPowerOfTen(scale));
+      return;
+    }
+    long digits = formatWord(magnitude);
+    int pointIndex = Long.BYTES - scale;
+    int zeroCount = Math.min(DecimalDigits.countLeadingZeros(digits), pointIndex - 1);
+    output.writeWords(
+        digits >>> (Byte.SIZE * zeroCount),
+        pointIndex - zeroCount,
+        '.' | ((digits >>> (Byte.SIZE * pointIndex)) << Byte.SIZE),
+        1 + scale);
+  }
+
+  private void writeGeneralDecimal(long magnitude, long divisor) {
+    writeLong(magnitude / divisor);
+    if (divisor > 1) {
+      // Adding the divisor pads the fraction with zeros behind a 1, which becomes the point.
+      int pointOffset = output.getPosition();
+      writeLong(divisor + magnitude % divisor);
+      output.getArray()[pointOffset] = '.';
+    }
   }
 
   /**
@@ -88,36 +146,41 @@ public final class JsonWriter {
   /** Writes a quoted string. Control characters and unpaired surrogates are escaped. */
   public void writeString(String value) {
     int length = value.length();
-    byte[] target = output.ensureWritable(length + 2);
+    byte[] target = output.ensureWritable(1 + length + Long.BYTES);
     int offset = output.getPosition();
-    target[offset++] = '"';
-    int index = 0;
-    for (; index < length; index++) {
-      char character = value.charAt(index);
-      if (character >= 0x80 || requiresEscape(character)) {
-        break;
-      }
-      target[offset + index] = (byte) character;
+    if (AsciiStrings.tryCopy(value, target, offset + 1, true)) {
+      target[offset] = '"';
+      target[offset + 1 + length] = '"';
+      output.advancePosition(length + 2);
+    } else {
+      writeGeneralString(value);
     }
-    output.setPosition(offset + index);
-    if (index < length) {
-      writeEscapedSuffix(value, index);
+  }
+
+  private void writeGeneralString(String value) {
+    output.writeByte('"');
+    for (int index = 0; index < value.length(); ) {
+      int codePoint = value.codePointAt(index);
+      if (requiresEscape(codePoint) || ByteWriter.isSurrogate(codePoint)) {
+        output.writeUtf8(getEscapeSequence((char) codePoint));
+      } else {
+        writeCodePoint(codePoint);
+      }
+      index += Character.charCount(codePoint);
     }
     output.writeByte('"');
   }
 
-  private void writeEscapedSuffix(String value, int startIndex) {
-    int unwrittenIndex = startIndex;
-    for (int index = startIndex; index < value.length(); ) {
-      int codePoint = value.codePointAt(index);
-      if (requiresEscape(codePoint) || ByteWriter.isSurrogate(codePoint)) {
-        output.writeUtf8(value.substring(unwrittenIndex, index));
-        output.writeUtf8(getEscapeSequence((char) codePoint));
-        unwrittenIndex = index + 1;
-      }
-      index += Character.charCount(codePoint);
+  private void writeCodePoint(int codePoint) {
+    if (codePoint < 0x80) {
+      output.writeByte(codePoint);
+      return;
     }
-    output.writeUtf8(value.substring(unwrittenIndex));
+    int continuationCount = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+    output.writeByte((0xFF80 >> continuationCount) | (codePoint >> (6 * continuationCount)));
+    for (int shift = 6 * (continuationCount - 1); shift >= 0; shift -= 6) {
+      output.writeByte(0x80 | ((codePoint >> shift) & 0x3F));
+    }
   }
 
   private static boolean requiresEscape(int codePoint) {

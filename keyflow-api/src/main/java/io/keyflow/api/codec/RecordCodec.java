@@ -1,112 +1,92 @@
 package io.keyflow.api.codec;
 
-import static java.lang.invoke.MethodType.methodType;
-
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Constructor;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Stores a record's components in declaration order, without tags, and renders an object.
+ * Stores a record's components in declaration order, without tags, and renders an object. In JSON
+ * input, fields may come in any order, and unknown fields are ignored. A missing required field, a
+ * duplicate field or an exception from the record's constructor is a {@link DecodeException}.
  *
- * <p>Each operation is one method handle composed from those of the components. The JIT compiler
- * specializes a frequently invoked handle, so it runs like code written for the record.
+ * <p>{@link RecordCodecGenerator} generates a subclass for each record type. This class has the
+ * parts that need no generated code.
  */
-record RecordCodec<T>(
-    MethodHandle encoder,
-    MethodHandle decoder,
-    MethodHandle jsonWriter,
-    RecordJsonDecoder jsonDecoder,
-    Schema schema,
-    boolean hasImmutableValues)
-    implements Codec<T> {
-  static <T> RecordCodec<T> create(Class<T> type, List<RecordField> fields) {
-    try {
-      Constructor<T> canonicalConstructor =
-          type.getDeclaredConstructor(
-              fields.stream().map(RecordField::getType).toArray(Class<?>[]::new));
-      canonicalConstructor.setAccessible(true);
-      MethodHandle constructor = MethodHandles.lookup().unreflectConstructor(canonicalConstructor);
-      constructor = constructor.asType(constructor.type().changeReturnType(Object.class));
+abstract class RecordCodec<T> implements Codec<T> {
+  private final String typeName;
+  private final Schema schema;
+  private final NameTable names;
+  private final boolean hasImmutableValues;
 
-      MethodHandle encoder =
-          MethodHandles.empty(methodType(void.class, Object.class, ByteWriter.class));
-      MethodHandle jsonWriter =
-          MethodHandles.empty(methodType(void.class, Object.class, JsonWriter.class));
-      MethodHandle decoder =
-          MethodHandles.dropArguments(constructor, fields.size(), ByteReader.class);
-      // foldArguments runs its combiner before its target, so the last field is added first.
-      for (RecordField field : fields.reversed()) {
-        encoder = MethodHandles.foldArguments(encoder, field.createEncoder());
-        jsonWriter = MethodHandles.foldArguments(jsonWriter, field.createJsonWriter());
-        decoder =
-            MethodHandles.foldArguments(
-                decoder, decoder.type().parameterCount() - 2, field.createDecoder());
-      }
-      var schema =
-          new Schema(
-              Schema.Kind.RECORD,
-              fields.stream().map(RecordField::getName).toList(),
-              fields.stream().map(field -> field.getCodec().getSchema()).toList());
-      return new RecordCodec<>(
-          encoder,
-          decoder,
-          jsonWriter,
-          new RecordJsonDecoder(type, fields, constructor),
-          schema,
-          fields.stream().allMatch(field -> field.getCodec().hasImmutableValues()));
-    } catch (ReflectiveOperationException e) {
-      throw new IllegalArgumentException("Cannot access the components of " + type.getName(), e);
-    }
+  RecordCodec(Class<T> type, List<RecordField> fields) {
+    typeName = type.getSimpleName();
+    schema =
+        new Schema(
+            Schema.Kind.RECORD,
+            fields.stream().map(RecordField::getName).toList(),
+            fields.stream().map(field -> field.codec().getSchema()).toList());
+    names = new NameTable(schema.names());
+    hasImmutableValues = fields.stream().allMatch(field -> field.codec().hasImmutableValues());
   }
 
   @Override
-  public void encode(T value, ByteWriter output) {
-    try {
-      encoder.invokeExact(value, output);
-    } catch (Throwable e) {
-      throw toUnchecked(e);
-    }
-  }
-
-  @Override
-  @SuppressWarnings("unchecked")
-  public T decode(ByteReader input) {
-    try {
-      return (T) decoder.invokeExact(input);
-    } catch (Throwable e) {
-      throw toUnchecked(e);
-    }
-  }
-
-  @Override
-  public void writeJson(T value, JsonWriter output) {
-    output.beginObject();
-    try {
-      jsonWriter.invokeExact(value, output);
-    } catch (Throwable e) {
-      throw toUnchecked(e);
-    }
-    output.endObject();
-  }
-
-  @Override
-  @SuppressWarnings("unchecked")
-  public T readJson(JsonReader input) {
-    return (T) jsonDecoder.readRecord(input);
-  }
-
-  @Override
-  public Schema getSchema() {
+  public final Schema getSchema() {
     return schema;
   }
 
-  static RuntimeException toUnchecked(Throwable failure) {
-    return switch (failure) {
-      case Error error -> throw error;
-      case RuntimeException exception -> exception;
-      default -> new IllegalStateException(failure);
-    };
+  @Override
+  public final boolean hasImmutableValues() {
+    return hasImmutableValues;
+  }
+
+  static Object requireComponent(@Nullable Object value, String componentName) {
+    if (value == null) {
+      throw new NullPointerException(
+          componentName + " is null. Annotate it with @Nullable or give it a value.");
+    }
+    return value;
+  }
+
+  /** Moves to the value of the next known field and returns its index, or -1 after the object. */
+  final int advanceToField(JsonReader input) {
+    while (input.advanceToMember()) {
+      int index = input.readNameIndex(names);
+      if (index != NameTable.NOT_FOUND) {
+        return index;
+      }
+      input.skipValue();
+    }
+    return -1;
+  }
+
+  /** Returns {@code readFields} with the bit of field {@code index}, modulo 32, set. */
+  static int markFieldAsRead(int readFields, int index) {
+    if ((readFields & (1 << index)) != 0) {
+      throw new DecodeException("The field appears more than once");
+    }
+    return readFields | (1 << index);
+  }
+
+  /** Checks the bit set of the 32 fields that start at {@code firstIndex}. */
+  final void checkRequiredFields(int readFields, int requiredFields, int firstIndex) {
+    int missingFields = requiredFields & ~readFields;
+    if (missingFields != 0) {
+      throw createMissingFieldError(firstIndex + Integer.numberOfTrailingZeros(missingFields));
+    }
+  }
+
+  private DecodeException createMissingFieldError(int index) {
+    return new DecodeException("Required field '" + schema.names().get(index) + "' is missing");
+  }
+
+  final DecodeException createFieldError(DecodeException cause, int index) {
+    return cause.withLocation("Field '" + schema.names().get(index) + "'");
+  }
+
+  final DecodeException createConstructorError(RuntimeException cause) {
+    return new DecodeException(
+        "Invalid %s: %s"
+            .formatted(typeName, Objects.requireNonNullElse(cause.getMessage(), cause.toString())),
+        cause);
   }
 }

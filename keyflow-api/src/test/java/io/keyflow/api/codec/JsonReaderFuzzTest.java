@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Checks that {@link JsonReader} accepts exactly the documents that Jackson accepts, with equal
@@ -29,6 +31,12 @@ class JsonReaderFuzzTest {
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
+  private static final JsonMapper LENIENT_JACKSON =
+      JACKSON
+          .rebuild()
+          .disable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .build();
 
   /** Below the number length limits of both parsers, which count differently. */
   private static final int MAX_COMPARED_BYTES = 900;
@@ -36,7 +44,11 @@ class JsonReaderFuzzTest {
   private static final List<String> SEED_DOCUMENTS =
       List.of(
           "{\"a\": [\"plain text of some length\", \"\"], \"b\":[\"é中📦\\n\\u00e9\\ud83d\\udce6\\\\\"]}",
-          "{\"a\":[0, -0.0,51.1315,-114.0106 ,1e-3,2E+5,123456789012345678],\"b\" : []}");
+          "{\"a\":[0, -0.0,51.1315,-114.0106 ,1e-3,2E+5,123456789012345678],\"b\" : []}",
+          "{\"id\":1234567890123,\"a_name_of_three_words\":\"text\",\"amount\":-114.0106,\"is_set\":true}",
+          "{\"amount\": 0.5, \"is_set\": null, \"other\":\"é\", \"id\": -70, \"a_name_of_three_words\": \"\"}");
+
+  record Sample(long id, String aNameOfThreeWords, JsonNumber amount, Omittable<Boolean> isSet) {}
 
   @FuzzTest(maxDuration = "60s")
   void agreesWithJackson(byte[] document) {
@@ -49,8 +61,8 @@ class JsonReaderFuzzTest {
   void agreesWithJacksonOnMutatedDocuments() {
     var random = new SplittableRandom(1);
     int acceptedCount = 0;
-    for (int iteration = 0; iteration < 30_000; iteration++) {
-      byte[] document = SEED_DOCUMENTS.get(iteration % 2).getBytes(UTF_8);
+    for (int iteration = 0; iteration < 60_000; iteration++) {
+      byte[] document = SEED_DOCUMENTS.get(iteration % SEED_DOCUMENTS.size()).getBytes(UTF_8);
       for (int mutationCount = random.nextInt(1, 3); mutationCount > 0; mutationCount--) {
         document[random.nextInt(document.length)] =
             random.nextBoolean()
@@ -60,7 +72,7 @@ class JsonReaderFuzzTest {
       int length = random.nextInt(10) == 0 ? random.nextInt(document.length) : document.length;
       acceptedCount += compareParsers(Arrays.copyOf(document, length)) ? 1 : 0;
     }
-    assertThat(acceptedCount).isBetween(1_000, 29_000);
+    assertThat(acceptedCount).isBetween(2_000, 58_000);
   }
 
   private static boolean compareParsers(byte[] document) {
@@ -68,7 +80,35 @@ class JsonReaderFuzzTest {
     boolean holdsStrings = compareResult(document, expected, Codecs.STRING, JsonNode::isString);
     boolean holdsNumbers =
         compareResult(document, expected, Codecs.of(JsonNumber.class), JsonNode::isNumber);
-    return holdsStrings || holdsNumbers;
+    return compareRecord(document, expected) || holdsStrings || holdsNumbers;
+  }
+
+  /** Returns whether {@code document} is a {@link Sample}. */
+  private static boolean compareRecord(byte[] document, JsonNode expected) {
+    Codec<Sample> codec = Codecs.of(Sample.class);
+    JsonNode flag = expected.path("is_set");
+    boolean isValid =
+        expected.path("id").isIntegralNumber()
+            && expected.path("id").canConvertToLong()
+            && expected.path("a_name_of_three_words").isString()
+            && expected.path("amount").isNumber()
+            && (flag.isMissingNode() || flag.isNull() || flag.isBoolean());
+    Sample actual;
+    try {
+      actual = CodecFixtures.parseJson(codec, document);
+    } catch (DecodeException e) {
+      assertThat(isValid).as("%s: %s", HexFormat.of().formatHex(document), e).isFalse();
+      return false;
+    }
+    // A record ignores duplicates of unknown fields, and accepts an integer such as 1.2e3.
+    ObjectNode knownFields = (ObjectNode) LENIENT_JACKSON.readTree(document);
+    assertThat(knownFields.get("id").decimalValue())
+        .isEqualByComparingTo(BigDecimal.valueOf(actual.id()));
+    ObjectNode rendered =
+        (ObjectNode) LENIENT_JACKSON.readTree(CodecFixtures.renderJson(codec, actual));
+    assertThat(rendered.without("id"))
+        .isEqualTo(knownFields.retain("a_name_of_three_words", "amount", "is_set"));
+    return true;
   }
 
   /** Returns whether {@code document} is an object of arrays of the element type. */

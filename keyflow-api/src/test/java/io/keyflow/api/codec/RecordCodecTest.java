@@ -12,6 +12,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.api.evolution.StoredValues;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +63,49 @@ class RecordCodecTest {
   record Optionals(@Nullable Long count, Optional<String> label, Omittable<String> note) {}
 
   record Empty() {}
+
+  record Names(
+      @JsonName("") int empty,
+      @JsonName("é\"") int escaped,
+      int aVeryLongNameThatDiffersOnly1AfterItsFirstWords,
+      int aVeryLongNameThatDiffersOnly2AfterItsFirstWords) {}
+
+  /** Has more fields than one bit set of the generated decoder. */
+  record Wide(
+      int f0,
+      int f1,
+      int f2,
+      int f3,
+      int f4,
+      int f5,
+      int f6,
+      int f7,
+      int f8,
+      int f9,
+      int f10,
+      int f11,
+      int f12,
+      int f13,
+      int f14,
+      int f15,
+      int f16,
+      int f17,
+      int f18,
+      int f19,
+      int f20,
+      int f21,
+      int f22,
+      int f23,
+      int f24,
+      int f25,
+      int f26,
+      int f27,
+      int f28,
+      int f29,
+      int f30,
+      int f31,
+      int f32,
+      int f33) {}
 
   record Tree(List<Tree> children) {}
 
@@ -157,6 +204,72 @@ class RecordCodecTest {
     assertThatThrownBy(() -> parseJson(Codecs.of(Point.class), json))
         .isInstanceOf(DecodeException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void matchesUnusualNamesInAnyOrder() {
+    Codec<Names> codec = Codecs.of(Names.class);
+    var expected = new Names(1, 2, 3, 4);
+    List<String> members =
+        Arrays.asList(renderJson(codec, expected).replaceAll("[{}]", "").split(",", -1));
+    var random = new SplittableRandom(1);
+
+    for (int iteration = 0; iteration < 200; iteration++) {
+      Collections.shuffle(members, random);
+      assertThat(parseJson(codec, joinMembers(members))).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void namesEachMissingOrDuplicateFieldOfWideRecord() {
+    Codec<Wide> codec = Codecs.of(Wide.class);
+    List<String> members =
+        IntStream.range(0, 34).mapToObj(index -> "\"f" + index + "\":" + index).toList();
+    assertThat(roundTripJson(codec, joinMembers(members))).isEqualTo(joinMembers(members));
+
+    for (int index = 0; index < members.size(); index++) {
+      var changed = new ArrayList<>(members);
+      String member = changed.remove(index);
+      assertThatThrownBy(() -> parseJson(codec, joinMembers(changed)))
+          .hasMessage("Required field 'f%d' is missing", index);
+      changed.addAll(List.of(member, member));
+      assertThatThrownBy(() -> parseJson(codec, joinMembers(changed)))
+          .hasMessage("Field 'f%d': The field appears more than once", index);
+    }
+  }
+
+  private static String joinMembers(List<String> members) {
+    return "{" + String.join(",", members) + "}";
+  }
+
+  @Test
+  void rejectsEveryTruncatedDocumentAfterReadingTheWholeOne() {
+    Codec<AllTypes> codec = Codecs.of(AllTypes.class);
+    byte[] json = ALL_TYPES_JSON.getBytes(UTF_8);
+    var reader = new JsonReader();
+
+    for (int length : IntStream.range(0, json.length).toArray()) {
+      assertThat(reader.readDocument(codec, json, 0, json.length))
+          .isEqualTo(parseJson(codec, json));
+      assertThatThrownBy(() -> reader.readDocument(codec, json, 0, length))
+          .isInstanceOf(DecodeException.class);
+      assertThatThrownBy(() -> parseJson(codec, Arrays.copyOf(json, length)))
+          .isInstanceOf(DecodeException.class);
+    }
+  }
+
+  @Test
+  void rejectsZeroByteAfterDocument() {
+    assertThatThrownBy(() -> parseJson(Codecs.LONG, "1\0"))
+        .hasMessageContaining("Expected the end of the record at byte 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\\x", "\\u12", "\\u+123", "\\u12g4", "\\é"})
+  void namesInvalidEscapeSequence(String sequence) {
+    assertThatThrownBy(() -> parseJson(Codecs.STRING, "\"" + sequence + "\""))
+        .hasMessage(
+            "The string has the invalid escape sequence " + JsonWriter.quoteString(sequence));
   }
 
   @Test
