@@ -19,7 +19,7 @@ public enum Scenario {
   IDLE_PARTITIONS(Deployment.COUNTERS, 1_000_000),
   /** The steady event rate is five times as high for one second. */
   BURST(Deployment.COUNTERS, 1_000_000),
-  /** A third of the events create an item, until there are ten times as many. */
+  /** Half of the events create an item, until there are ten times as many. */
   NEW_KEYS(Deployment.COUNTERS, 1_000_000),
   COUNTERS_10X(Deployment.COUNTERS, 10_000_000),
   /** 99% of the items get neither events nor queries. */

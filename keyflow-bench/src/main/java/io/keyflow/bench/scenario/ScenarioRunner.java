@@ -25,8 +25,8 @@ public final class ScenarioRunner implements AutoCloseable {
   /** Half the default, so that each short measurement contains a checkpoint. */
   public static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
 
-  private static final int BACKLOG_EVENT_COUNT = 20_000_000;
-  private static final int EVENTS_PER_NEW_KEY = 3;
+  private static final int BACKLOG_EVENT_COUNT = 12_000_000;
+  private static final int EVENTS_PER_NEW_KEY = 2;
   private static final int BURST_PRODUCER_COUNT = 4;
   private static final Duration BURST_DURATION = Duration.ofSeconds(1);
   private static final Duration WARM_UP = Duration.ofSeconds(3);
@@ -94,7 +94,7 @@ public final class ScenarioRunner implements AutoCloseable {
     StepLog.printStep("%s: preparing %,d items", scenario, itemCount);
     load.preloadItems(itemCount);
     if (!isWarm) {
-      warmUpCluster(load, eventCount / 2);
+      warmUpCluster(load, eventCount);
     }
     load.waitUntilApplied();
     Consumer<MovementProducer> step =

@@ -81,7 +81,12 @@ public final class StateLifecycleBenchmark {
     var received = new ArrayList<StateSnapshot>();
     operator.startSnapshot(checkpointId + 1, checkpointId, mode, received::add);
     double barrierMillis = getMillisSince(startNanos);
-    operator.finishSnapshot();
+    double longestStepMillis = 0;
+    while (received.isEmpty()) {
+      long stepStartNanos = System.nanoTime();
+      operator.runMaintenance();
+      longestStepMillis = Math.max(longestStepMillis, getMillisSince(stepStartNanos));
+    }
     double encodeMillis = getMillisSince(startNanos);
     try (StateSnapshot snapshot = received.getFirst()) {
       operator.commit(++checkpointId);
@@ -103,10 +108,11 @@ public final class StateLifecycleBenchmark {
         totalBytes += block.getSizeBytes();
         compressedBytes += chain.getLast().compressed.length;
       }
-      return "barrier %.0f ms, encoded %.0f ms, with LZ4 %.0f ms, %.1f MB (bases %.1f, LZ4 %.1f)"
+      return "barrier %.0f ms, encoded %.0f ms (longest step %.0f), with LZ4 %.0f ms, %.1f MB (bases %.1f, LZ4 %.1f)"
           .formatted(
               barrierMillis,
               encodeMillis,
+              longestStepMillis,
               getMillisSince(startNanos),
               totalBytes / 1e6,
               baseBytes / 1e6,

@@ -2,19 +2,17 @@ package io.keyflow.microbench.state;
 
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
-import io.keyflow.api.Stage;
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.Omittable;
-import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.StageNode;
-import io.keyflow.api.state.MapStateDescriptor;
-import io.keyflow.api.state.ValueStateDescriptor;
-import io.keyflow.api.time.TimeDomain;
+import io.keyflow.examples.IdleStockJob;
+import io.keyflow.examples.ItemStockJob;
 import io.keyflow.examples.ParcelTrackingJob;
 import io.keyflow.examples.Scan;
+import io.keyflow.examples.StockMovement;
+import io.keyflow.examples.WarehouseStockJob;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -26,11 +24,11 @@ public enum Workload {
   /** Parcel tracking, with 32 scans of varying length for each key. */
   PARCELS(32, new ParcelTrackingJob()),
   /** One small counter for each key. */
-  COUNTERS(1, Shapes::defineCounters),
+  COUNTERS(1, new ItemStockJob()),
   /** A counter for each entry of a map, with up to a million entries in each map. */
-  LARGE_MAPS(1, Shapes::defineLargeMaps),
+  LARGE_MAPS(1, new WarehouseStockJob()),
   /** One timer for each key, which every event replaces. */
-  TIMERS(1, Shapes::defineTimers);
+  TIMERS(1, new IdleStockJob());
 
   private static final int ENTRIES_PER_MAP = 1_000_000;
   private static final List<String> STATUSES =
@@ -47,19 +45,20 @@ public enum Workload {
           .mapToObj(value -> JsonNumber.parse(Double.toString(value / 1e4)))
           .toList();
 
-  @SuppressWarnings("unchecked")
-  private static final KeyedEdge<?, Scan> SCAN_EDGE =
-      (KeyedEdge<?, Scan>)
-          JobBuilder.buildGraph(new ParcelTrackingJob()).sources().getFirst().outputs().getFirst();
-
   private final int eventsPerFullItem;
 
   @SuppressWarnings("ImmutableEnumChecker") // The jobs have no fields.
   private final Job job;
 
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final KeyedEdge<?, Object> edge;
+
+  @SuppressWarnings("unchecked") // encodeEvent passes the job's input type.
   Workload(int eventsPerFullItem, Job job) {
     this.eventsPerFullItem = eventsPerFullItem;
     this.job = job;
+    edge =
+        (KeyedEdge<?, Object>) JobBuilder.buildGraph(job).sources().getFirst().outputs().getFirst();
   }
 
   int getEventsPerFullItem() {
@@ -76,7 +75,10 @@ public enum Workload {
 
   void encodeEvent(int item, long timestamp, SplittableRandom random, ByteWriter output) {
     if (this != PARCELS) {
-      Codecs.LONG.encode((long) item, output);
+      edge.payloadEncoder()
+          .accept(
+              new StockMovement("item-" + (100_000_000_000L + item), "", 1 + random.nextInt(9)),
+              output);
       return;
     }
     Omittable<String> note =
@@ -91,49 +93,10 @@ public enum Workload {
             selectElement(COORDINATES, random),
             selectElement(COORDINATES, random),
             note);
-    SCAN_EDGE.payloadEncoder().accept(scan, output);
+    edge.payloadEncoder().accept(scan, output);
   }
 
   private static <T> T selectElement(List<T> elements, SplittableRandom random) {
     return elements.get(random.nextInt(elements.size()));
-  }
-
-  private static final class Shapes {
-    private static final ValueStateDescriptor<Long> VALUE =
-        new ValueStateDescriptor<>("value", Codecs.LONG);
-    private static final MapStateDescriptor<Long, Long> COUNTS =
-        new MapStateDescriptor<>("counts", Codecs.LONG, Codecs.LONG);
-
-    static void defineCounters(JobBuilder job) {
-      defineStage(job, (_, key) -> key.get(VALUE).set(key.get(VALUE).getOrDefault(0L) + 1))
-          .withState(VALUE)
-          .withView("count", VALUE);
-    }
-
-    static void defineLargeMaps(JobBuilder job) {
-      defineStage(
-              job,
-              (item, key) -> key.get(COUNTS).put(item, key.get(COUNTS).getOrDefault(item, 0L) + 1))
-          .withState(COUNTS)
-          .withView("first", Codecs.LONG, key -> key.get(COUNTS).get(0L));
-    }
-
-    static void defineTimers(JobBuilder job) {
-      defineStage(
-              job,
-              (_, key) -> {
-                key.deleteTimer(TimeDomain.EVENT_TIME, key.get(VALUE).getOrDefault(0L));
-                key.registerTimer(TimeDomain.EVENT_TIME, key.getTimestamp());
-                key.get(VALUE).set(key.getTimestamp());
-              })
-          .withState(VALUE)
-          .withView("deadline", VALUE);
-    }
-
-    private static Stage<Void> defineStage(JobBuilder job, KeyedFunction<Long, Void> function) {
-      return job.readJson("items", Long.class)
-          .keyBy(Codecs.LONG, Object::toString)
-          .process("stage", function);
-    }
   }
 }
