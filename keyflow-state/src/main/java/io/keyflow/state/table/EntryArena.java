@@ -15,7 +15,8 @@ import java.util.function.LongConsumer;
 final class EntryArena {
   private static final int MIN_CHUNK_BYTES = 256;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
-  private static final int TARGET_CHUNK_COUNT = 12;
+  private static final int MIN_CHUNK_COUNT = 8;
+  private static final int MIN_ENTRIES_PER_ROUNDED_CHUNK = 8;
 
   private static final int MAX_RELOCATED_BYTES = 1 << 20;
   private static final int ALIGNMENT = 1 << Entry.ALIGNMENT_BITS;
@@ -129,13 +130,21 @@ final class EntryArena {
 
   private void openChunk(int entrySize) {
     closeChunk();
-    long targetSize = Math.max(liveBytes, expectedBytes) / TARGET_CHUNK_COUNT;
-    long entryCount = Math.clamp(targetSize, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES) / entrySize;
-    long size = Allocator.roundUpSize(Math.max(1, entryCount) * entrySize);
+    long size = chooseChunkSize(entrySize);
     start = Allocator.INSTANCE.allocateChunk(size);
     position = start;
     limit = start + size;
     allocatedBytes += size;
+  }
+
+  /** Prefers powers of two: chunks of arbitrary sizes leave gaps that no later chunk fits. */
+  private long chooseChunkSize(int entrySize) {
+    long targetSize = Math.max(liveBytes, expectedBytes) / MIN_CHUNK_COUNT;
+    long size = Integer.highestOneBit(Math.clamp(targetSize, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES));
+    long entryCount = size / entrySize;
+    return entryCount >= MIN_ENTRIES_PER_ROUNDED_CHUNK
+        ? size
+        : Allocator.roundUpSize(Math.max(1, entryCount) * entrySize);
   }
 
   private void closeChunk() {
