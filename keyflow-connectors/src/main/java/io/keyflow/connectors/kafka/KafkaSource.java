@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
  * Reads the committed records of one Kafka topic. Each partition is a split named {@code
@@ -62,6 +62,10 @@ public final class KafkaSource implements Source {
                     .formatted(name, value, requiredValue));
           }
         });
+    if (!properties.getOrDefault(ConsumerConfig.INTERCEPTOR_CLASSES_CONFIG, "").isBlank()) {
+      throw new IllegalArgumentException(
+          "kafka.interceptor.classes is set, but a Kafka source runs no interceptors. Remove the key, and transform values in a SourceFormat.");
+    }
     Map<String, Object> merged = new HashMap<>(DEFAULT_PROPERTIES);
     merged.putAll(properties);
     merged.putAll(REQUIRED_PROPERTIES);
@@ -83,10 +87,17 @@ public final class KafkaSource implements Source {
   public SourceReader createReader() throws IOException {
     var topic = new TopicClient(topicName, clientProperties);
     try {
-      return new KafkaSourceReader(topic, clientProperties);
-    } catch (KafkaException e) {
+      return new KafkaSourceReader(topic, new TopicFetcher(topicName, createConsumerConfig()));
+    } catch (RuntimeException e) {
       topic.close();
       throw topic.convertFailure("create a consumer for", e);
     }
+  }
+
+  private ConsumerConfig createConsumerConfig() {
+    var unusedDeserializer = new ByteArrayDeserializer(); // The configuration requires one.
+    return new ConsumerConfig(
+        ConsumerConfig.appendDeserializerToConfig(
+            clientProperties, unusedDeserializer, unusedDeserializer));
   }
 }

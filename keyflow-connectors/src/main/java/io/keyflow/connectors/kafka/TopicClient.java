@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
@@ -158,18 +157,6 @@ final class TopicClient implements Closeable {
 
   private boolean isTopicVisible() throws IOException {
     return awaitResult("look up", admin.listTopics().names()).contains(topicName);
-  }
-
-  /** Requests the high watermark without blocking. */
-  CompletableFuture<Long> requestHighWatermark(TopicPartition partition) {
-    return admin
-        .listOffsets(
-            Map.of(partition, OffsetSpec.latest()),
-            new ListOffsetsOptions(IsolationLevel.READ_UNCOMMITTED))
-        .partitionResult(partition)
-        .toCompletionStage()
-        .thenApply(result -> result.offset())
-        .toCompletableFuture();
   }
 
   void commitOffsets(String groupId, Map<TopicPartition, OffsetAndMetadata> offsets)

@@ -33,7 +33,7 @@ public final class KafkaBroker implements AutoCloseable {
     LocalKafka.createTopics(node, List.of(), 1);
   }
 
-  /** Starts a second broker of this broker's cluster. */
+  /** Starts a second broker of this broker's cluster, in the rack {@code second}. */
   public KafkaBroker startSecondBroker(Path directory) throws IOException {
     String identity =
         Files.readString(Path.of(node.dataDirectory(), "meta.properties"))
@@ -47,6 +47,8 @@ public final class KafkaBroker implements AutoCloseable {
             Map.of(
                 "node.id",
                 "2",
+                "broker.rack",
+                "second",
                 "process.roles",
                 "broker",
                 "listeners",
@@ -57,6 +59,10 @@ public final class KafkaBroker implements AutoCloseable {
 
   public void createTopic(String topic, int partitionCount) {
     LocalKafka.createTopics(node, List.of(topic), partitionCount);
+  }
+
+  public Path getPartitionDirectory(String topic, int partition) {
+    return Path.of(node.dataDirectory(), topic + "-" + partition);
   }
 
   public String getBootstrapServers() {

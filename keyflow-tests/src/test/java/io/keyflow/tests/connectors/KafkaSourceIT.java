@@ -15,12 +15,15 @@ import io.keyflow.connectors.kafka.KafkaSource;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class KafkaSourceIT implements RecordHandler {
@@ -155,7 +159,7 @@ class KafkaSourceIT implements RecordHandler {
 
       assertThat(values).containsExactly("committed");
       assertThat(reader.getPosition(0)).as("two records and two markers").isEqualTo(4);
-      pollUntil(() -> reader.estimateLagRecords(0) == 0);
+      assertThat(reader.estimateLagRecords(0)).as("the open transaction").isEqualTo(1);
     }
   }
 
@@ -192,6 +196,57 @@ class KafkaSourceIT implements RecordHandler {
     readToEnd();
 
     assertThat(values).containsExactly("before", "after");
+  }
+
+  @Test
+  void detectsAPartitionThatWasTruncatedAndHasGrownAgain() throws Exception {
+    topic.appendValues(0, List.of("a", "b"));
+    readToEnd();
+    values.clear();
+
+    broker.close();
+    try {
+      Files.write(
+          broker.getPartitionDirectory(topicName, 0).resolve("%020d.log".formatted(0)),
+          new byte[0]);
+    } finally {
+      broker.startBroker();
+    }
+    topic.appendValues(0, List.of("x", "y", "z"));
+
+    assertUnavailable("from offset 2: the partition was truncated");
+    assertUnavailable("from offset 2: the partition was truncated");
+  }
+
+  @Test
+  void seeksWhileAFetchForIdlePartitionsIsInFlight() throws Exception {
+    topic.appendValues(0, List.of("a"));
+    readToEnd();
+    assertThat(reader.poll(Duration.ofMillis(300), this)).isZero();
+
+    reader.assignSplits(List.of(firstSplit));
+    readToEnd();
+
+    assertThat(values).containsExactly("a", "a");
+  }
+
+  @Test
+  @Timeout(60)
+  void wakeUpEndsTheCurrentOrTheNextPoll() throws Exception {
+    reader.wakeUp();
+    assertThat(reader.poll(Duration.ofHours(1), this)).isZero();
+
+    CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS).execute(reader::wakeUp);
+    assertThat(reader.poll(Duration.ofHours(1), this)).isZero();
+  }
+
+  @Test
+  void rejectsInterceptorsInsteadOfIgnoringThem() {
+    var properties =
+        Map.of("bootstrap.servers", broker.getBootstrapServers(), "interceptor.classes", "Decrypt");
+
+    assertThatThrownBy(() -> new KafkaSource(topicName, properties))
+        .hasMessageContaining("kafka.interceptor.classes");
   }
 
   @Test

@@ -1,18 +1,23 @@
 package io.keyflow.tests.connectors;
 
+import static org.awaitility.Awaitility.await;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.serialization.StringSerializer;
@@ -32,13 +37,13 @@ public final class TopicEditor implements AutoCloseable {
   public KafkaProducer<String, String> createProducer(Map<String, String> extraProperties) {
     Map<String, Object> properties = new HashMap<>(extraProperties);
     properties.put("bootstrap.servers", bootstrapServers);
+    // If a new partition refuses the first batch and accepts the second, the first never succeeds.
+    properties.put("max.in.flight.requests.per.connection", "1");
     return new KafkaProducer<>(properties, new StringSerializer(), new StringSerializer());
   }
 
   public void appendValues(int partition, List<String> values) throws Exception {
-    try (var producer =
-        createProducer(
-            Map.of("compression.type", "lz4", "max.in.flight.requests.per.connection", "1"))) {
+    try (var producer = createProducer(Map.of("compression.type", "lz4"))) {
       var results =
           values.stream()
               .map(value -> producer.send(new ProducerRecord<>(topic, partition, null, value)))
@@ -59,6 +64,27 @@ public final class TopicEditor implements AutoCloseable {
 
   public void increasePartitionCount(int partitionCount) throws Exception {
     admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(partitionCount))).all().get();
+  }
+
+  /** Reassigns a partition, and waits until exactly {@code brokerIds} are in sync. */
+  public void moveReplicas(int partition, List<Integer> brokerIds) {
+    var reassignment =
+        Map.of(
+            new TopicPartition(topic, partition),
+            Optional.of(new NewPartitionReassignment(brokerIds)));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions() // A broker that has just started may not be registered yet.
+        .until(
+            () -> {
+              admin.alterPartitionReassignments(reassignment).all().get();
+              var description = admin.describeTopics(List.of(topic)).allTopicNames().get();
+              return description.get(topic).partitions().get(partition).isr().stream()
+                  .map(Node::id)
+                  .sorted()
+                  .toList()
+                  .equals(brokerIds);
+            });
   }
 
   public void recreateTopic(int partitionCount) throws Exception {

@@ -1,0 +1,177 @@
+package io.keyflow.connectors.kafka;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientResponse;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.CommonClientConfigs;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.Metadata;
+import org.apache.kafka.clients.MetadataRecoveryStrategy;
+import org.apache.kafka.clients.NetworkClient;
+import org.apache.kafka.clients.NetworkClientUtils;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.consumer.internals.ConsumerUtils;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.internals.ClusterResourceListeners;
+import org.apache.kafka.common.metrics.Metrics;
+import org.apache.kafka.common.network.ChannelBuilder;
+import org.apache.kafka.common.network.NetworkReceive;
+import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
+import org.apache.kafka.common.utils.Time;
+import org.apache.kafka.common.utils.internals.LogContext;
+
+/**
+ * Kafka's network client, configured as {@code KafkaConsumer} configures it, except that responses
+ * arrive in reused buffers. The library handles TLS, SASL, version negotiation, quotas, timeouts,
+ * reconnection and the metadata of the topic.
+ *
+ * <p>Thread ownership: confined to the reader's thread, except for {@link #wakeUp}.
+ */
+final class BrokerConnections implements AutoCloseable {
+  private static final Time TIME = Time.SYSTEM;
+  private static final ByteBuffer NO_BUFFER = ByteBuffer.allocate(0);
+
+  private final ResponseBufferPool buffers = new ResponseBufferPool();
+  private final Metadata metadata;
+  private final Metrics metrics;
+  private final Selector selector;
+  private final NetworkClient client;
+
+  BrokerConnections(String topicName, ConsumerConfig config) {
+    String clientId = config.getString(CommonClientConfigs.CLIENT_ID_CONFIG);
+    var logContext = new LogContext("[Source clientId=" + clientId + "] ");
+    List<String> servers = config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
+    var bootstrap = ClientUtils.bootstrapConfiguration(config, servers);
+    metadata = createMetadata(topicName, config, logContext);
+    ClientUtils.maybeBootstrapMetadataSynchronously(config, servers, metadata);
+    ChannelBuilder channelBuilder = ClientUtils.createChannelBuilder(config, TIME, logContext);
+    try {
+      metrics = ConsumerUtils.createMetrics(config, TIME);
+      selector =
+          new Selector(
+              NetworkReceive.UNLIMITED,
+              config.getLong(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG),
+              metrics,
+              TIME,
+              ConsumerUtils.CONSUMER_METRIC_GROUP_PREFIX,
+              Map.of(),
+              /* metricsPerConnection= */ false,
+              /* recordTimePerConnection= */ false,
+              channelBuilder,
+              buffers,
+              logContext);
+    } catch (KafkaException e) {
+      channelBuilder.close();
+      throw e;
+    }
+    client =
+        new NetworkClient(
+            /* metadataUpdater= */ null,
+            metadata,
+            selector,
+            clientId,
+            ConsumerUtils.CONSUMER_MAX_INFLIGHT_REQUESTS_PER_CONNECTION,
+            config.getLong(CommonClientConfigs.RECONNECT_BACKOFF_MS_CONFIG),
+            config.getLong(CommonClientConfigs.RECONNECT_BACKOFF_MAX_MS_CONFIG),
+            config.getInt(CommonClientConfigs.SEND_BUFFER_CONFIG),
+            config.getInt(CommonClientConfigs.RECEIVE_BUFFER_CONFIG),
+            config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG),
+            config.getLong(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MS_CONFIG),
+            config.getLong(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
+            TIME,
+            /* discoverBrokerVersions= */ true,
+            new ApiVersions(),
+            /* throttleTimeSensor= */ null,
+            logContext,
+            new DefaultHostResolver(),
+            /* clientTelemetrySender= */ null,
+            config.getLong(CommonClientConfigs.METADATA_RECOVERY_REBOOTSTRAP_TRIGGER_MS_CONFIG),
+            MetadataRecoveryStrategy.forName(
+                config.getString(CommonClientConfigs.METADATA_RECOVERY_STRATEGY_CONFIG)),
+            bootstrap,
+            config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG));
+  }
+
+  Metadata getMetadata() {
+    return metadata;
+  }
+
+  /** Returns whether {@code broker} accepts a request now, and otherwise starts to connect. */
+  boolean prepareConnection(Node broker) {
+    if (NetworkClientUtils.isUnavailable(client, broker, TIME)) {
+      NetworkClientUtils.maybeThrowAuthFailure(client, broker);
+    }
+    return client.ready(broker, TIME.milliseconds());
+  }
+
+  /** Queues a request, which the next {@link #pollResponses} writes. */
+  void sendRequest(Node broker, AbstractRequest.Builder<?> request) {
+    long nowMillis = TIME.milliseconds();
+    client.send(client.newClientRequest(broker.idString(), request, nowMillis, true), nowMillis);
+  }
+
+  /**
+   * Performs I/O, and passes each completed or failed request to {@code receiver} with the buffer
+   * that backs its response. The receiver must pass that buffer to {@link #releaseBuffer}.
+   */
+  void pollResponses(long timeoutMillis, BiConsumer<ClientResponse, ByteBuffer> receiver) {
+    List<ClientResponse> responses = client.poll(timeoutMillis, TIME.milliseconds());
+    // A selector completes at most one receive per connection and poll.
+    Map<String, ByteBuffer> buffersByBroker = new HashMap<>();
+    for (NetworkReceive receive : selector.completedReceives()) {
+      buffersByBroker.put(receive.source(), receive.payload());
+    }
+    selector.clearCompletedReceives();
+    for (ClientResponse response : responses) {
+      ByteBuffer buffer =
+          response.hasResponse() ? buffersByBroker.remove(response.destination()) : null;
+      receiver.accept(response, buffer == null ? NO_BUFFER : buffer);
+    }
+    // The client has parsed the responses to its own requests into copies.
+    buffersByBroker.values().forEach(buffers::release);
+    metadata.maybeThrowAnyException();
+  }
+
+  void releaseBuffer(ByteBuffer buffer) {
+    buffers.release(buffer);
+  }
+
+  /** Cancels the requests to a broker without responses. The next connection has no backoff. */
+  void closeConnection(String brokerId) {
+    client.close(brokerId);
+  }
+
+  void wakeUp() {
+    client.wakeup();
+  }
+
+  @Override
+  public void close() {
+    try (metrics) {
+      client.close();
+    }
+  }
+
+  private static Metadata createMetadata(
+      String topicName, ConsumerConfig config, LogContext logContext) {
+    return new Metadata(
+        config.getLong(CommonClientConfigs.RETRY_BACKOFF_MS_CONFIG),
+        config.getLong(CommonClientConfigs.RETRY_BACKOFF_MAX_MS_CONFIG),
+        config.getLong(CommonClientConfigs.METADATA_MAX_AGE_CONFIG),
+        logContext,
+        new ClusterResourceListeners()) {
+      @Override
+      protected MetadataRequest.Builder newMetadataRequestBuilder() {
+        return new MetadataRequest.Builder(List.of(topicName), /* allowAutoTopicCreation= */ false);
+      }
+    };
+  }
+}
