@@ -71,7 +71,7 @@ public final class BlockLoader {
       prefetcher.prefetchKeys();
     }
     for (int index = 0; index < count; index++) {
-      batch[index].applyTo(group);
+      batch[index].applyTo(group, isDelta ? prefetcher.getProbeHint(index) : 0);
     }
   }
 }

@@ -62,11 +62,12 @@ final class ChangeRecord {
   }
 
   /** Applies the record, and returns the updated entry or the null address. */
-  long applyTo(KeyGroup group) {
+  long applyTo(KeyGroup group, long probeHint) {
     if (tag == VERSION_FLOOR_TAG) {
       group.setVersionFloor(versionFloor);
       return Memory.NULL;
     }
+    change.getKey().setProbeHint(probeHint);
     long entry = group.findEntry(change.getKey());
     if ((tag & DELETION_FLAG) != 0) {
       if (entry != Memory.NULL) {

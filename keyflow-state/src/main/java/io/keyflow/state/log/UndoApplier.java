@@ -62,7 +62,7 @@ final class UndoApplier {
     for (int index = end - 1; index >= start; index--) {
       KeyGroup group = recordGroups.get(index);
       group.getLock().beginWrite();
-      long entry = records.get(index).applyTo(group);
+      long entry = records.get(index).applyTo(group, prefetcher.getProbeHint(index - start));
       if (entry != Memory.NULL) {
         schema.getShape(Entry.getKind(entry)).markClean(entry);
       }

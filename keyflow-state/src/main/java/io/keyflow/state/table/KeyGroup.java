@@ -261,6 +261,11 @@ public final class KeyGroup {
     dirtyBytes = 0;
   }
 
+  /** Reads the first, a middle and the last field, and so each cache line of this object. */
+  long sumOuterFields() {
+    return id + dirtyBytes + (timerHeaps == null ? 0 : 1);
+  }
+
   HashIndex getIndex() {
     return index;
   }

@@ -97,11 +97,11 @@ public final class Prefetcher {
   private void loadKeyGroups(int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += groups[i].getId() + groups[i].getKeyCount();
+      sum += groups[i].sumOuterFields();
     }
     for (int i = 0; i < count; i++) {
       KeyGroup group = groups[i];
-      sum += group.getLock().getWriteDepth();
+      sum += group.getLock().getWriteDepth() + group.getEntryCount();
       addresses[i] = group.getIndex().getHomeAddress(hashes[i]);
     }
     loadedSum += sum;
