@@ -27,6 +27,7 @@ final class StageOperator<O> implements KeyedOperator {
   private final CurrentEvent event = new CurrentEvent();
   private final RecordMetadata metadata = new RecordMetadata();
   private final FunctionContext<O> context;
+  private final @Nullable MapLookahead mapLookahead;
   private final int[] keyHashes = new int[KeyedStore.PREFETCH_BATCH_SIZE];
 
   StageOperator(StageNode<O> stage, KeyedStore store, OperatorOutput<O> output) {
@@ -34,6 +35,7 @@ final class StageOperator<O> implements KeyedOperator {
     this.store = store;
     this.output = output;
     this.context = new FunctionContext<>(stage, store.getTransaction(), output, event, metadata);
+    mapLookahead = MapLookahead.createIfNeeded(stage, store);
   }
 
   @Override
@@ -46,6 +48,9 @@ final class StageOperator<O> implements KeyedOperator {
           return position;
         }
         processRecord(batch, position, index);
+        if (mapLookahead != null && index == 0) {
+          mapLookahead.observeRecord(batch, position);
+        }
         position += RecordLayout.getRecordSize(batch, position);
       }
     }
@@ -159,6 +164,9 @@ final class StageOperator<O> implements KeyedOperator {
       position += recordSize;
     }
     store.prefetchKeys();
+    if (mapLookahead != null) {
+      mapLookahead.prefetchEntries(batch, start, recordCount, keyHashes);
+    }
     return recordCount;
   }
 

@@ -153,6 +153,15 @@ public final class ByteReader {
         : readUtf8(byteCount);
   }
 
+  /** Moves past what {@link #readString} would read. */
+  public void skipString() {
+    int header = readVarInt();
+    if ((header & ByteWriter.UNICODE_FLAG) != 0) {
+      readBoolean();
+    }
+    skipBytes(header >>> 1);
+  }
+
   private DecodeException createTruncationError(int byteCount) {
     return new DecodeException(
         "Cannot read %d bytes at offset %d: %d bytes remain"

@@ -24,6 +24,10 @@ public final class ChangeTracker {
   private final Snapshotter snapshotter;
   private boolean isUndoRecordOpen;
 
+  /** Keeps the compiler from removing the loads of {@link #prefetchDeletions}. */
+  @SuppressWarnings("unused")
+  private long loadedSum;
+
   public ChangeTracker(TableSchema schema, UndoLog undoLog, Snapshotter snapshotter) {
     this.schema = schema;
     this.undoLog = undoLog;
@@ -40,6 +44,11 @@ public final class ChangeTracker {
       trackCreation(group, entry, change);
     }
     return entry;
+  }
+
+  /** Loads the objects through which {@link #deleteEntry} records a deletion in {@code group}. */
+  public void prefetchDeletions(KeyGroup group) {
+    loadedSum += snapshotter.getDeletionBytes(group);
   }
 
   /** Deletes the entry whose key {@code change} has. The change's cells are overwritten. */

@@ -46,6 +46,10 @@ final class CheckpointChain {
     return completed.baseCheckpointId();
   }
 
+  long getDeletionBytes() {
+    return deletions == null ? 0 : deletions.getSizeBytes();
+  }
+
   void recordDeletion(long entry) {
     if (deletions == null) {
       deletions = new SegmentBuffer();
@@ -95,9 +99,13 @@ final class CheckpointChain {
     requireNonNull(builder).captureEntry(entry);
   }
 
-  SegmentedBlock buildBlock(SegmentBuffer buffer, Prefetcher prefetcher) {
-    pendingBlock = requireNonNull(builder).buildBlock(buffer, prefetcher);
-    builder = null;
+  /** See {@link BlockBuilder#continueBlock}. */
+  @Nullable SegmentedBlock continueBlock(
+      SegmentBuffer buffer, Prefetcher prefetcher, long budgetBytes) {
+    pendingBlock = requireNonNull(builder).continueBlock(buffer, prefetcher, budgetBytes);
+    if (pendingBlock != null) {
+      builder = null;
+    }
     return pendingBlock;
   }
 

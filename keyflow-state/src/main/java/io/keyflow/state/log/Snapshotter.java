@@ -9,10 +9,9 @@ import io.keyflow.state.table.Prefetcher;
 import io.keyflow.state.table.TableSchema;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,7 @@ public final class Snapshotter {
   private final SegmentBuffer buffer = new SegmentBuffer();
   private final ArrayDeque<CheckpointChain> unbuiltChains = new ArrayDeque<>();
   private final List<SegmentedBlock> builtBlocks = new ArrayList<>();
-  private final Map<Integer, CheckpointChain> chains = new HashMap<>();
+  private @Nullable CheckpointChain[] chainsByKeyGroup = new CheckpointChain[0];
   private @Nullable Consumer<StateSnapshot> receiver;
   private long completedCheckpointId = NO_CHECKPOINT;
   private long pendingCheckpointId = NO_CHECKPOINT;
@@ -44,11 +43,16 @@ public final class Snapshotter {
   }
 
   public void addKeyGroup(KeyGroup group, ChainSummary summary) {
-    chains.put(group.getId(), new CheckpointChain(group, summary));
+    if (group.getId() >= chainsByKeyGroup.length) {
+      chainsByKeyGroup =
+          Arrays.copyOf(chainsByKeyGroup, 2 * Integer.highestOneBit(group.getId() | 1));
+    }
+    chainsByKeyGroup[group.getId()] = new CheckpointChain(group, summary);
   }
 
   public void removeKeyGroup(KeyGroup group) {
-    requireNonNull(chains.remove(group.getId())).discardChanges();
+    getChain(group).discardChanges();
+    chainsByKeyGroup[group.getId()] = null;
   }
 
   /**
@@ -91,8 +95,13 @@ public final class Snapshotter {
       if (costBytes >= budgetBytes) {
         return true;
       }
-      builtBlocks.add(unbuiltChains.remove().buildBlock(buffer, prefetcher));
-      costBytes += builtBlocks.getLast().getSizeBytes() + BLOCK_COST_BYTES;
+      SegmentedBlock block = unbuiltChains.element().continueBlock(buffer, prefetcher, budgetBytes);
+      if (block == null) {
+        return true;
+      }
+      unbuiltChains.remove();
+      builtBlocks.add(block);
+      costBytes += block.getSizeBytes() + BLOCK_COST_BYTES;
     }
     var snapshot = new RetainedSnapshot(List.copyOf(builtBlocks));
     builtBlocks.clear();
@@ -107,7 +116,7 @@ public final class Snapshotter {
     if (checkpointId != pendingCheckpointId || receiver != null) {
       return false;
     }
-    chains.values().forEach(chain -> chain.completePendingBlock(checkpointId));
+    listChains().forEach(chain -> chain.completePendingBlock(checkpointId));
     completedCheckpointId = checkpointId;
     pendingCheckpointId = NO_CHECKPOINT;
     return true;
@@ -116,7 +125,7 @@ public final class Snapshotter {
   /** Continues from {@code checkpointId}, to which every key group has been rolled back. */
   public void resetTo(long checkpointId) {
     completeCheckpoint(checkpointId);
-    for (CheckpointChain chain : chains.values()) {
+    for (CheckpointChain chain : listChains()) {
       chain.discardChanges();
       chain.getGroup().resetDirtyTracking();
     }
@@ -126,17 +135,23 @@ public final class Snapshotter {
 
   /** Adds the deletion of {@code entry} to the key group's next delta. */
   void recordDeletion(KeyGroup group, long entry) {
-    requireNonNull(chains.get(group.getId())).recordDeletion(entry);
+    getChain(group).recordDeletion(entry);
+  }
+
+  long getDeletionBytes(KeyGroup group) {
+    return getChain(group).getDeletionBytes();
   }
 
   /** Must precede the first change to an entry while its key group's block is being built. */
   void captureEntry(KeyGroup group, long entry) {
-    requireNonNull(chains.get(group.getId())).captureEntry(entry);
+    getChain(group).captureEntry(entry);
   }
 
   private List<CheckpointChain> listChains() {
-    return chains.values().stream()
-        .sorted(Comparator.comparingInt(chain -> chain.getGroup().getId()))
-        .toList();
+    return Arrays.stream(chainsByKeyGroup).filter(Objects::nonNull).toList();
+  }
+
+  private CheckpointChain getChain(KeyGroup group) {
+    return requireNonNull(chainsByKeyGroup[group.getId()]);
   }
 }

@@ -14,9 +14,8 @@ import io.keyflow.state.table.EntryShape;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.SequenceLock;
 import io.keyflow.state.table.TableSchema;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads and writes of one event on one key. Writes are buffered until {@link #commit}, so user
@@ -26,20 +25,15 @@ import java.util.List;
  * <p>Thread ownership: the store's writer, which reuses one instance.
  */
 public final class KeyTransaction implements KeyState {
-  private record TimerWrite(int domain, long timestamp, boolean isRegistered) {}
-
   private final TableSchema schema;
   private final ChangeTracker tracker;
   private final ExpiryClock clock;
-  private final TimerIndex timerIndex;
-  private final ChildWriter childWriter;
+  private final TimerWriter timerWriter;
   private final EntryCopier copier;
   private final EntryChange change;
   private final EntryKey key;
-  private final EntryKey mapEntryKey;
   private final PendingCell[] cellsBySlot;
   private final PendingMap[] maps;
-  private final List<TimerWrite> timerWrites = new ArrayList<>();
   private final ByteWriter scratch = new ByteWriter();
   private final ByteReader result = new ByteReader();
   private KeyGroup group;
@@ -48,22 +42,23 @@ public final class KeyTransaction implements KeyState {
   private long childWriteBytes;
 
   KeyTransaction(
-      TableSchema schema, ChangeTracker tracker, ExpiryClock clock, TimerIndex timerIndex) {
+      TableSchema schema, ChangeTracker tracker, ExpiryClock clock, TimerWriter timerWriter) {
     this.schema = schema;
     this.tracker = tracker;
     this.clock = clock;
-    this.timerIndex = timerIndex;
-    childWriter = new ChildWriter(schema, tracker);
+    this.timerWriter = timerWriter;
     copier = new EntryCopier(schema, length -> length);
     change = new EntryChange(schema);
     key = change.getKey();
-    mapEntryKey = new EntryKey(schema);
     EntryShape shape = schema.getShape(Entry.ROOT);
     cellsBySlot = new PendingCell[schema.getLayout().slots().size()];
     for (CellChange cell : change.getCells()) {
       cellsBySlot[cell.getCell().getSlot()] = new PendingCell(cell);
     }
-    maps = Arrays.stream(shape.getMapFields()).map(PendingMap::new).toArray(PendingMap[]::new);
+    maps =
+        Arrays.stream(shape.getMapFields())
+            .map(field -> new PendingMap(schema, field, key))
+            .toArray(PendingMap[]::new);
     group = new KeyGroup(0, schema);
   }
 
@@ -84,12 +79,12 @@ public final class KeyTransaction implements KeyState {
 
   @Override
   public ByteReader readMapValue(int slot, byte[] mapKey) {
-    byte[] element = getMap(slot).findWrite(mapKey);
+    byte[] element = getMap(slot).findWrittenElement(mapKey);
     if (element != null) {
       return result.wrap(element, 0, element.length);
     }
     scratch.reset();
-    copier.copyCell(schema.getMapValueCell(), findMapEntry(slot, mapKey), scratch);
+    copier.copyCell(schema.getMapValueCell(), getMap(slot).findStoredEntry(group, mapKey), scratch);
     return result.wrap(scratch.getArray(), 0, scratch.getPosition());
   }
 
@@ -99,22 +94,15 @@ public final class KeyTransaction implements KeyState {
   }
 
   @Override
-  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps exactly one whole map key.
   public ByteReader readMapEntries(int slot) {
-    PendingMap map = getMap(slot);
     var output = new ByteWriter();
-    if (!map.isCleared()) {
-      copier.copyMap(slot, entry, key, map.getWrites().keySet(), output);
-    }
-    map.getWrites()
-        .forEach(
-            (mapKey, element) -> {
-              if (element.length > 0) {
-                Elements.writeElement(output, mapKey.array(), 0, mapKey.limit());
-                output.writeBytes(element);
-              }
-            });
+    getMap(slot).copyResult(entry, copier, output);
     return new ByteReader().wrap(output.getArray(), 0, output.getPosition());
+  }
+
+  /** Returns the last map key that this transaction looked up in {@code slot}, if any. */
+  public byte @Nullable [] getLastMapKey(int slot) {
+    return getMap(slot).getLastMapKey();
   }
 
   /** Appends to a list, or replaces a value. */
@@ -155,22 +143,23 @@ public final class KeyTransaction implements KeyState {
 
   /** Adds a timer in time domain 0 or 1, unless the key already has it. */
   public void registerTimer(int domain, long timestamp) {
-    timerWrites.add(new TimerWrite(domain, timestamp, true));
+    timerWriter.addWrite(group, key, domain, timestamp, true);
     childWriteBytes += Long.BYTES;
   }
 
   public void deleteTimer(int domain, long timestamp) {
-    timerWrites.add(new TimerWrite(domain, timestamp, false));
+    timerWriter.addWrite(group, key, domain, timestamp, false);
   }
 
   /**
-   * Applies all writes in one write section and ends the transaction.
+   * Applies the state writes in one write section, queues the timer writes, and ends the
+   * transaction.
    *
    * @param sourceTimestamp the source time of the event, from which the key's TTL runs
    * @throws StateLimitException if the key group would exceed its size limit; nothing is applied
    */
   public void commit(long sourceTimestamp) {
-    if (!hasStateWrites && timerWrites.isEmpty()) {
+    if (!hasStateWrites && !timerWriter.hasUncommittedWrites()) {
       return;
     }
     boolean hasState = prepareChange(sourceTimestamp);
@@ -180,13 +169,11 @@ public final class KeyTransaction implements KeyState {
     if (hasStateWrites) {
       writeState(hasState);
     }
-    if (!timerWrites.isEmpty()) {
-      writeTimers();
-    }
     lock.endWrite();
-    if (entry != oldEntry || maps.length > 0 || !timerWrites.isEmpty()) {
+    if (entry != oldEntry || maps.length > 0) {
       Compaction.compactAfterWrite(group);
     }
+    timerWriter.commitWrites();
   }
 
   /** Starts a transaction, and discards the uncommitted writes of the previous one. */
@@ -216,7 +203,7 @@ public final class KeyTransaction implements KeyState {
     for (PendingMap map : maps) {
       map.reset();
     }
-    timerWrites.clear();
+    timerWriter.discardUncommittedWrites();
     hasStateWrites = false;
     childWriteBytes = 0;
   }
@@ -229,10 +216,10 @@ public final class KeyTransaction implements KeyState {
       addedBytes += cell.getAddedLength();
     }
     boolean hasState = addedBytes > childWriteBytes || keepsAnyElement();
-    int maxCreatedCount = timerWrites.size();
+    int maxCreatedCount = 0;
     for (PendingMap map : maps) {
       hasState |= map.getResultSize(entry) > 0;
-      maxCreatedCount += map.getWrites().size();
+      maxCreatedCount += map.getWriteCount();
     }
     if (addedBytes > 0 && group.getEntryBytes() + addedBytes > KeyGroup.MAX_LIVE_BYTES) {
       throw new StateLimitException(group.getId(), KeyGroup.MAX_LIVE_BYTES);
@@ -267,19 +254,12 @@ public final class KeyTransaction implements KeyState {
       return;
     }
     for (PendingMap map : maps) {
-      childWriter.writeMap(group, entry, key, map);
+      map.applyWrites(group, entry, tracker);
     }
     if (!hasState) {
       tracker.deleteEntry(group, entry, change);
       entry = Memory.NULL;
     }
-  }
-
-  private void writeTimers() {
-    for (TimerWrite write : timerWrites) {
-      childWriter.writeTimer(group, key, write.domain, write.timestamp, write.isRegistered);
-    }
-    timerIndex.updateKeyGroup(group);
   }
 
   private void writeMapEntry(int slot, byte[] mapKey, byte[] element) {
@@ -288,17 +268,8 @@ public final class KeyTransaction implements KeyState {
           "The map key has %d bytes; the limit is %d"
               .formatted(mapKey.length, EntryKey.MAX_SUFFIX_BYTES));
     }
-    PendingMap map = getMap(slot);
-    byte[] previous = map.findWrite(mapKey);
-    boolean keyExists =
-        previous == null ? findMapEntry(slot, mapKey) != Memory.NULL : previous.length > 0;
-    map.putWrite(mapKey, element, keyExists);
+    getMap(slot).putWrite(group, mapKey, element);
     hasStateWrites = true;
-  }
-
-  private long findMapEntry(int slot, byte[] mapKey) {
-    mapEntryKey.setMapEntry(key, slot, mapKey);
-    return group.findEntry(mapEntryKey);
   }
 
   private PendingCell getCell(int slot) {

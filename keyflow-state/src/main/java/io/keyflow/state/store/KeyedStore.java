@@ -40,6 +40,7 @@ public final class KeyedStore implements AutoCloseable {
   private final UndoLog undoLog;
   private final Snapshotter snapshotter;
   private final ExpiryClock clock;
+  private final TimerWriter timerWriter;
   private final KeyTransaction transaction;
   private final Maintenance maintenance;
   private final Prefetcher prefetcher;
@@ -51,9 +52,9 @@ public final class KeyedStore implements AutoCloseable {
     undoLog = new UndoLog(schema, minUndoLimitBytes);
     snapshotter = new Snapshotter(schema);
     clock = new ExpiryClock(schema.getLayout());
-    transaction =
-        new KeyTransaction(
-            schema, new ChangeTracker(schema, undoLog, snapshotter), clock, timerIndex);
+    var tracker = new ChangeTracker(schema, undoLog, snapshotter);
+    timerWriter = new TimerWriter(schema, tracker, timerIndex);
+    transaction = new KeyTransaction(schema, tracker, clock, timerWriter);
     maintenance = new Maintenance(schema, directory, clock, transaction);
     prefetcher = new Prefetcher(schema);
     timerKey = new EntryKey(schema);
@@ -71,6 +72,10 @@ public final class KeyedStore implements AutoCloseable {
   /** Loads the announced keys into the cache, overlapping their misses. */
   public void prefetchKeys() {
     prefetcher.prefetchKeys();
+  }
+
+  public MapEntryPrefetcher createMapEntryPrefetcher() {
+    return new MapEntryPrefetcher(schema, directory);
   }
 
   /** Returns the instance that every transaction of this store uses. */
@@ -96,6 +101,7 @@ public final class KeyedStore implements AutoCloseable {
 
   /** Returns the timestamp of the earliest timer of a time domain, or {@link #NO_TIMER}. */
   public long getFirstTimerTimestamp(int domain) {
+    timerWriter.applyWrites();
     return timerIndex.getFirstTimestamp(domain);
   }
 
@@ -103,6 +109,7 @@ public final class KeyedStore implements AutoCloseable {
    * Begins a transaction that deletes the earliest timer, which must exist, on that timer's key.
    */
   public void beginTimerTransaction(int domain) {
+    timerWriter.applyWrites();
     KeyGroup group = directory.getGroup(timerIndex.findFirstKeyGroup(domain));
     timerKey.loadFromEntry(group.getFirstTimerEntry(domain));
     EntryKey key = timerKey.getRootKey();
@@ -123,7 +130,7 @@ public final class KeyedStore implements AutoCloseable {
     undoLog.setLimitBytes(
         Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_UNDO_BYTE));
     pageMaintenance.runStep(nowMillis, maintenance.getStateBytes());
-    return snapshotter.continueSnapshot(SNAPSHOT_STEP_BYTES) || maintenance.runStep(nowMillis);
+    return continueSnapshot(SNAPSHOT_STEP_BYTES) || maintenance.runStep(nowMillis);
   }
 
   /**
@@ -135,6 +142,7 @@ public final class KeyedStore implements AutoCloseable {
       long baseCheckpointId,
       SnapshotMode mode,
       Consumer<StateSnapshot> receiver) {
+    timerWriter.applyWrites();
     finishSnapshot();
     completeCheckpoint(baseCheckpointId);
     undoLog.startGeneration(checkpointId);
@@ -143,7 +151,14 @@ public final class KeyedStore implements AutoCloseable {
 
   /** Finishes the snapshot in progress, if any. */
   public void finishSnapshot() {
-    snapshotter.continueSnapshot(Long.MAX_VALUE);
+    continueSnapshot(Long.MAX_VALUE);
+  }
+
+  /**
+   * Encodes about {@code budgetBytes} of the snapshot in progress; returns true if more remains.
+   */
+  boolean continueSnapshot(long budgetBytes) {
+    return snapshotter.continueSnapshot(budgetBytes);
   }
 
   /** Frees what a rollback to an earlier checkpoint needs, if the last snapshot has this ID. */
@@ -155,6 +170,7 @@ public final class KeyedStore implements AutoCloseable {
 
   /** Returns to a completed checkpoint, or drops every key group and returns false (K2). */
   public boolean rollBack(long checkpointId) {
+    timerWriter.applyWrites();
     finishSnapshot();
     boolean isRolledBack = undoLog.rollBack(checkpointId, directory::findGroup);
     directory.listGroups().forEach(isRolledBack ? timerIndex::updateKeyGroup : this::freeGroup);
@@ -185,6 +201,7 @@ public final class KeyedStore implements AutoCloseable {
   }
 
   public void dropKeyGroup(int keyGroup) {
+    timerWriter.applyWrites();
     KeyGroup group = directory.findGroup(keyGroup);
     if (group != null) {
       droppedWithUndoRecords.set(keyGroup, undoLog.getSizeBytes() > 0);
@@ -197,6 +214,7 @@ public final class KeyedStore implements AutoCloseable {
   }
 
   public StateStatistics getStatistics() {
+    timerWriter.applyWrites();
     long keyCount = 0;
     long timerCount = 0;
     long stateBytes = 0;
@@ -218,6 +236,7 @@ public final class KeyedStore implements AutoCloseable {
 
   @Override
   public void close() {
+    timerWriter.applyWrites();
     directory.listGroups().forEach(this::freeGroup);
     undoLog.clear();
     pageMaintenance.reportStateBytes(0);

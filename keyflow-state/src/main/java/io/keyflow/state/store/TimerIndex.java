@@ -20,6 +20,13 @@ final class TimerIndex {
     }
   }
 
+  /** Takes account of the registration or deletion of one timer. */
+  void updateAfterWrite(KeyGroup group, int domain, long timestamp) {
+    if (timestamp <= firstTimestamps[domain].getValue(group.getId())) {
+      firstTimestamps[domain].setValue(group.getId(), group.getFirstTimerTimestamp(domain));
+    }
+  }
+
   long getFirstTimestamp(int domain) {
     return firstTimestamps[domain].getMinimum();
   }

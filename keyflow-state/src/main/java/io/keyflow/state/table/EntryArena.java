@@ -37,14 +37,23 @@ final class EntryArena {
   private long allocatedBytes;
   private long expectedBytes;
 
+  /** The top of a stack of freed entries, which is discarded whenever a chunk moves or is freed. */
+  private long reusableEntry = Memory.NULL;
+
   /** Allocates an entry of at least {@code minSize} bytes, and sets only its size field. */
   long allocateEntry(int minSize) {
     int size = (minSize + ALIGNMENT - 1) & -ALIGNMENT;
-    if (size > limit - position) {
-      openChunk(size);
+    long entry = reusableEntry;
+    if (entry != Memory.NULL && Entry.getSize(entry) == -size) {
+      reusableEntry = Memory.getLong(entry + Entry.FIRST_WORD_OFFSET);
+      freedBytes -= size;
+    } else {
+      if (size > limit - position) {
+        openChunk(size);
+      }
+      entry = position;
+      position += size;
     }
-    long entry = position;
-    position += size;
     liveBytes += size;
     Entry.setSize(entry, size);
     return entry;
@@ -55,6 +64,12 @@ final class EntryArena {
     Entry.setSize(entry, -size);
     liveBytes -= size;
     freedBytes += size;
+  }
+
+  /** Lets an allocation of the same size take a freed entry, which then needs no compaction. */
+  void allowReuse(long freedEntry) {
+    Memory.putLong(freedEntry + Entry.FIRST_WORD_OFFSET, reusableEntry);
+    reusableEntry = freedEntry;
   }
 
   /** Sizes new chunks as if the arena already held {@code bytes}. */
@@ -87,6 +102,7 @@ final class EntryArena {
    * @param mover moves a live entry: allocates a new one and frees the old one
    */
   long evacuateOldestChunk(LongConsumer mover) {
+    reusableEntry = Memory.NULL;
     if (fullChunks.isEmpty()) {
       closeChunk();
     }
@@ -103,6 +119,7 @@ final class EntryArena {
    */
   long relocateChunks(long relocationLimit, MoveListener listener) {
     long copiedBytes = 0;
+    reusableEntry = Memory.NULL;
     fullChunks.addLast(new Chunk(start, position, limit));
     for (int remaining = fullChunks.size(); remaining > 0; remaining--) {
       Chunk chunk = fullChunks.removeFirst();
@@ -124,6 +141,7 @@ final class EntryArena {
     closeChunk();
     fullChunks.forEach(this::freeChunk);
     fullChunks.clear();
+    reusableEntry = Memory.NULL;
     liveBytes = 0;
     freedBytes = 0;
   }

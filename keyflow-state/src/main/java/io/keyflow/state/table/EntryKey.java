@@ -72,8 +72,13 @@ public final class EntryKey {
   }
 
   public void setMapEntry(EntryKey root, int slot, byte[] mapKey) {
-    int childLength = frameChildKey(root, slot, mapKey.length);
-    System.arraycopy(mapKey, 0, ownArray, root.length, mapKey.length);
+    setMapEntry(root, slot, mapKey, 0, mapKey.length);
+  }
+
+  public void setMapEntry(
+      EntryKey root, int slot, byte[] mapKey, int mapKeyOffset, int mapKeyLength) {
+    int childLength = frameChildKey(root, slot, mapKeyLength);
+    System.arraycopy(mapKey, mapKeyOffset, ownArray, root.length, mapKeyLength);
     wrapBytes(Entry.MAP_ENTRY, ownArray, 0, childLength);
   }
 

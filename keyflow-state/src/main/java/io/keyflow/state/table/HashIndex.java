@@ -21,6 +21,9 @@ final class HashIndex {
   private int capacity;
   private int size;
 
+  /** The next bucket of {@link #drainDirtyEntries}. A resize restarts the drain. */
+  private int drainIndex;
+
   int getSize() {
     return size;
   }
@@ -95,24 +98,41 @@ final class HashIndex {
     setBucket(index, getBucket(index) | DIRTY_BIT);
   }
 
-  int getCapacity() {
-    return capacity;
+  boolean isDirty(long entry) {
+    return (getBucket(findIndex(entry)) & DIRTY_BIT) != 0;
   }
 
   /**
-   * Clears the dirty bits of up to {@code entries.length} buckets from {@code startIndex}, stores
-   * the entries that had one, and returns their number. The loop has no branch to mispredict.
+   * Clears the dirty bits of the next {@code entries.length} buckets, stores the entries that had
+   * one, and returns their number. The loop has no branch to mispredict.
    */
-  int drainDirtyEntries(int startIndex, long[] entries) {
+  int drainDirtyEntries(long[] entries) {
     int count = 0;
-    int endIndex = Math.min(capacity, startIndex + entries.length);
-    for (int index = startIndex; index < endIndex; index++) {
+    int endIndex = Math.min(capacity, drainIndex + entries.length);
+    for (int index = drainIndex; index < endIndex; index++) {
       long bucket = getBucket(index);
       setBucket(index, bucket & ~DIRTY_BIT);
       entries[count] = getEntry(bucket);
       count += Long.bitCount(bucket & DIRTY_BIT);
     }
+    drainIndex = endIndex < capacity ? endIndex : 0;
     return count;
+  }
+
+  boolean isDraining() {
+    return drainIndex > 0;
+  }
+
+  /** Returns true if no removal can shift an undrained bucket into the drained range. */
+  boolean canSuspendDrain() {
+    return drainIndex == 0 || getBucket(drainIndex - 1) == EMPTY;
+  }
+
+  void setDirtyBits() {
+    for (int index = 0; index < capacity; index++) {
+      long bucket = getBucket(index);
+      setBucket(index, bucket | (Long.signum(getEntry(bucket)) * DIRTY_BIT));
+    }
   }
 
   void clearDirtyBits() {
@@ -165,6 +185,7 @@ final class HashIndex {
     }
     table = newTable;
     capacity = newCapacity;
+    drainIndex = 0;
   }
 
   private long probeForEntry(EntryKey key) {

@@ -93,6 +93,7 @@ public final class KeyGroup {
     }
     index.removeEntry(entry);
     freeEntry(entry);
+    arena.allowReuse(entry);
   }
 
   /** Grows the index for {@code count} more entries, without excluding readers meanwhile. */
@@ -181,6 +182,15 @@ public final class KeyGroup {
     index.clearDirtyBits();
   }
 
+  /** Lists every entry in the index as if it had a dirty mark. */
+  public void fillDirtyIndex() {
+    index.setDirtyBits();
+  }
+
+  public boolean isInDirtyIndex(long entry) {
+    return index.isDirty(entry);
+  }
+
   /** Lists a dirty entry in the index again. */
   public void restoreDirtyIndex(long entry) {
     index.markDirty(entry, 0);
@@ -264,6 +274,10 @@ public final class KeyGroup {
   /** Reads the first, a middle and the last field, and so each cache line of this object. */
   long sumOuterFields() {
     return id + dirtyBytes + (timerHeaps == null ? 0 : 1);
+  }
+
+  TimerHeap getTimerHeap(int domain) {
+    return timerHeaps[domain];
   }
 
   HashIndex getIndex() {

@@ -75,22 +75,47 @@ public final class Prefetcher {
     }
   }
 
+  /** Like {@link #prefetchKeys} for timers, and also loads their nodes in the heaps of a domain. */
+  public void prefetchTimers(int domain) {
+    int count = keyCount;
+    prefetchKeys();
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += groups[i].getTimerCount(domain) + groups[i].getGarbageBytes();
+    }
+    loadedSum += sum;
+    for (int i = 0; i < count; i++) {
+      addresses[i] = groups[i].getTimerHeap(domain).getNodeAddress(entries[i]);
+    }
+    loadAddresses(addresses, count, 0);
+    for (int i = 0; i < count; i++) {
+      addresses[i] = groups[i].getTimerHeap(domain).getChildAddress(addresses[i]);
+    }
+    loadAddresses(addresses, count, 0);
+  }
+
   /** Returns the {@linkplain EntryKey#setProbeHint probe hint} of a key of the last batch. */
   public long getProbeHint(int keyIndex) {
     return probeHints[keyIndex];
   }
 
-  /** Empties the dirty index of a key group, and passes on each of its entries, prefetched. */
-  public void drainDirtyIndex(KeyGroup group, LongConsumer consumer) {
+  /**
+   * Empties the next part of a key group's dirty index, and passes on each of its entries,
+   * prefetched. The key group may change between two calls.
+   *
+   * @return true if a part remains; otherwise the next call starts again at the first part
+   */
+  public boolean drainDirtyIndex(KeyGroup group, LongConsumer consumer) {
     HashIndex index = group.getIndex();
-    for (int start = 0; start < index.getCapacity(); start += entries.length) {
-      int count = index.drainDirtyEntries(start, entries);
+    do {
+      int count = index.drainDirtyEntries(entries);
       loadHeaders(group, count);
       loadAppendedElements(count);
       for (int i = 0; i < count; i++) {
         consumer.accept(entries[i]);
       }
-    }
+    } while (!index.canSuspendDrain());
+    return index.isDraining();
   }
 
   /** Loads the heap objects of the key groups, which together exceed the cache too. */

@@ -35,6 +35,20 @@ final class TimerHeap {
     return getEntry(0);
   }
 
+  /**
+   * Returns the address of the node of {@code entry}, or of a new node's parent. For prefetching.
+   */
+  long getNodeAddress(long entry) {
+    int index =
+        Entry.getKind(entry) == Entry.TIMER ? Memory.getInt(entry + INDEX_OFFSET) : size / 2;
+    return getClampedAddress(index);
+  }
+
+  /** Returns the address of a node's second child, or of the last node. For prefetching. */
+  long getChildAddress(long nodeAddress) {
+    return getClampedAddress((nodeAddress - nodes) / NODE_BYTES * 2 + 2);
+  }
+
   void addEntry(long timestamp, long entry) {
     if (size == capacity) {
       resizeNodes(Math.max(MIN_CAPACITY, capacity * 2));
@@ -101,6 +115,10 @@ final class TimerHeap {
     }
     nodes = newNodes;
     capacity = newCapacity;
+  }
+
+  private long getClampedAddress(long index) {
+    return nodes + Math.max(0, Math.min(index, size - 1)) * NODE_BYTES;
   }
 
   private long getTimestamp(int index) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * must all give the model's state, across aborts, deletions, expiry and moves (K2, K3, K6).
  */
 class StoreModelTest {
-  @Property(tries = 150)
+  @Property(tries = 300)
   void matchesModelAndFreesAllMemory(@ForAll long seed) {
     long allocatedBytes = Allocator.INSTANCE.getAllocatedBytes();
     var random = new Random(seed);
@@ -60,6 +60,7 @@ class StoreModelTest {
     private final TestStore test;
     private final Random random;
     private final boolean hasSmallUndoLimit;
+    private final boolean interleavesSnapshotSteps;
     private final List<String> keys;
     private final KeyReader reader;
     private final Map<String, Long> versionsInAttempt = new HashMap<>();
@@ -72,6 +73,7 @@ class StoreModelTest {
       this.test = test;
       this.random = random;
       this.hasSmallUndoLimit = hasSmallUndoLimit;
+      interleavesSnapshotSteps = random.nextBoolean();
       keys =
           IntStream.range(0, 2 << random.nextInt(7))
               .mapToObj(index -> index == 0 ? "" : "é".repeat(index % 11) + index)
@@ -172,6 +174,9 @@ class StoreModelTest {
     }
 
     private void applyEvent() {
+      if (interleavesSnapshotSteps && random.nextInt(30) == 0) {
+        test.store.continueSnapshot(1);
+      }
       String key = keys.get(random.nextInt(1 + random.nextInt(keys.size())));
       VersionedKey previous =
           model.keys.getOrDefault(
