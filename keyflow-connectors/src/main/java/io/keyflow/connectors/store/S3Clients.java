@@ -13,7 +13,6 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -38,18 +37,15 @@ final class S3Clients {
           SESSION_TOKEN,
           READ_TIMEOUT_SECONDS);
 
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
-
-  /** Also ends a request whose socket write blocks, which the read timeout does not. */
+  /** Also ends a reply that keeps arriving slowly, which the read timeout does not. */
   private static final int READ_TIMEOUTS_PER_ATTEMPT = 6;
 
   private static final int MAX_ATTEMPT_COUNT = 5;
-  private static final int MAX_CONNECTION_COUNT = 128;
 
   private S3Clients() {}
 
   /** Credentials and a region that {@code options} omit come from the SDK's default providers. */
-  static S3Client createClient(Map<String, String> options) {
+  static S3Client createClient(Map<String, String> options, AdaptiveWriteTimeout writeTimeout) {
     for (String name : options.keySet()) {
       if (!OPTION_NAMES.contains(name)) {
         throw new IllegalArgumentException(
@@ -60,12 +56,7 @@ final class S3Clients {
     var backoff = BackoffStrategy.exponentialDelay(Duration.ofMillis(100), Duration.ofSeconds(2));
     S3ClientBuilder builder =
         S3Client.builder()
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .connectionTimeout(CONNECT_TIMEOUT)
-                    .socketTimeout(readTimeout)
-                    .expectContinueEnabled(false)
-                    .maxConnections(MAX_CONNECTION_COUNT))
+            .httpClientBuilder(new S3HttpClient.Factory(readTimeout, writeTimeout.getUpperBound()))
             .overrideConfiguration(
                 override ->
                     override
@@ -103,6 +94,11 @@ final class S3Clients {
       throw new IllegalArgumentException(
           "Cannot create the S3 client; check s3.region: " + e.getMessage(), e);
     }
+  }
+
+  /** A write starts with one read timeout for its body and one for the reply. */
+  static AdaptiveWriteTimeout createWriteTimeout(Map<String, String> options) {
+    return new AdaptiveWriteTimeout(parseReadTimeout(options).multipliedBy(2));
   }
 
   private static Duration parseReadTimeout(Map<String, String> options) {

@@ -23,10 +23,12 @@ public final class S3Store implements CheckpointStore {
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Client client;
+  private final AdaptiveWriteTimeout writeTimeout;
   private final S3Location root;
 
-  private S3Store(S3Client client, S3Location root) {
+  private S3Store(S3Client client, AdaptiveWriteTimeout writeTimeout, S3Location root) {
     this.client = client;
+    this.writeTimeout = writeTimeout;
     this.root = root;
   }
 
@@ -39,13 +41,16 @@ public final class S3Store implements CheckpointStore {
     }
     String prefix = parts.length == 1 ? "" : parts[1];
     String separator = prefix.isEmpty() || prefix.endsWith("/") ? "" : "/";
+    AdaptiveWriteTimeout writeTimeout = S3Clients.createWriteTimeout(options);
     return new S3Store(
-        S3Clients.createClient(options), new S3Location(parts[0], prefix + separator));
+        S3Clients.createClient(options, writeTimeout),
+        writeTimeout,
+        new S3Location(parts[0], prefix + separator));
   }
 
   @Override
   public ObjectUpload createObject(String name) {
-    return new S3Upload(client, root.resolveName(name));
+    return new S3Upload(client, writeTimeout, root.resolveName(name));
   }
 
   @Override

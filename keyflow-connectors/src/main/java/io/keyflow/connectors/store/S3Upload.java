@@ -6,11 +6,17 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
 
 /**
  * Uploads an object that fits in one part with a single PUT, and a larger one as a multipart
@@ -20,15 +26,21 @@ final class S3Upload implements ObjectUpload {
   /** S3 accepts 10,000 parts of at least 5 MiB, so an object can have 78 GiB. */
   static final int PART_SIZE_BYTES = 8 * 1024 * 1024;
 
+  /** Object metadata that distinguishes this upload from an earlier object of the same name. */
+  private static final String TOKEN_KEY = "keyflow-upload";
+
   private final S3Client client;
+  private final AdaptiveWriteTimeout timeout;
+  private final String token = UUID.randomUUID().toString();
   private final S3Location object;
   private final List<CompletedPart> parts = new ArrayList<>();
   private byte[] buffer = new byte[0];
   private int bufferedBytes;
   private @Nullable String uploadId;
 
-  S3Upload(S3Client client, S3Location object) {
+  S3Upload(S3Client client, AdaptiveWriteTimeout timeout, S3Location object) {
     this.client = client;
+    this.timeout = timeout;
     this.object = object;
   }
 
@@ -55,18 +67,19 @@ final class S3Upload implements ObjectUpload {
   public void commit() throws IOException {
     try {
       if (uploadId == null) {
-        client.putObject(
-            request -> request.bucket(object.bucket()).key(object.key()), createRequestBody());
+        timeout.sendRequest(
+            configuration ->
+                client.putObject(
+                    request ->
+                        request
+                            .overrideConfiguration(configuration)
+                            .bucket(object.bucket())
+                            .key(object.key()),
+                    createRequestBody()));
         return;
       }
       uploadPart();
-      client.completeMultipartUpload(
-          request ->
-              request
-                  .bucket(object.bucket())
-                  .key(object.key())
-                  .uploadId(uploadId)
-                  .multipartUpload(upload -> upload.parts(parts)));
+      completeUpload();
       uploadId = null;
     } catch (SdkException e) {
       throw object.convertFailure("write", e);
@@ -91,28 +104,75 @@ final class S3Upload implements ObjectUpload {
   private void uploadPart() throws IOException {
     try {
       if (uploadId == null) {
-        uploadId =
-            client
-                .createMultipartUpload(request -> request.bucket(object.bucket()).key(object.key()))
-                .uploadId();
+        uploadId = timeout.sendRequest(this::sendCreation).uploadId();
       }
       int partNumber = parts.size() + 1;
       String entityTag =
-          client
-              .uploadPart(
-                  request ->
-                      request
-                          .bucket(object.bucket())
-                          .key(object.key())
-                          .uploadId(uploadId)
-                          .partNumber(partNumber),
-                  createRequestBody())
-              .eTag();
+          timeout.sendRequest(configuration -> sendPart(configuration, partNumber)).eTag();
       parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
       bufferedBytes = 0;
     } catch (SdkException e) {
       throw object.convertFailure("write", e);
     }
+  }
+
+  private void completeUpload() {
+    try {
+      timeout.sendRequest(this::sendCompletion);
+    } catch (SdkException e) {
+      // If the reply to a successful attempt was lost, its retry fails with NoSuchUpload.
+      if (!isCommitted()) {
+        throw e;
+      }
+    }
+  }
+
+  private boolean isCommitted() {
+    try {
+      return token.equals(
+          client
+              .headObject(request -> request.bucket(object.bucket()).key(object.key()))
+              .metadata()
+              .get(TOKEN_KEY));
+    } catch (SdkException _) {
+      return false;
+    }
+  }
+
+  private CreateMultipartUploadResponse sendCreation(
+      AwsRequestOverrideConfiguration configuration) {
+    return client.createMultipartUpload(
+        request ->
+            request
+                .overrideConfiguration(configuration)
+                .bucket(object.bucket())
+                .key(object.key())
+                .metadata(Map.of(TOKEN_KEY, token)));
+  }
+
+  private UploadPartResponse sendPart(
+      AwsRequestOverrideConfiguration configuration, int partNumber) {
+    return client.uploadPart(
+        request ->
+            request
+                .overrideConfiguration(configuration)
+                .bucket(object.bucket())
+                .key(object.key())
+                .uploadId(uploadId)
+                .partNumber(partNumber),
+        createRequestBody());
+  }
+
+  private CompleteMultipartUploadResponse sendCompletion(
+      AwsRequestOverrideConfiguration configuration) {
+    return client.completeMultipartUpload(
+        request ->
+            request
+                .overrideConfiguration(configuration)
+                .bucket(object.bucket())
+                .key(object.key())
+                .uploadId(uploadId)
+                .multipartUpload(upload -> upload.parts(parts)));
   }
 
   /** Returns a body that each retry reads again, without a copy of the buffer. */

@@ -3,6 +3,7 @@ package io.keyflow.connectors.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -11,13 +12,20 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Responses with status 200 that are not a complete success. */
+/** Responses that are late, or whose status does not tell the outcome. */
 class S3ResponseTest {
+  private static final String UPLOAD_CREATED =
+      "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>";
+
   private HttpServer server;
   private CheckpointStore store;
 
@@ -50,8 +58,7 @@ class S3ResponseTest {
     respondByQuery(
         query ->
             switch (query) {
-              case "uploads" ->
-                  "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>";
+              case "uploads" -> UPLOAD_CREATED;
               case "uploadId=1" ->
                   "  <Error><Code>InternalError</Code><Message>Assembly failed</Message></Error>";
               default -> "";
@@ -60,6 +67,36 @@ class S3ResponseTest {
     assertThatIOException()
         .isThrownBy(() -> store.writeObject("object", new byte[S3Upload.PART_SIZE_BYTES + 1]))
         .withMessageContaining("Assembly failed");
+  }
+
+  @Test
+  void writeSucceedsIfEveryReplyIsSlowerThanTheReadTimeout() {
+    server.createContext(
+        "/",
+        exchange -> {
+          new CompletableFuture<Void>().completeOnTimeout(null, 6, TimeUnit.SECONDS).join();
+          sendBody(exchange, "");
+        });
+
+    assertThatNoException().isThrownBy(() -> store.writeObject("object", new byte[1]));
+  }
+
+  @Test
+  void multipartUploadSucceedsIfTheReplyToItsCompletionIsLost() throws IOException {
+    AtomicInteger completionCount = loseFirstCompletionReply(UnaryOperator.identity());
+
+    store.writeObject("object", new byte[S3Upload.PART_SIZE_BYTES + 1]);
+
+    assertThat(completionCount).hasValueGreaterThan(1);
+  }
+
+  @Test
+  void earlierObjectOfTheSameNameDoesNotCountAsTheCompletedUpload() {
+    loseFirstCompletionReply(_ -> "token-of-an-earlier-upload");
+
+    assertThatIOException()
+        .isThrownBy(() -> store.writeObject("object", new byte[S3Upload.PART_SIZE_BYTES + 1]))
+        .withMessageContaining("No such upload");
   }
 
   @Test
@@ -85,6 +122,38 @@ class S3ResponseTest {
         .withMessageContaining("ListObjectsV2");
   }
 
+  /** {@code storedToken} maps the upload's token to the object's. Returns the completion count. */
+  private AtomicInteger loseFirstCompletionReply(UnaryOperator<String> storedToken) {
+    String tokenHeader = "x-amz-meta-keyflow-upload";
+    var token = new AtomicReference<String>();
+    var completionCount = new AtomicInteger();
+    server.createContext(
+        "/",
+        exchange -> {
+          switch (exchange.getRequestMethod() + " " + exchange.getRequestURI().getQuery()) {
+            case "POST uploads" -> {
+              token.set(exchange.getRequestHeaders().getFirst(tokenHeader));
+              sendBody(exchange, UPLOAD_CREATED);
+            }
+            case "POST uploadId=1" -> {
+              if (completionCount.getAndIncrement() == 0) {
+                throw new IOException("The server closes the connection without a reply");
+              }
+              sendBody(
+                  exchange,
+                  404,
+                  "<Error><Code>NoSuchUpload</Code><Message>No such upload</Message></Error>");
+            }
+            case "HEAD null" -> {
+              exchange.getResponseHeaders().add(tokenHeader, storedToken.apply(token.get()));
+              exchange.sendResponseHeaders(200, -1);
+            }
+            default -> sendBody(exchange, "");
+          }
+        });
+    return completionCount;
+  }
+
   private void respondByQuery(UnaryOperator<String> bodyFactory) {
     server.createContext(
         "/",
@@ -92,9 +161,13 @@ class S3ResponseTest {
   }
 
   private static void sendBody(HttpExchange exchange, String body) throws IOException {
+    sendBody(exchange, 200, body);
+  }
+
+  private static void sendBody(HttpExchange exchange, int status, String body) throws IOException {
     try (exchange) {
       exchange.getRequestBody().readAllBytes();
-      exchange.sendResponseHeaders(200, 0);
+      exchange.sendResponseHeaders(status, 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));
     }
   }
