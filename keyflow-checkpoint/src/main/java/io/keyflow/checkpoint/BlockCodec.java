@@ -1,9 +1,7 @@
 package io.keyflow.checkpoint;
 
 import io.keyflow.api.codec.ByteReader;
-import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.DecodeException;
-import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
@@ -18,21 +16,10 @@ final class BlockCodec {
   /** An upper bound in the LZ4 block format, where one byte extends a match by at most 255. */
   static final int MAX_COMPRESSION_RATIO = 255;
 
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =
       LZ4Factory.fastestInstance().safeDecompressor();
 
   private BlockCodec() {}
-
-  static void compressChunk(byte[] chunk, int length, ByteWriter output) {
-    int prefixOffset = output.reserve(Integer.BYTES);
-    int maxLength = COMPRESSOR.maxCompressedLength(length);
-    byte[] destination = output.ensureWritable(maxLength);
-    int storedLength =
-        COMPRESSOR.compress(chunk, 0, length, destination, output.getPosition(), maxLength);
-    output.setInt(prefixOffset, storedLength);
-    output.setPosition(output.getPosition() + storedLength);
-  }
 
   /** Decompresses all of {@code stored}, or throws {@link DecodeException}. */
   static void decompressBlock(ByteReader stored, byte[] destination, int rawSizeBytes) {

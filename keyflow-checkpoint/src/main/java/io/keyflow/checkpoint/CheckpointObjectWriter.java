@@ -35,6 +35,7 @@ public final class CheckpointObjectWriter implements Closeable {
   private final Map<String, Long> recordCountsBySink = new LinkedHashMap<>();
   private final ByteWriter rawChunk = new ByteWriter();
   private final ByteWriter pendingBytes = new ByteWriter();
+  private final ChunkCompressor compressor;
   private final CRC32C checksum = new CRC32C();
   private long sizeBytes;
 
@@ -43,6 +44,7 @@ public final class CheckpointObjectWriter implements Closeable {
     this.objectName = objectName;
     this.checkpointId = checkpointId;
     this.upload = store.createObject(objectName);
+    this.compressor = new ChunkCompressor();
   }
 
   /** Appends the only block of {@code keyGroup} of {@code stage}. */
@@ -99,6 +101,7 @@ public final class CheckpointObjectWriter implements Closeable {
   /** Discards the object unless it was committed. */
   @Override
   public void close() throws IOException {
+    compressor.close();
     upload.close();
   }
 
@@ -113,7 +116,7 @@ public final class CheckpointObjectWriter implements Closeable {
       content.copyTo(rawOffset, chunk, 0, length);
       rawOffset += length;
       int chunkOffset = pendingBytes.getPosition();
-      BlockCodec.compressChunk(chunk, length, pendingBytes);
+      compressor.compressChunk(chunk, length, pendingBytes);
       int storedLength = pendingBytes.getPosition() - chunkOffset;
       checksum.update(pendingBytes.getArray(), chunkOffset, storedLength);
       sizeBytes += storedLength;

@@ -51,7 +51,9 @@ class CheckpointObjectReaderFuzzTest {
 
   private static byte[] compressRecord() {
     var block = new ByteWriter();
-    BlockCodec.compressChunk(RECORD, RECORD.length, block);
+    try (var compressor = new ChunkCompressor()) {
+      compressor.compressChunk(RECORD, RECORD.length, block);
+    }
     return block.toByteArray();
   }
 
