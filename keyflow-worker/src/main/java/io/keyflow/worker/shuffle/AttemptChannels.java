@@ -45,6 +45,7 @@ public final class AttemptChannels {
   private final short[] taskTable;
   private final List<Router> routers = new ArrayList<>();
   private final Map<Long, PeerLink> linksByIncarnation = new LinkedHashMap<>();
+  private final List<ChannelWriter> taskInputs = new ArrayList<>();
   private final List<Channel> channels = new ArrayList<>();
   private int nextChannelId;
 
@@ -92,7 +93,8 @@ public final class AttemptChannels {
     }
     routers.add(
         new Router(
-            inputs, outputs, outputs, taskTable, new CreditWindow(config, taskBytesPerNano)));
+            inputs, outputs, List.of(), taskTable, new CreditWindow(config, taskBytesPerNano)));
+    taskInputs.addAll(outputs);
     return endpoints;
   }
 
@@ -107,6 +109,11 @@ public final class AttemptChannels {
 
   List<Router> getRouters() {
     return routers;
+  }
+
+  /** Returns the writers of the channels to the keyed tasks, which the exchange must flush. */
+  List<ChannelWriter> getTaskInputs() {
+    return taskInputs;
   }
 
   Map<Long, PeerLink> getLinksByIncarnation() {

@@ -12,7 +12,6 @@ import java.util.function.Consumer;
  */
 public final class ChannelWriter {
   private static final int INITIAL_BUFFER_BYTES = 128;
-  private static final int MAX_RETAINED_BUFFER_BYTES = 4 * BatchPool.FULL_BATCH_BYTES;
 
   private final Channel channel;
   private final BatchPool pool;
@@ -105,20 +104,31 @@ public final class ChannelWriter {
   }
 
   private void sendPendingElements() {
-    int sizeBytes = buffer.getPosition();
-    if (sizeBytes > 0) {
-      RecordBatch batch = pool.allocateBatch(sizeBytes);
-      System.arraycopy(buffer.getArray(), 0, batch.getArray(), 0, sizeBytes);
-      if (buffer.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
-        buffer = new ByteWriter(INITIAL_BUFFER_BYTES);
-      }
-      buffer.reset();
-      sendElement(batch);
+    if (buffer.getPosition() > 0) {
+      sendElement(takeOpenBatch());
     }
     if (isProgressPending) {
       isProgressPending = false;
       sendElement(progress);
     }
+  }
+
+  /** Hands over the buffer itself if the batch is large, and otherwise a copy of a fitting size. */
+  private RecordBatch takeOpenBatch() {
+    int sizeBytes = buffer.getPosition();
+    int capacity = buffer.getArray().length;
+    if (2 * sizeBytes >= Math.max(capacity, BatchPool.MAX_POOLED_BYTES)) {
+      var batch = new RecordBatch(buffer);
+      buffer = pool.allocateBuffer(BatchPool.MAX_POOLED_BYTES);
+      return batch;
+    }
+    RecordBatch batch = pool.allocateBatch(sizeBytes);
+    System.arraycopy(buffer.getArray(), 0, batch.getArray(), 0, sizeBytes);
+    buffer.reset();
+    if (capacity > BatchPool.MAX_POOLED_BYTES) {
+      buffer = new ByteWriter(INITIAL_BUFFER_BYTES); // It grew for an event that was rejected.
+    }
+    return batch;
   }
 
   private void sendElement(StreamElement element) {

@@ -16,12 +16,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * <p>Full batches, barriers, catch-up markers and needed credit are sent at once. Partly filled
  * batches and watermarks share {@code shuffle.message-budget}: after sending n of them, the worker
- * waits for the time that n messages are worth. A record on an idle worker is therefore not
- * delayed, and batches grow with the load and the number of links.
+ * waits for the time that n messages are worth. A keyed task gets partly filled batches at most
+ * every 2 ms, because waking its thread costs as much as dozens of records.
  *
  * <p>Thread ownership: any thread may call the public methods.
  */
 public final class Exchange {
+  private static final long TASK_FLUSH_INTERVAL_NANOS = 2_000_000;
+
   private final ShuffleConfig config;
   private final Clock clock;
   private final Scheduler scheduler;
@@ -29,12 +31,13 @@ public final class Exchange {
   private final PeerConnections connections;
   private final AtomicBoolean isStepScheduled = new AtomicBoolean();
   private final long nanosPerMessage;
+  private final PacedFlusher linkFlusher;
+  private final PacedFlusher taskFlusher;
 
   // Confined to the exchange thread.
   private List<Router> routers = List.of();
   private List<PeerLink> links = List.of();
-  private long nextFlushNanos;
-  private boolean isFlushScheduled;
+  private List<ChannelWriter> taskInputs = List.of();
 
   /** Starts to accept connections from other workers on {@code port}. */
   public Exchange(NodeEnvironment environment, ShuffleConfig config, long incarnation, int port) {
@@ -43,6 +46,8 @@ public final class Exchange {
     this.nanosPerMessage = Duration.ofSeconds(1).toNanos() / config.messageBudget();
     Transport transport = environment.createTransport("shuffle");
     this.scheduler = transport.getScheduler();
+    linkFlusher = new PacedFlusher(scheduler, clock, this::hasLinkContent, this::flushLinks);
+    taskFlusher = new PacedFlusher(scheduler, clock, this::hasTaskContent, this::flushTaskInputs);
     DistributionSummary sentMessageBytes =
         DistributionSummary.builder("keyflow.shuffle.sent")
             .description("Messages sent to other workers")
@@ -67,12 +72,15 @@ public final class Exchange {
     scheduler.execute(
         () ->
             enterAttempt(
-                channels.getAttempt(), channels.getRouters(), channels.getLinksByIncarnation()));
+                channels.getAttempt(),
+                channels.getRouters(),
+                channels.getTaskInputs(),
+                channels.getLinksByIncarnation()));
   }
 
   /** Discards everything in flight, for an attempt of which this worker is not a member. */
   public void skipAttempt(long attempt) {
-    scheduler.execute(() -> enterAttempt(attempt, List.of(), Map.of()));
+    scheduler.execute(() -> enterAttempt(attempt, List.of(), List.of(), Map.of()));
   }
 
   /** Resumes the inputs that these checkpoints block, and ignores their remaining barriers. */
@@ -95,8 +103,12 @@ public final class Exchange {
   }
 
   private void enterAttempt(
-      long attempt, List<Router> newRouters, Map<Long, PeerLink> linksByIncarnation) {
+      long attempt,
+      List<Router> newRouters,
+      List<ChannelWriter> newTaskInputs,
+      Map<Long, PeerLink> linksByIncarnation) {
     routers = newRouters;
+    taskInputs = newTaskInputs;
     links = List.copyOf(linksByIncarnation.values());
     connections.startAttempt(attempt, linksByIncarnation);
     wakeUp();
@@ -119,25 +131,31 @@ public final class Exchange {
         link.sendContent();
       }
     }
-    if (isFlushScheduled) {
-      return;
-    }
-    if (nowNanos >= nextFlushNanos) {
-      flushLinks();
-    } else if (links.stream().anyMatch(PeerLink::hasDeferrableContent)) {
-      isFlushScheduled = true;
-      scheduler.schedule(Duration.ofNanos(nextFlushNanos - nowNanos), this::flushLinks);
-    }
+    linkFlusher.requestFlush(nowNanos);
+    taskFlusher.requestFlush(nowNanos);
   }
 
-  private void flushLinks() {
-    isFlushScheduled = false;
-    nextFlushNanos = clock.getElapsedNanos();
+  private boolean hasLinkContent() {
+    return links.stream().anyMatch(PeerLink::hasDeferrableContent);
+  }
+
+  private long flushLinks() {
+    long waitNanos = 0;
     for (PeerLink link : links) {
       if (link.hasDeferrableContent()) {
         link.sendContent();
-        nextFlushNanos += nanosPerMessage;
+        waitNanos += nanosPerMessage;
       }
     }
+    return waitNanos;
+  }
+
+  private boolean hasTaskContent() {
+    return taskInputs.stream().anyMatch(ChannelWriter::hasPendingElements);
+  }
+
+  private long flushTaskInputs() {
+    taskInputs.forEach(ChannelWriter::flush);
+    return TASK_FLUSH_INTERVAL_NANOS;
   }
 }

@@ -33,7 +33,7 @@ final class Router {
   /**
    * Creates a router.
    *
-   * @param localOutputs those outputs that cost no message, and so are flushed after every transfer
+   * @param localOutputs those outputs to another router, which are flushed after every transfer
    */
   Router(
       List<ChannelReader> inputs,

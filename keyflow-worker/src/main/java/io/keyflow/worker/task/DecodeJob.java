@@ -1,10 +1,8 @@
 package io.keyflow.worker.task;
 
+import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordHandler;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +14,14 @@ import org.jspecify.annotations.Nullable;
  * otherwise the source task's thread.
  */
 final class DecodeJob<T> implements RecordHandler {
+  /** Instead of a value's length: the record has no value. */
+  private static final int NO_VALUE = -1;
+
+  /** Instead of a value's length: a cause and the length of a prefix follow. */
+  private static final int INVALID = -2;
+
   private final SourceRecordHandler<T> handler;
   private final ByteWriter content = new ByteWriter();
-  private final List<Runnable> deliveries = new ArrayList<>();
   private volatile long startNanos;
   private volatile boolean isDone;
 
@@ -36,8 +39,10 @@ final class DecodeJob<T> implements RecordHandler {
     startNanos = nowNanos;
     executor.execute(
         () -> {
-          deliveries.forEach(Runnable::run);
-          deliveries.clear();
+          var records = new ByteReader().wrap(content.getArray(), 0, content.getPosition());
+          while (records.hasRemaining()) {
+            decodeRecord(records);
+          }
           content.reset();
           isDone = true;
           onDone.run();
@@ -61,29 +66,49 @@ final class DecodeJob<T> implements RecordHandler {
       int arrayOffset,
       int length) {
     long timestamp = handler.clampTimestamp(timestampMillis);
-    long sourceTime = handler.assignSourceTime(splitIndex, timestamp);
-    if (array == null) {
-      deliveries.add(
-          () -> handler.decodeRecord(splitIndex, recordOffset, timestamp, sourceTime, null, 0, 0));
-      return;
+    writeHeader(splitIndex, recordOffset, array == null ? NO_VALUE : length);
+    content.writeLong(timestamp);
+    content.writeLong(handler.assignSourceTime(splitIndex, timestamp));
+    if (array != null) {
+      content.writeBytes(array, arrayOffset, length);
     }
-    int start = content.getPosition();
-    content.writeBytes(array, arrayOffset, length);
-    deliveries.add(
-        () ->
-            handler.decodeRecord(
-                splitIndex,
-                recordOffset,
-                timestamp,
-                sourceTime,
-                content.getArray(),
-                start,
-                length));
   }
 
   @Override
   public void onInvalidRecord(int splitIndex, long recordOffset, byte[] prefix, String cause) {
-    byte[] copy = Arrays.copyOf(prefix, prefix.length);
-    deliveries.add(() -> handler.onInvalidRecord(splitIndex, recordOffset, copy, cause));
+    writeHeader(splitIndex, recordOffset, INVALID);
+    content.writeString(cause);
+    content.writeInt(prefix.length);
+    content.writeBytes(prefix);
+  }
+
+  private void writeHeader(int splitIndex, long recordOffset, int length) {
+    content.writeInt(splitIndex);
+    content.writeLong(recordOffset);
+    content.writeInt(length);
+  }
+
+  private void decodeRecord(ByteReader records) {
+    int splitIndex = records.readInt();
+    long recordOffset = records.readLong();
+    int length = records.readInt();
+    if (length == INVALID) {
+      String cause = records.readString();
+      handler.onInvalidRecord(
+          splitIndex, recordOffset, records.readBytes(records.readInt()), cause);
+      return;
+    }
+    long timestamp = records.readLong();
+    long sourceTime = records.readLong();
+    byte[] array = length == NO_VALUE ? null : records.getArray();
+    int valueLength = Math.max(0, length);
+    handler.decodeRecord(
+        splitIndex,
+        recordOffset,
+        timestamp,
+        sourceTime,
+        array,
+        records.skipBytes(valueLength),
+        valueLength);
   }
 }

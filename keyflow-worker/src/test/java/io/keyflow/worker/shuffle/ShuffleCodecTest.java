@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.worker.shuffle.ShuffleMessage.Credit;
@@ -51,7 +52,7 @@ class ShuffleCodecTest {
     var records = new byte[RecordLayout.HEADER_BYTES + 4];
     RecordLayout.writeHeader(
         records, 0, keyGroup, 0, keyLength, payloadLength, new RecordMetadata());
-    byte[] frame = encodeMessage(createTransfer(new RecordBatch(records, records.length)));
+    byte[] frame = encodeMessage(createTransfer(createBatch(records)));
 
     assertThatIOException()
         .isThrownBy(() -> decodeMessage(frame))
@@ -78,9 +79,7 @@ class ShuffleCodecTest {
     return Stream.of(
             new ShuffleMessage.Hello(1, 2),
             createTransfer(
-                new RecordBatch(records, records.length),
-                new Barrier(2, 1, Watermark.NONE),
-                Progress.INITIAL))
+                createBatch(records), new Barrier(2, 1, Watermark.NONE), Progress.INITIAL))
         .map(ShuffleCodecTest::encodeMessage);
   }
 
@@ -101,5 +100,11 @@ class ShuffleCodecTest {
 
   private static ShuffleMessage decodeMessage(byte[] frame) throws IOException {
     return CODEC.decodeMessage(Unpooled.wrappedBuffer(frame));
+  }
+
+  private static RecordBatch createBatch(byte[] records) {
+    var buffer = new ByteWriter(records.length);
+    buffer.writeBytes(records);
+    return new RecordBatch(buffer);
   }
 }
