@@ -2,6 +2,7 @@ package io.keyflow.api;
 
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.EncodedEvent;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.function.TwoInputKeyedFunction;
 import io.keyflow.api.window.WindowResult;
@@ -9,7 +10,7 @@ import io.keyflow.api.window.Windows;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
-/** Events partitioned by key. Each method adds a keyed stage named {@code name}. */
+/** Events partitioned by key. Each method with a {@code name} adds a keyed stage. */
 public final class KeyedStream<T> {
   private final Partitioning<?> partitioning;
   private final Codec<T> codec;
@@ -17,6 +18,14 @@ public final class KeyedStream<T> {
   KeyedStream(Partitioning<?> partitioning, Codec<T> codec) {
     this.partitioning = partitioning;
     this.codec = codec;
+  }
+
+  /**
+   * Passes events to the stage in their binary form. Use it if the stage stores events, but reads
+   * few or none of their fields.
+   */
+  public KeyedStream<EncodedEvent<T>> withoutDecoding() {
+    return new KeyedStream<>(partitioning, EncodedEvent.createInputCodec(codec));
   }
 
   /** Calls {@code function} for each event and timer. */

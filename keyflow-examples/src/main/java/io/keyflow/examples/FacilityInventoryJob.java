@@ -39,7 +39,7 @@ public final class FacilityInventoryJob implements Job {
     Position previous = parcel.get(POSITION).get();
     if (previous == null) {
       parcel.emit(new CountChange(scan.facility(), 1));
-    } else if (!scan.isAfter(previous.eventTime(), previous.scanId())) {
+    } else if (!scan.getOrder().isAfter(previous.eventTime(), previous.scanId())) {
       return;
     } else if (!previous.facility().equals(scan.facility())) {
       parcel.emit(new CountChange(previous.facility(), -1));

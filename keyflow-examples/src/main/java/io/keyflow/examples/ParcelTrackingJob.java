@@ -3,6 +3,8 @@ package io.keyflow.examples;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.EncodedEvent;
+import io.keyflow.api.codec.RecordPrefix;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.StateReader;
@@ -23,6 +25,8 @@ public final class ParcelTrackingJob implements Job {
   private record Totals(
       long scanCount, long scanChecksum, long latestEventTime, long latestScanId) {}
 
+  private static final RecordPrefix<StoredScan, ScanOrder> SCAN_ORDER =
+      RecordPrefix.of(StoredScan.class, ScanOrder.class);
   private static final Totals NO_SCANS = new Totals(0, 0, Long.MIN_VALUE, -1);
   private static final ValueStateDescriptor<Totals> TOTALS =
       new ValueStateDescriptor<>("totals", Codecs.of(Totals.class));
@@ -35,6 +39,7 @@ public final class ParcelTrackingJob implements Job {
   public void define(JobBuilder job) {
     job.readJson("scans", Scan.class)
         .keyBy(Scan::parcelId, StoredScan.class, StoredScan::from)
+        .withoutDecoding()
         .process("parcels", ParcelTrackingJob::applyScan)
         .withState(TOTALS, LATEST, HISTORY)
         .withTimeToLive(Duration.ofDays(30))
@@ -42,7 +47,9 @@ public final class ParcelTrackingJob implements Job {
         .withView("history", Codecs.listOf(Codecs.of(Scan.class)), ParcelTrackingJob::getHistory);
   }
 
-  private static void applyScan(StoredScan scan, KeyedContext<Void> parcel) {
+  /** Decodes the two fields that it needs, and stores the scan as it arrived. */
+  private static void applyScan(EncodedEvent<StoredScan> event, KeyedContext<Void> parcel) {
+    ScanOrder scan = event.decode(SCAN_ORDER);
     Totals totals = parcel.get(TOTALS).getOrDefault(NO_SCANS);
     boolean isLatest = scan.isAfter(totals.latestEventTime(), totals.latestScanId());
     var newTotals =
@@ -53,9 +60,9 @@ public final class ParcelTrackingJob implements Job {
             isLatest ? scan.scanId() : totals.latestScanId());
 
     parcel.get(TOTALS).set(newTotals);
-    parcel.get(HISTORY).add(scan);
+    parcel.get(HISTORY).addEncoded(event);
     if (isLatest) {
-      parcel.get(LATEST).set(scan);
+      parcel.get(LATEST).setEncoded(event);
     }
   }
 

@@ -27,8 +27,7 @@ record StoredScan(
     return new Scan(parcelId, scanId, eventTime, facility, status, lat, lon, note);
   }
 
-  /** Orders scans by event time, then by scan ID. */
-  boolean isAfter(long otherEventTime, long otherScanId) {
-    return eventTime != otherEventTime ? eventTime > otherEventTime : scanId > otherScanId;
+  ScanOrder getOrder() {
+    return new ScanOrder(scanId, eventTime);
   }
 }

@@ -3,6 +3,7 @@ package io.keyflow.operators;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.EncodedEvent;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.state.store.KeyTransaction;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +41,23 @@ final class CurrentEvent {
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
+  <T> void storeEncodedEvent(
+      KeyTransaction transaction, int slot, Codec<T> stateCodec, EncodedEvent<T> event) {
+    if (event == decodedEvent && event.getCodec() == stateCodec) {
+      transaction.addEncodedElement(slot, input.getArray(), payloadOffset, payloadLength);
+    } else {
+      transaction.addElement(slot, stateCodec, event.decode());
+    }
+  }
+
+  /** Ends the call of the function. */
   void clear() {
     codec = null;
+    if (decodedEvent instanceof EncodedEvent<?> event) {
+      event.invalidate();
+    }
+    decodedEvent = null;
   }
 
   /** Returns the event, as it arrived, in UTF-8 JSON. */

@@ -193,7 +193,13 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   private <I> void callFunction(StageInput<I, O> input, byte[] batch, int offset, int length) {
-    input.function().processEvent(event.decodeEvent(input.codec(), batch, offset, length), context);
+    try {
+      input
+          .function()
+          .processEvent(event.decodeEvent(input.codec(), batch, offset, length), context);
+    } finally {
+      event.clear();
+    }
   }
 
   private @Nullable TimeDomain findDueDomain() {
@@ -221,7 +227,6 @@ final class StageOperator<O> implements KeyedOperator {
         store.getSourceTime(),
         RecordLayout.NO_SPLIT,
         0);
-    event.clear();
     store.beginTimerTransaction(FunctionContext.getDomainId(domain));
     try {
       stage.timerFunction().onTimer(domain, timestamp, context);

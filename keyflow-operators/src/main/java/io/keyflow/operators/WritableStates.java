@@ -3,6 +3,7 @@ package io.keyflow.operators;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.EncodedEvent;
 import io.keyflow.api.state.ListState;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapState;
@@ -27,6 +28,11 @@ final class WritableStates {
       super(transaction, slot, descriptor);
       this.transaction = transaction;
       this.event = event;
+    }
+
+    @Override
+    public void setEncoded(EncodedEvent<T> value) {
+      event.storeEncodedEvent(transaction, slot, codec, value);
     }
 
     @Override
@@ -56,6 +62,11 @@ final class WritableStates {
       super(transaction, slot, descriptor);
       this.transaction = transaction;
       this.event = event;
+    }
+
+    @Override
+    public void addEncoded(EncodedEvent<T> element) {
+      event.storeEncodedEvent(transaction, slot, codec, element);
     }
 
     @Override

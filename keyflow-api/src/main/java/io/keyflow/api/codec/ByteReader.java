@@ -127,9 +127,12 @@ public final class ByteReader {
   }
 
   private static long joinSevenBitGroups(long word) {
-    long pairs = (word & 0x007F007F007F007FL) | ((word >>> 1) & 0x3F803F803F803F80L);
-    long quads = (pairs & 0x00003FFF00003FFFL) | ((pairs >>> 2) & 0x0FFFC0000FFFC000L);
-    return (quads & 0x0FFFFFFFL) | ((quads >>> 32) << 28);
+    // Each addition shifts the lower half of every 16, 32 or 64 bits up to the higher half.
+    long bits = word & ~ByteScanner.HIGH_BITS;
+    bits += bits & 0x00FF00FF00FF00FFL;
+    bits += (bits & 0x0000FFFF0000FFFFL) * 3;
+    bits += (bits & 0x00000000FFFFFFFFL) * 15;
+    return bits >>> 7;
   }
 
   /** Returns a copy of the next {@code byteCount} bytes. */

@@ -186,12 +186,16 @@ public final class ByteWriter {
    * @throws IllegalArgumentException if {@code value} has an unpaired surrogate
    */
   public int writeUtf8(String value) {
+    return tryWriteAscii(value) ? value.length() : writeGeneralUtf8(value);
+  }
+
+  private boolean tryWriteAscii(String value) {
     int length = value.length();
     if (!AsciiStrings.tryCopy(value, ensureWritable(length + Long.BYTES), position, false)) {
-      return writeGeneralUtf8(value);
+      return false;
     }
     position += length;
-    return length;
+    return true;
   }
 
   private int writeGeneralUtf8(String value) {
@@ -222,18 +226,27 @@ public final class ByteWriter {
   }
 
   private void writeGeneralString(String value) {
+    int startOffset = position;
+    writeUnicodeHeader(value.length(), false);
+    if (tryWriteAscii(value)) {
+      return;
+    }
+    position = startOffset;
     if (hasUnpairedSurrogate(value)) {
       int byteCount = Math.multiplyExact(value.length(), Character.BYTES);
-      writeVarInt((byteCount << 1) | UNICODE_FLAG);
-      writeBoolean(true);
+      writeUnicodeHeader(byteCount, true);
       int offset = reserve(byteCount);
       ByteBuffer.wrap(array, offset, byteCount).asCharBuffer().put(value);
     } else {
       byte[] utf8 = value.getBytes(UTF_8);
-      writeVarInt((utf8.length << 1) | UNICODE_FLAG);
-      writeBoolean(false);
+      writeUnicodeHeader(utf8.length, false);
       writeBytes(utf8);
     }
+  }
+
+  private void writeUnicodeHeader(int byteCount, boolean isUtf16) {
+    writeVarInt((byteCount << 1) | UNICODE_FLAG);
+    writeBoolean(isUtf16);
   }
 
   private static boolean hasUnpairedSurrogate(String value) {

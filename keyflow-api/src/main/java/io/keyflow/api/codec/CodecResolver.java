@@ -44,7 +44,7 @@ final class CodecResolver {
           Map.entry(
               Instant.class,
               new ConvertingCodec<Instant, String>(
-                  "instant", Codecs.STRING, Instant::toString, Instant::parse)),
+                  "instant", Codecs.STRING, InstantText::formatInstant, InstantText::parseInstant)),
           Map.entry(
               UUID.class,
               new ConvertingCodec<UUID, String>(

@@ -4,11 +4,12 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Represents {@code T} as the scalar type {@code S}. {@code typeName} distinguishes their schemas.
+ * Represents the immutable type {@code T} as the scalar type {@code S}. {@code typeName}
+ * distinguishes their schemas.
  */
 record ConvertingCodec<T, S>(
     String typeName, Codec<S> scalarCodec, Function<T, S> toScalar, Function<S, T> fromScalar)
-    implements Codec<T> {
+    implements ImmutableValueCodec<T> {
   @Override
   public void encode(T value, ByteWriter output) {
     scalarCodec.encode(toScalar.apply(value), output);

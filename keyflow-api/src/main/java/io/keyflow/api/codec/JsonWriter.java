@@ -136,10 +136,14 @@ public final class JsonWriter {
    * Writes the shortest decimal that identifies {@code value}. NaN and infinities become strings.
    */
   public void writeDouble(double value) {
-    if (Double.isFinite(value)) {
+    if (!Double.isFinite(value)) {
+      writeString(Double.toString(value));
+    } else if (Math.abs(value) < Double.MIN_NORMAL) {
+      // Jackson writes 5.0E-324 for the JDK's 4.9E-324.
       output.writeUtf8(Double.toString(value));
     } else {
-      writeString(Double.toString(value));
+      byte[] target = output.ensureWritable(NumberOutput.MAX_DOUBLE_BYTES);
+      output.setPosition(NumberOutput.outputDouble(value, target, output.getPosition()));
     }
   }
 

@@ -1,0 +1,73 @@
+package io.keyflow.api.codec;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+
+/**
+ * Gives the results of {@link Instant#parse} and {@link Instant#toString}, without the cost of a
+ * {@code DateTimeFormatter} for the usual form, {@code 2027-01-08T05:30:00.250Z}.
+ */
+final class InstantText {
+  /** A zero stands for any digit. */
+  private static final String PATTERN = "0000-00-00T00:00:00.000000000";
+
+  private static final int POINT_INDEX = PATTERN.indexOf('.');
+  private static final long YEAR_10000_EPOCH_SECOND = 253_402_300_800L;
+
+  private InstantText() {}
+
+  static Instant parseInstant(String text) {
+    int zoneIndex = text.length() - 1;
+    if (!matchesPattern(text, zoneIndex)) {
+      return Instant.parse(text);
+    }
+    long nanos =
+        parseDigits(text, POINT_INDEX + 1, zoneIndex)
+            * DecimalDigits.getPowerOfTen(PATTERN.length() - zoneIndex);
+    try {
+      return LocalDateTime.of(
+              parseDigits(text, 0, 4),
+              parseDigits(text, 5, 7),
+              parseDigits(text, 8, 10),
+              parseDigits(text, 11, 13),
+              parseDigits(text, 14, 16),
+              parseDigits(text, 17, 19),
+              (int) nanos)
+          .toInstant(ZoneOffset.UTC);
+    } catch (DateTimeException _) {
+      // A leap second, 24:00:00, or an error.
+      return Instant.parse(text);
+    }
+  }
+
+  static String formatInstant(Instant instant) {
+    long seconds = instant.getEpochSecond();
+    // LocalDateTime has the same text, except that it omits zero seconds.
+    return seconds >= 0 && seconds < YEAR_10000_EPOCH_SECOND && seconds % 60 != 0
+        ? LocalDateTime.ofEpochSecond(seconds, instant.getNano(), ZoneOffset.UTC) + "Z"
+        : instant.toString();
+  }
+
+  private static boolean matchesPattern(String text, int zoneIndex) {
+    if (zoneIndex < POINT_INDEX || zoneIndex > PATTERN.length() || text.charAt(zoneIndex) != 'Z') {
+      return false;
+    }
+    for (int index = 0; index < zoneIndex; index++) {
+      char actual = text.charAt(index);
+      if ((actual >= '0' && actual <= '9' ? '0' : actual) != PATTERN.charAt(index)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static int parseDigits(String text, int startIndex, int endIndex) {
+    int value = 0;
+    for (int index = startIndex; index < endIndex; index++) {
+      value = value * 10 + (text.charAt(index) - '0');
+    }
+    return value;
+  }
+}

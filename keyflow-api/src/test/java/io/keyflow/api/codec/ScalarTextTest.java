@@ -1,0 +1,80 @@
+package io.keyflow.api.codec;
+
+import static io.keyflow.api.codec.CodecFixtures.renderJson;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.DoubleStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Compares the text of instants and doubles with that of the JDK. */
+class ScalarTextTest {
+  @Test
+  void formatsAndParsesInstantsLikeTheJdk() {
+    var random = new SplittableRandom(1);
+    List<ChronoUnit> units =
+        List.of(
+            ChronoUnit.NANOS,
+            ChronoUnit.MICROS,
+            ChronoUnit.MILLIS,
+            ChronoUnit.SECONDS,
+            ChronoUnit.MINUTES);
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      Instant instant =
+          Instant.ofEpochSecond(
+                  random.nextLong(-70_000_000_000L, 260_000_000_000L), random.nextInt())
+              .truncatedTo(units.get(iteration % units.size()));
+      var mutated = new StringBuilder(instant.toString());
+      int index = random.nextInt(mutated.length());
+      mutated.replace(
+          index, index + random.nextInt(3), "0123569.:-TZz ".split("", -1)[random.nextInt(15)]);
+
+      assertThat(InstantText.formatInstant(instant)).isEqualTo(instant.toString());
+      assertThat(InstantText.parseInstant(instant.toString())).isEqualTo(instant);
+      compareParsers(mutated.toString());
+    }
+    Stream.of(
+            "",
+            "2016-12-31T23:59:60Z",
+            "2027-01-08T24:00:00Z",
+            "2027-02-29T00:00:00Z",
+            "2027-01-08T00:00:00.Z",
+            "2027-01-08T00:00:00+01:00")
+        .forEach(ScalarTextTest::compareParsers);
+  }
+
+  private static void compareParsers(String text) {
+    assertThat(describeResult(InstantText::parseInstant, text))
+        .isEqualTo(describeResult(Instant::parse, text));
+  }
+
+  private static String describeResult(Function<String, Instant> parser, String text) {
+    try {
+      return parser.apply(text).toString();
+    } catch (DateTimeParseException e) {
+      return e.toString();
+    }
+  }
+
+  @Test
+  void rendersDoublesLikeTheJdk() {
+    var random = new SplittableRandom(1);
+    Stream.of(
+            DoubleStream.of(0, -0.0, Double.MAX_VALUE, 2e23),
+            IntStream.range(-1074, 1024).mapToDouble(exponent -> Math.scalb(1.0, exponent)),
+            IntStream.range(-323, 309).mapToDouble(exponent -> Double.parseDouble("1e" + exponent)),
+            random.ints(20_000).mapToDouble(value -> value / 1e4),
+            random.longs(20_000).mapToDouble(Double::longBitsToDouble))
+        .flatMapToDouble(values -> values.filter(Double::isFinite))
+        .forEach(
+            value ->
+                assertThat(renderJson(Codecs.DOUBLE, value)).isEqualTo(Double.toString(value)));
+  }
+}
