@@ -12,6 +12,7 @@ import io.keyflow.api.state.ReadableValue;
 import io.keyflow.api.state.StateReader;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.state.store.KeyReader;
+import io.keyflow.state.table.ReadPrefetcher;
 import java.util.List;
 
 /**
@@ -41,6 +42,11 @@ final class StageViewReader implements ViewReader, StateReader {
       case NOT_OWNED -> Result.NOT_OWNED;
       case BUSY -> Result.BUSY;
     };
+  }
+
+  @Override
+  public void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int keyLength) {
+    reader.addPrefetchKey(prefetcher, keyGroup, key, keyLength);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.keyflow.operators;
 
+import io.keyflow.state.table.ReadPrefetcher;
+
 /**
  * Evaluates the views of one {@link KeyedOperator} without locks while its task runs. A read sees
  * each event's changes entirely or not at all (K1).
@@ -25,6 +27,9 @@ public interface ViewReader {
    * @param viewIndex the index of the view in its stage's list of views
    */
   Result readView(int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength);
+
+  /** Adds a key that is about to be read to {@code prefetcher}. This affects only speed. */
+  default void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int keyLength) {}
 
   /** Returns the key's version, which never decreases between two rollbacks. */
   long getVersion();

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.group.ChannelGroup;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -19,11 +20,17 @@ final class ConnectionAcceptor {
 
   private final int maxConnections;
   private final NodeSecurity security;
+  private final ChannelGroup openChannels;
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final AtomicInteger pendingRefusalCount = new AtomicInteger();
   private final Counter refusedConnections;
 
-  ConnectionAcceptor(int maxConnections, NodeSecurity security, MeterRegistry registry) {
+  ConnectionAcceptor(
+      int maxConnections,
+      NodeSecurity security,
+      ChannelGroup openChannels,
+      MeterRegistry registry) {
+    this.openChannels = openChannels;
     this.maxConnections = maxConnections;
     this.security = security;
     this.refusedConnections =
@@ -50,6 +57,7 @@ final class ConnectionAcceptor {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        openChannels.add(channel);
         security
             .getTls()
             .ifPresent(

@@ -2,7 +2,6 @@ package io.keyflow.query;
 
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
-import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
@@ -17,7 +16,11 @@ import io.netty.channel.epoll.EpollIoOps;
  * submits {@code EPOLLET} alone instead of the empty set: the descriptor stays registered, and a
  * hang-up wakes the loop only once. Remove it when {@code RespServerTest} passes without it.
  */
-record HalfCloseEpollHandler(IoHandler delegate) implements IoHandler {
+final class HalfCloseEpollHandler extends ForwardingIoHandler {
+  private HalfCloseEpollHandler(IoHandler delegate) {
+    super(delegate);
+  }
+
   static IoHandlerFactory createFactory() {
     IoHandlerFactory factory = EpollIoHandler.newFactory();
     return executor -> new HalfCloseEpollHandler(factory.newHandler(executor));
@@ -25,37 +28,7 @@ record HalfCloseEpollHandler(IoHandler delegate) implements IoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return new Registration(delegate.register(handle));
-  }
-
-  @Override
-  public void initialize() {
-    delegate.initialize();
-  }
-
-  @Override
-  public int run(IoHandlerContext context) {
-    return delegate.run(context);
-  }
-
-  @Override
-  public void prepareToDestroy() {
-    delegate.prepareToDestroy();
-  }
-
-  @Override
-  public void destroy() {
-    delegate.destroy();
-  }
-
-  @Override
-  public void wakeup() {
-    delegate.wakeup();
-  }
-
-  @Override
-  public boolean isCompatible(Class<? extends IoHandle> handleType) {
-    return delegate.isCompatible(handleType);
+    return new Registration(super.register(handle));
   }
 
   private record Registration(IoRegistration delegate) implements IoRegistration {

@@ -13,10 +13,10 @@ public record QueryConfig(
     @Setting(
             defaultValue = "0",
             description =
-                "Event loop threads that answer queries. 0 selects one per 8 cores, and at least one.")
+                "Event loop threads that answer queries. 0 selects one per 8 cores, and at least one. Each slow view gets as many more.")
         int threadCount,
     @Setting(
-            defaultValue = "epoll",
+            defaultValue = "io-uring",
             description =
                 "Socket interface: `io-uring`, `epoll` or `nio`. If one is unavailable, the next is used.")
         SocketApi socketApi,
@@ -38,7 +38,7 @@ public record QueryConfig(
     @Setting(
             defaultValue = "500ms",
             description =
-                "An event loop that is this far behind refuses queries with a retryable error.")
+                "A query that has waited this long for its turn is refused with a retryable error.")
         Duration maxQueueDelay,
     @Setting(
             defaultValue = "30s",

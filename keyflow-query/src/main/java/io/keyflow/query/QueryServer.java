@@ -4,7 +4,10 @@ import io.keyflow.protocol.config.NodeConfig;
 import io.keyflow.protocol.security.NodeSecurity;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.execution.LocationService;
+import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.QueryMetrics;
+import io.keyflow.query.execution.SlowViewDetector;
+import io.keyflow.query.execution.SlowViewPool;
 import io.keyflow.query.http.AccessPolicy;
 import io.keyflow.query.http.HttpConnection;
 import io.keyflow.query.http.HttpRoute;
@@ -19,10 +22,13 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.FastThreadLocal;
+import io.netty.util.concurrent.GlobalEventExecutor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +36,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's RESP and HTTP listeners. They have their own threads, so query load cannot delay a lease
@@ -41,10 +50,14 @@ public final class QueryServer implements AutoCloseable {
    */
   private static final int READ_SIZE_BYTES = 4 * 1024;
 
+  private static final Logger LOG = LoggerFactory.getLogger(QueryServer.class);
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 2;
 
-  private final SocketApi socketApi;
+  private final SlowViewPool slowViewPool;
+  private final Class<? extends ServerChannel> serverChannelType;
   private final EventLoopGroup eventLoops;
+  private final ChannelGroup channels =
+      new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
   private final ExecutorService handlerExecutor =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-handler", true));
   private final FastThreadLocal<EventLoopServices> services =
@@ -55,13 +68,15 @@ public final class QueryServer implements AutoCloseable {
         }
       };
 
-  private QueryServer(QueryConfig config) {
-    socketApi = config.socketApi().selectAvailable();
-    eventLoops =
-        new MultiThreadIoEventLoopGroup(
-            config.getEffectiveThreadCount(),
-            new DefaultThreadFactory("query", true),
-            socketApi.createIoHandlerFactory());
+  private QueryServer(QueryConfig config, SlowViewPool slowViewPool) {
+    this.slowViewPool = slowViewPool;
+    SocketApi.EventLoops created =
+        config
+            .socketApi()
+            .createEventLoops(
+                config.getEffectiveThreadCount(), new DefaultThreadFactory("query", true));
+    eventLoops = created.group();
+    serverChannelType = created.serverChannelType();
   }
 
   /**
@@ -91,13 +106,25 @@ public final class QueryServer implements AutoCloseable {
         new AccessPolicy(
             security.isEnabled(), security::authenticate, config.corsOrigins(), allowedHosts);
 
-    var server = new QueryServer(config);
+    var slowViewDetector = new SlowViewDetector(backend.getViewNames(), registry);
+    Supplier<QueryExecutor> executorFactory =
+        () -> {
+          configureQueryThread(config);
+          return new QueryExecutor(
+              backend, locations, slowViewDetector, config.maxQueueDelay(), metrics);
+        };
+    var slowViewPool =
+        new SlowViewPool(
+            backend.getViewNames().size(), config.getEffectiveThreadCount(), executorFactory);
+    var server = new QueryServer(config, slowViewPool);
     try {
       var router = new HttpRouter(allRoutes, policy, server.handlerExecutor);
       server.createServices(
-          new EventLoopServices.Shared(config, security, backend, locations, router, metrics));
+          new EventLoopServices.Shared(
+              config, security, locations, router, metrics, executorFactory, slowViewPool));
       server.startListeners(
-          node, new ConnectionAcceptor(config.maxConnections(), security, registry));
+          node,
+          new ConnectionAcceptor(config.maxConnections(), security, server.channels, registry));
       return server;
     } catch (IOException | RuntimeException e) {
       server.close();
@@ -118,10 +145,18 @@ public final class QueryServer implements AutoCloseable {
   /** Closes all connections and readers. No query runs after this method returns. */
   @Override
   public void close() {
+    channels.close().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     eventLoops
         .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly();
     handlerExecutor.shutdownNow();
+    slowViewPool.close();
+  }
+
+  private static void configureQueryThread(QueryConfig config) {
+    if (config.shortTimeSlice() && !ThreadScheduling.requestShortSlice()) {
+      LOG.info("query.short-time-slice has no effect on this platform");
+    }
   }
 
   private void createServices(EventLoopServices.Shared shared) {
@@ -150,7 +185,7 @@ public final class QueryServer implements AutoCloseable {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
-            .channel(socketApi.getServerChannelType())
+            .channel(serverChannelType)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
@@ -166,5 +201,6 @@ public final class QueryServer implements AutoCloseable {
               .formatted(protocolName, address, binding.cause().getMessage()),
           binding.cause());
     }
+    channels.add(binding.channel());
   }
 }

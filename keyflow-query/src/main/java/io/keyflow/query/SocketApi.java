@@ -1,49 +1,51 @@
 package io.keyflow.query;
 
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.uring.IoUring;
-import io.netty.channel.uring.IoUringIoHandler;
 import io.netty.channel.uring.IoUringServerSocketChannel;
+import java.util.concurrent.ThreadFactory;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The system interface through which the query server uses its sockets. */
 public enum SocketApi {
   /** Available everywhere. Allocates about 140 bytes per socket read. */
   NIO,
   EPOLL,
-  /**
-   * Raises the peak rate of unpipelined queries per core by up to 28%. It is not the default
-   * because container runtimes and hardened kernels often disable it. Select it if the query
-   * threads are saturated. See journal/query-server.md.
-   */
+  /** About 10% faster than epoll at the peak rate. Container runtimes often disable it. */
   IO_URING;
 
-  /** Returns this interface, or the next simpler one that the platform supports. */
-  SocketApi selectAvailable() {
-    return switch (this) {
-      case NIO -> NIO;
-      case EPOLL -> Epoll.isAvailable() ? EPOLL : NIO;
-      case IO_URING -> IoUring.isAvailable() ? IO_URING : EPOLL.selectAvailable();
-    };
-  }
+  record EventLoops(EventLoopGroup group, Class<? extends ServerChannel> serverChannelType) {}
 
-  IoHandlerFactory createIoHandlerFactory() {
-    return switch (this) {
-      case NIO -> NioIoHandler.newFactory();
-      case EPOLL -> HalfCloseEpollHandler.createFactory();
-      case IO_URING -> IoUringIoHandler.newFactory();
-    };
-  }
+  private static final Logger LOG = LoggerFactory.getLogger(SocketApi.class);
 
-  Class<? extends ServerChannel> getServerChannelType() {
-    return switch (this) {
-      case NIO -> NioServerSocketChannel.class;
-      case EPOLL -> EpollServerSocketChannel.class;
-      case IO_URING -> IoUringServerSocketChannel.class;
-    };
+  /** Uses this interface, or the next simpler one that the platform permits. */
+  EventLoops createEventLoops(int threadCount, ThreadFactory threadFactory) {
+    Function<IoHandlerFactory, EventLoopGroup> groupFactory =
+        handlers -> new MultiThreadIoEventLoopGroup(threadCount, threadFactory, handlers);
+    if (this == IO_URING && IoUring.isAvailable()) {
+      try {
+        return new EventLoops(
+            groupFactory.apply(UndrainedIoUringHandler.createFactory()),
+            IoUringServerSocketChannel.class);
+      } catch (IllegalStateException e) {
+        // Netty's probe creates a tiny ring, but a real one can exceed RLIMIT_MEMLOCK.
+        LOG.info("Queries use epoll, because io_uring failed: {}", String.valueOf(e.getCause()));
+      }
+    }
+    return this != NIO && Epoll.isAvailable()
+        ? new EventLoops(
+            groupFactory.apply(HalfCloseEpollHandler.createFactory()),
+            EpollServerSocketChannel.class)
+        : new EventLoops(
+            groupFactory.apply(NioIoHandler.newFactory()), NioServerSocketChannel.class);
   }
 }

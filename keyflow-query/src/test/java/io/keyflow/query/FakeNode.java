@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /**
  * A real query server over a backend that tests control. In the view {@code length}, the value is
@@ -32,11 +33,11 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private static final byte[] LARGE_VALUE = ('"' + "x".repeat(100_000) + '"').getBytes(UTF_8);
   private static final int MAX_BIND_ATTEMPTS = 20;
 
-  private final PrometheusMeterRegistry registry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final QueryServer server;
+  private volatile PrometheusMeterRegistry registry;
   private volatile NodeAddress address;
   private volatile LocationTable table;
+  private volatile Consumer<String> readListener = _ -> {};
   private volatile boolean ready = true;
   private volatile boolean tableCurrent = true;
 
@@ -83,6 +84,15 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
     this.ready = ready;
   }
 
+  /** Calls {@code readListener} with the key during each read, as if it were a view function. */
+  public void setReadListener(Consumer<String> readListener) {
+    this.readListener = readListener;
+  }
+
+  public boolean isViewSlow(String viewName) {
+    return registry.get("keyflow.query.view.slow").tag("view", viewName).gauge().value() == 1;
+  }
+
   public void isolate() {
     ready = false;
     tableCurrent = false;
@@ -119,6 +129,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
       if (!ready || served.getOwner(keyGroup).respAddress().port() != address.port()) {
         return false;
       }
+      readListener.accept(new String(key, 0, keyLength, UTF_8));
       byte[] json =
           switch (viewIndex) {
             case 0 -> ("{\"key_length\":" + keyLength + "}").getBytes(UTF_8);
@@ -148,6 +159,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
               Map.of(
                   "port", Integer.toString(ThreadLocalRandom.current().nextInt(31_100, 32_700))));
       address = node.getAdvertisedAddress();
+      registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       try {
         return QueryServer.start(config, node, security, registry, this, routes);
       } catch (IOException e) {

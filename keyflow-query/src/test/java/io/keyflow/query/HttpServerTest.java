@@ -13,30 +13,37 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass
+@ValueSource(strings = {"nio", "epoll", "io-uring"})
 class HttpServerTest {
   private static final String ALLOWED_ORIGIN = "https://app.example";
 
   private final AtomicInteger adminCallCount = new AtomicInteger();
 
-  @AutoClose
-  private final FakeNode node =
-      new FakeNode(
-          Map.of("cors-origins", ALLOWED_ORIGIN, "max-queue-delay", "1m"),
-          NodeSecurity.DISABLED,
-          HttpRoute.post(
-              "/admin/{name}",
-              Permission.ADMIN,
-              request -> {
-                adminCallCount.incrementAndGet();
-                return CompletableFuture.supplyAsync(
-                    () ->
-                        ApiResponse.of(
-                            202, "text/plain", request.getPathParameter("name").getBytes(UTF_8)));
-              }));
+  @AutoClose private final FakeNode node;
+
+  HttpServerTest(String socketApi) {
+    node =
+        new FakeNode(
+            Map.of(
+                "socket-api", socketApi, "cors-origins", ALLOWED_ORIGIN, "max-queue-delay", "1m"),
+            NodeSecurity.DISABLED,
+            HttpRoute.post(
+                "/admin/{name}",
+                Permission.ADMIN,
+                request -> {
+                  adminCallCount.incrementAndGet();
+                  return CompletableFuture.supplyAsync(
+                      () ->
+                          ApiResponse.of(
+                              202, "text/plain", request.getPathParameter("name").getBytes(UTF_8)));
+                }));
+  }
 
   @ParameterizedTest
   @CsvSource(
@@ -108,6 +115,20 @@ class HttpServerTest {
 
     assertThat(executeHttp("GET /v1/locations", condition))
         .contains("\"attempt\":2", "{\"first\":0,\"last\":16383}");
+  }
+
+  @Test
+  void answersWholePipelineAfterClientShutsDownItsOutput() throws IOException {
+    try (var connection = new RawConnection(node.getAddress().getHttpEndpoint())) {
+      connection.sendBytes(
+          "GET /v1/state/length/bar HTTP/1.1\r\n\r\n".repeat(500)
+              + "POST /admin/last HTTP/1.1\r\n\r\n");
+      connection.shutDownOutput();
+
+      String responses = connection.readUntilClosed();
+      assertThat(responses.split("200 OK", -1)).hasSize(501);
+      assertThat(responses).endsWith("last");
+    }
   }
 
   @Test

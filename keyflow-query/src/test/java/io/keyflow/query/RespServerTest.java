@@ -4,19 +4,30 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.protocol.security.NodeSecurity;
 import java.io.IOException;
+import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The key {@code bar} is in slot 5061, which {@code node} owns; {@code foo} is in slot 12182. */
+@ParameterizedClass
+@ValueSource(strings = {"nio", "epoll", "io-uring"})
 class RespServerTest {
-  @AutoClose private final FakeNode node = new FakeNode();
+  @AutoClose private final FakeNode node;
   @AutoClose private final FakeNode otherNode = new FakeNode();
   @AutoClose private RawConnection connection;
+
+  RespServerTest(String socketApi) {
+    node =
+        new FakeNode(
+            Map.of("socket-api", socketApi, "max-queue-delay", "1m"), NodeSecurity.DISABLED);
+  }
 
   @BeforeEach
   void openConnection() throws IOException {
@@ -96,6 +107,40 @@ class RespServerTest {
 
     for (int index = 0; index < 300; index++) {
       assertThat(connection.readReply()).hasSizeGreaterThan(100_000);
+    }
+    assertThat(connection.readUntilClosed()).isEmpty();
+  }
+
+  @Test
+  void answersPipelineOfReadsAndOtherCommandsInOrder() throws IOException {
+    var requests = new StringBuilder();
+    for (int index = 0; index < 500; index++) {
+      requests.append("GET {bar}").append(index).append('\n');
+      if (index % 170 == 3) {
+        requests.append("ECHO text\nHGET bar large\nKF.GET bar length another\nGET foo\n");
+      }
+    }
+    connection.sendBytes(requests + "*1\r\n:1\r\nGET bar\n");
+
+    for (int index = 0; index < 500; index++) {
+      assertThat(connection.readReply()).startsWith("{\"key\":\"{bar}" + index + "\"");
+      if (index % 170 == 3) {
+        assertThat(connection.readReply()).isEqualTo("text");
+        assertThat(connection.readReply()).hasSizeGreaterThan(100_000);
+        assertThat(connection.readReply()).isEqualTo("+READY 3 cluster");
+        assertThat(connection.readReply()).startsWith("-MOVED");
+      }
+    }
+    assertThat(connection.readUntilClosed()).isEqualTo("-ERR Protocol error: expected '$'\r\n");
+  }
+
+  @Test
+  void answersPipelineLongerThanOneReadAfterClientShutsDownItsOutput() throws IOException {
+    connection.sendBytes("HGET bar large\n".repeat(100) + "GET bar\n".repeat(4_000));
+    connection.shutDownOutput();
+
+    for (int index = 0; index < 4_100; index++) {
+      assertThat(connection.readReply()).startsWith("{\"key\":\"bar\"");
     }
     assertThat(connection.readUntilClosed()).isEmpty();
   }

@@ -52,6 +52,24 @@ class ServerLimitsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"nio", "epoll", "io-uring"})
+  void closesConnectionsWithUnreadRepliesOnShutdown(String socketApi) throws IOException {
+    for (int iteration = 0; iteration < 30; iteration++) {
+      var node =
+          new FakeNode(
+              Map.of("socket-api", socketApi, "max-queue-delay", "1m"), NodeSecurity.DISABLED);
+      try (var connection = new RawConnection(node.getAddress().getRespEndpoint())) {
+        try (node) {
+          connection.sendBytes("HGET k large\n".repeat(300));
+          assertThat(connection.readReply()).endsWith("x\"}");
+        }
+
+        assertThat(connection.readUntilClosed().length()).isLessThan(299 * 100_000);
+      }
+    }
+  }
+
   @Test
   void closesLargestConnectionsWhenBufferBudgetIsExceeded() throws IOException {
     List<RawConnection> connections = new ArrayList<>();

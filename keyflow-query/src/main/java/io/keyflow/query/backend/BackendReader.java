@@ -1,6 +1,6 @@
 package io.keyflow.query.backend;
 
-/** Reads views of keyed state. Confined to the event loop that created it; never blocks. */
+/** Reads views of keyed state. Confined to the thread that created it. */
 public interface BackendReader extends AutoCloseable {
   /**
    * Reads one key in the order of invariant L4: the serving attempt, the value, then the lease and
@@ -14,7 +14,13 @@ public interface BackendReader extends AutoCloseable {
    */
   boolean read(int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result);
 
-  /** Releases the reader when the server stops. */
+  /** Adds a key to those that {@link #prefetchKeys} loads. The parameters are those of a read. */
+  default void addPrefetchKey(int viewIndex, int keyGroup, byte[] key, int keyLength) {}
+
+  /** Loads the state of the added keys into the processor's cache, with overlapping misses. */
+  default void prefetchKeys() {}
+
+  /** Releases the reader when its thread ends. */
   @Override
   default void close() {}
 }

@@ -35,7 +35,7 @@ public interface QueryBackend {
   /** Returns the job's view names, the default view first. Never changes. */
   List<String> getViewNames();
 
-  /** Creates the reader of one event loop, on that thread. The default never has a value. */
+  /** Creates the reader of one query thread, on that thread. The default never has a value. */
   default BackendReader createReader() {
     return (_, _, _, _, _) -> false;
   }

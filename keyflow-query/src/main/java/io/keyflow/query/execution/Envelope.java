@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.keyflow.query.backend.ReadResult;
 import io.netty.buffer.ByteBuf;
+import tools.jackson.core.io.NumberOutput;
 
 /** The reusable JSON form of one answer. Confined to one event loop; does not allocate. */
 public final class Envelope {
@@ -69,7 +70,7 @@ public final class Envelope {
 
   private void appendField(byte[] name, long value) {
     appendBytes(name);
-    prefixLength = AsciiNumbers.putDecimal(prefix, prefixLength, value);
+    prefixLength = NumberOutput.outputLong(value, prefix, prefixLength);
   }
 
   private void appendBytes(byte[] bytes) {

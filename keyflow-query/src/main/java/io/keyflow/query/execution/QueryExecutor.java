@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.ReadResult;
-import io.keyflow.query.limits.OverloadDetector;
-import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
+import io.keyflow.routing.NodeStatus;
 import io.keyflow.routing.WorkerLocation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Validates a query, reads it from the backend, and otherwise decides between a redirect and a
  * refusal (invariant Q1). The getters describe the latest query. An answer allocates nothing.
  *
- * <p>Thread ownership: confined to one event loop.
+ * <p>Thread ownership: confined to one event loop, or to one thread of the {@link SlowViewPool}.
  */
 public final class QueryExecutor implements AutoCloseable {
   /** The index of the view that a query without a view name reads. */
@@ -32,21 +32,21 @@ public final class QueryExecutor implements AutoCloseable {
   private final List<String> viewNames;
   private final ByteBuf[] encodedViewNames;
   private final LocationService locations;
-  private final OverloadDetector overloadDetector;
+  private final SlowViewDetector slowViewDetector;
+  private final long maxQueueDelayNanos;
   private final QueryMetrics metrics;
-  private final byte[] key = new byte[KeyGroups.MAX_KEY_BYTES];
-  private final ByteBuf keyBuffer = Unpooled.wrappedBuffer(key);
   private final ReadResult result = new ReadResult();
   private final Envelope envelope = new Envelope(result);
   private long readCount;
-  private int keyGroup;
+  private long clockNanos;
   private @Nullable WorkerLocation owner;
   private String errorMessage = "";
 
   public QueryExecutor(
       QueryBackend backend,
       LocationService locations,
-      OverloadDetector overloadDetector,
+      SlowViewDetector slowViewDetector,
+      Duration maxQueueDelay,
       QueryMetrics metrics) {
     this.reader = backend.createReader();
     this.viewNames = backend.getViewNames();
@@ -55,7 +55,8 @@ public final class QueryExecutor implements AutoCloseable {
             .map(name -> Unpooled.wrappedBuffer(name.getBytes(UTF_8)))
             .toArray(ByteBuf[]::new);
     this.locations = locations;
-    this.overloadDetector = overloadDetector;
+    this.slowViewDetector = slowViewDetector;
+    this.maxQueueDelayNanos = maxQueueDelay.toNanos();
     this.metrics = metrics;
   }
 
@@ -73,9 +74,39 @@ public final class QueryExecutor implements AutoCloseable {
     return -1;
   }
 
-  /** Queries the key at {@code keyOffset} in a view that {@link #findView} returned. */
-  public Outcome executeQuery(int viewIndex, ByteBuf buffer, int keyOffset, int keyLength) {
-    Outcome outcome = validateAndRead(viewIndex, buffer, keyOffset, keyLength);
+  /** Reads the clock, which each read of state also does. Call it after any other work. */
+  long updateClock() {
+    clockNanos = System.nanoTime();
+    return clockNanos;
+  }
+
+  /** Returns the latest reading of {@link System#nanoTime}. */
+  public long getClockNanos() {
+    return clockNanos;
+  }
+
+  /** Returns whether {@code query} must run in the {@link SlowViewPool}. */
+  public boolean hasSlowView(Query query) {
+    return hasKnownView(query) && slowViewDetector.isSlow(query.getViewIndex());
+  }
+
+  void prefetchKeys(QueryBatch batch) {
+    if (batch.getSize() < 2) {
+      return;
+    }
+    for (int index = 0; index < batch.getSize(); index++) {
+      Query query = batch.getQuery(index);
+      if (hasKnownView(query)) {
+        reader.addPrefetchKey(
+            query.getViewIndex(), query.getKeyGroup(), query.getKey(), query.getKeyLength());
+      }
+    }
+    reader.prefetchKeys();
+  }
+
+  /** Executes a query, unless {@code waitStartNanos} is more than the maximum queue delay ago. */
+  public Outcome executeQuery(Query query, long waitStartNanos) {
+    Outcome outcome = validateAndRead(query, waitStartNanos);
     metrics.countQuery(outcome);
     return outcome;
   }
@@ -85,9 +116,8 @@ public final class QueryExecutor implements AutoCloseable {
     return envelope;
   }
 
-  /** Returns the key group after {@code REDIRECTED}. */
-  public int getKeyGroup() {
-    return keyGroup;
+  public NodeStatus getNodeStatus() {
+    return locations.getStatus();
   }
 
   /** Returns the owner after {@code REDIRECTED}. */
@@ -105,41 +135,49 @@ public final class QueryExecutor implements AutoCloseable {
     reader.close();
   }
 
-  private Outcome validateAndRead(int viewIndex, ByteBuf buffer, int keyOffset, int keyLength) {
-    if (viewIndex < 0 || viewIndex >= viewNames.size()) {
+  private boolean hasKnownView(Query query) {
+    return query.getViewIndex() >= 0 && query.getViewIndex() < encodedViewNames.length;
+  }
+
+  private Outcome validateAndRead(Query query, long waitStartNanos) {
+    if (!hasKnownView(query)) {
       return reject(Outcome.INVALID, "Unknown view. The job's views are " + viewNames + ".");
     }
-    if (keyLength > key.length) {
-      return reject(
-          Outcome.INVALID,
-          "The key has %d bytes; the limit is %d.".formatted(keyLength, key.length));
+    String keyError = query.getKeyError();
+    if (keyError != null) {
+      return reject(Outcome.INVALID, keyError);
     }
-    buffer.getBytes(keyOffset, key, 0, keyLength);
-    if (!ByteBufUtil.isText(keyBuffer, 0, keyLength, UTF_8)) {
-      return reject(Outcome.INVALID, "The key is not valid UTF-8.");
-    }
-    long startNanos = System.nanoTime();
-    if (overloadDetector.isOverloaded(startNanos)) {
+    long startNanos = clockNanos;
+    if (startNanos - waitStartNanos > maxQueueDelayNanos) {
       return reject(
           Outcome.OVERLOADED,
           "The query waited longer than query.max-queue-delay. Retry with backoff.");
     }
-    keyGroup = KeyGroups.getKeyGroup(key, 0, keyLength);
+    Outcome outcome = readValue(query);
+    long durationNanos = updateClock() - startNanos;
+    slowViewDetector.recordRead(query.getViewIndex(), durationNanos);
+    if ((outcome == Outcome.FOUND || outcome == Outcome.ABSENT)
+        && readCount++ % DURATION_SAMPLE_INTERVAL == 0) {
+      metrics.recordReadDuration(durationNanos);
+    }
+    return outcome;
+  }
+
+  private Outcome readValue(Query query) {
+    int viewIndex = query.getViewIndex();
     try {
-      if (!reader.read(viewIndex, keyGroup, key, keyLength, result)) {
-        return redirectOrRefuse();
+      if (!reader.read(
+          viewIndex, query.getKeyGroup(), query.getKey(), query.getKeyLength(), result)) {
+        return redirectOrRefuse(query.getKeyGroup());
       }
     } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError e) {
       return reject(Outcome.FAILED, "View %s failed: %s".formatted(viewNames.get(viewIndex), e));
     }
-    envelope.format(key, keyLength);
-    if (readCount++ % DURATION_SAMPLE_INTERVAL == 0) {
-      metrics.recordReadDuration(System.nanoTime() - startNanos);
-    }
+    envelope.format(query.getKey(), query.getKeyLength());
     return result.isPresent() ? Outcome.FOUND : Outcome.ABSENT;
   }
 
-  private Outcome redirectOrRefuse() {
+  private Outcome redirectOrRefuse(int keyGroup) {
     LocationTable table = locations.getCurrentTable();
     if (table == null) {
       return reject(Outcome.ISOLATED, LocationService.ISOLATED_MESSAGE);

@@ -1,5 +1,6 @@
 /**
- * The protocol-independent part of a query. The entry point is {@link
+ * The protocol-independent part of a query. The entry points are {@link
+ * io.keyflow.query.execution.ScheduledConnection} and {@link
  * io.keyflow.query.execution.QueryExecutor}.
  */
 @NullMarked

@@ -1,15 +1,16 @@
 package io.keyflow.query.http;
 
 import io.keyflow.protocol.security.Permission;
+import io.keyflow.query.execution.Query;
+import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
-import io.keyflow.query.limits.ConnectionFailures;
+import io.keyflow.query.execution.QueryServices;
+import io.keyflow.query.execution.ScheduledConnection;
 import io.keyflow.routing.KeyGroups;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
@@ -27,14 +28,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Answers one connection's HTTP requests, one at a time and in order. The socket is not read while
- * a handler runs or the client does not read its responses.
+ * Answers one connection's HTTP requests, one per turn.
  *
  * <p>Thread ownership: confined to the channel's event loop.
  */
-public final class HttpConnection extends ChannelInboundHandlerAdapter {
+public final class HttpConnection extends ScheduledConnection {
   /** Admits the longest key with every byte percent-encoded. */
   private static final int MAX_REQUEST_LINE_BYTES = 3 * KeyGroups.MAX_KEY_BYTES + 1024;
 
@@ -42,7 +44,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final int MAX_BODY_BYTES = 64 * 1024;
 
   /**
-   * Reached only when epoll delivers a whole socket buffer, after the client shut down its output.
+   * Reached only when Netty delivers a whole socket buffer, after the client shut down its output.
    */
   private static final int MAX_QUEUED_REQUESTS = 4_096;
 
@@ -50,30 +52,34 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final AccessPolicy policy;
   private final StateEndpoint stateEndpoint;
   private final Queue<FullHttpRequest> requests = new ArrayDeque<>(2);
-  private boolean processing;
-  private boolean awaitingHandler;
-  private boolean inputShutDown;
-  private boolean closing;
+  private final QueryServices services;
 
-  private HttpConnection(HttpRouter router, QueryExecutor executor) {
+  // What collectQueries made of the next request, if that reads state.
+  private @Nullable Query query;
+  private @Nullable FullHttpResponse refusal;
+
+  private HttpConnection(Channel channel, HttpRouter router, QueryServices services) {
+    super(channel, services.scheduler());
+    this.services = services;
     this.router = router;
     this.policy = router.getPolicy();
-    this.stateEndpoint = new StateEndpoint(executor, policy);
+    this.stateEndpoint = new StateEndpoint(services.executor(), policy);
   }
 
   /** Serves HTTP on {@code channel} until it sends no complete request for {@code idleTimeout}. */
   public static void attachTo(
-      Channel channel, HttpRouter router, QueryExecutor executor, Duration idleTimeout) {
+      Channel channel, HttpRouter router, QueryServices services, Duration idleTimeout) {
     channel
         .pipeline()
         .addLast(
             new HttpServerCodec(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                    .setMaxHeaderSize(MAX_HEADER_BYTES)),
+                    .setMaxHeaderSize(MAX_HEADER_BYTES),
+                MAX_QUEUED_REQUESTS),
             new HttpObjectAggregator(MAX_BODY_BYTES, true),
             new IdleStateHandler(0, 0, idleTimeout.toNanos(), TimeUnit.NANOSECONDS),
-            new HttpConnection(router, executor));
+            new HttpConnection(channel, router, services));
   }
 
   /** Returns the response for a connection that is refused because of {@code reason}, in ASCII. */
@@ -92,33 +98,23 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    requests.add((FullHttpRequest) message);
-    if (requests.size() > MAX_QUEUED_REQUESTS) {
-      closing = true;
-      var _ = context.close();
-    }
-    processRequests(context);
-  }
+    var request = (FullHttpRequest) message;
+    if (isClosing()) {
+      request.release();
 
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    processRequests(context);
+    } else {
+      requests.add(request);
+      onInput();
+    }
   }
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && !awaitingHandler) {
+    if (event instanceof IdleStateEvent && !isAwaitingResult()) {
       var _ = context.close();
-    } else if (event instanceof ChannelInputShutdownEvent) {
-      inputShutDown = true;
-      processRequests(context);
+    } else {
+      super.userEventTriggered(context, event);
     }
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    closing = true;
-    ConnectionFailures.closeAfterFailure(context, cause);
   }
 
   @Override
@@ -127,65 +123,88 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
     requests.clear();
   }
 
-  private void processRequests(ChannelHandlerContext context) {
-    // A flush can change writability, which calls this method again.
-    if (processing) {
+  @Override
+  protected void collectQueries(QueryBatch batch) {
+    query = null;
+    refusal = null;
+    FullHttpRequest request = requests.peek();
+    if (request == null || !readsState(request)) {
       return;
     }
-    processing = true;
-    while (canRespond(context) && !requests.isEmpty()) {
-      FullHttpRequest request = requests.remove();
+    try {
+      refusal = stateEndpoint.collectQuery(request, batch);
+    } catch (RuntimeException e) {
+      refusal = Responses.from(HttpRouter.describeFailure(e));
+    }
+    if (refusal == null) {
+      query = batch.getQuery(batch.getSize() - 1);
+    }
+  }
+
+  @Override
+  protected boolean answerRequests(QueryBatch batch, long waitStartNanos) {
+    FullHttpRequest request = requests.poll();
+    if (request != null) {
       try {
-        handleRequest(context, request);
+        handleRequest(request, waitStartNanos);
       } catch (RuntimeException e) {
-        sendResponse(context, request, Responses.from(HttpRouter.describeFailure(e)));
+        sendResponse(request, Responses.from(HttpRouter.describeFailure(e)));
       } finally {
         request.release();
       }
     }
-    processing = false;
-    if (inputShutDown && canRespond(context)) {
-      closing = true;
-      var _ = context.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
-    }
-    if (!inputShutDown) {
-      context.channel().config().setAutoRead(canRespond(context));
-    }
+    return !requests.isEmpty();
   }
 
-  private boolean canRespond(ChannelHandlerContext context) {
-    return !awaitingHandler && !closing && context.channel().isWritable();
+  @Override
+  protected void flushReplies() {
+    channel.flush();
   }
 
-  private void handleRequest(ChannelHandlerContext context, FullHttpRequest request) {
-    var target = new QueryStringDecoder(request.uri());
-    if (request.decoderResult().isFailure()) {
-      sendResponse(context, request, describeMalformedRequest(request.decoderResult().cause()));
+  @Override
+  protected boolean hasBacklog() {
+    return requests.size() > 1;
+  }
+
+  private static boolean readsState(HttpRequest request) {
+    return request.decoderResult().isSuccess()
+        && !request.method().equals(HttpMethod.OPTIONS)
+        && request.uri().startsWith(StateEndpoint.PATH_PREFIX);
+  }
+
+  private void handleRequest(FullHttpRequest request, long waitStartNanos) {
+    if (query != null) {
+      answerQuery(request, query, waitStartNanos);
+    } else if (refusal != null) {
+      sendResponse(request, refusal);
+    } else if (request.decoderResult().isFailure()) {
+      sendResponse(request, describeMalformedRequest(request.decoderResult().cause()));
     } else if (request.method().equals(HttpMethod.OPTIONS)) {
-      sendResponse(context, request, Responses.from(answerPreflight(request)));
-    } else if (request.uri().startsWith(StateEndpoint.PATH_PREFIX)) {
-      sendResponse(
-          context,
-          request,
-          stateEndpoint.handleRequest(request, target.rawPath(), context.alloc()));
+      sendResponse(request, Responses.from(answerPreflight(request)));
     } else {
-      var pendingResponse = router.routeRequest(request, target, isCorsEnabled(request));
-      awaitingHandler = true;
-      var _ =
-          pendingResponse
-              .thenAcceptAsync(
-                  response -> {
-                    sendResponse(context, request, Responses.from(response));
-                    awaitingHandler = false;
-                    processRequests(context);
-                  },
-                  context.executor())
-              .whenComplete(
-                  (_, failure) -> {
-                    if (failure != null && context.channel().isOpen()) {
-                      ConnectionFailures.closeAfterFailure(context, failure);
-                    }
-                  });
+      awaitResult(
+          router.routeRequest(
+              request, new QueryStringDecoder(request.uri()), isCorsEnabled(request)),
+          response -> sendResponse(request, Responses.from(response)));
+    }
+  }
+
+  private void answerQuery(HttpRequest request, Query query, long waitStartNanos) {
+    String uri = request.uri();
+    if (services.executor().hasSlowView(query)) {
+      Query copy = query.createCopy();
+      // An unpooled body needs no release if the connection closes first.
+      Function<QueryExecutor, FullHttpResponse> task =
+          executor ->
+              stateEndpoint.answerQuery(executor, copy, waitStartNanos, uri, Unpooled::buffer);
+      awaitResult(
+          services.slowViewPool().submitTask(copy.getViewIndex(), task),
+          response -> sendResponse(request, response));
+    } else {
+      sendResponse(
+          request,
+          stateEndpoint.answerQuery(
+              services.executor(), query, waitStartNanos, uri, channel.alloc()::ioBuffer));
     }
   }
 
@@ -200,8 +219,7 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
             .withHeader("Access-Control-Max-Age", "600");
   }
 
-  private void sendResponse(
-      ChannelHandlerContext context, HttpRequest request, FullHttpResponse response) {
+  private void sendResponse(HttpRequest request, FullHttpResponse response) {
     String allowedOrigin = policy.getAllowedOrigin(request.headers());
     if (allowedOrigin != null && isCorsEnabled(request)) {
       response
@@ -210,16 +228,15 @@ public final class HttpConnection extends ChannelInboundHandlerAdapter {
           .set("Access-Control-Expose-Headers", "ETag, Retry-After")
           .set("Vary", "Origin");
     }
-    closing = request.decoderResult().isFailure() || !HttpUtil.isKeepAlive(request);
-    HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), !closing);
-    if (closing) {
+    boolean keepAlive = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+    HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
+    if (!keepAlive) {
       HttpUtil.setKeepAlive(response, false);
     }
-    var _ =
-        context
-            .writeAndFlush(response)
-            .addListener(
-                closing ? ChannelFutureListener.CLOSE : ChannelFutureListener.CLOSE_ON_FAILURE);
+    var _ = channel.write(response).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    if (!keepAlive) {
+      closeAfterReplies();
+    }
   }
 
   /** Only state and locations can be opened to other origins. */

@@ -4,29 +4,33 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.keyflow.protocol.security.Permission;
 import io.keyflow.query.execution.Envelope;
+import io.keyflow.query.execution.Query;
+import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Answers {@code GET /v1/state/{view}/{key}} on the event loop to which it is confined. */
+/** Parses {@code GET /v1/state/{view}/{key}} on one event loop, and answers it on any thread. */
 final class StateEndpoint {
   static final String PATH_PREFIX = "/v1/state/";
 
-  private final QueryExecutor executor;
+  private final QueryExecutor eventLoopExecutor;
   private final AccessPolicy policy;
 
-  StateEndpoint(QueryExecutor executor, AccessPolicy policy) {
-    this.executor = executor;
+  StateEndpoint(QueryExecutor eventLoopExecutor, AccessPolicy policy) {
+    this.eventLoopExecutor = eventLoopExecutor;
     this.policy = policy;
   }
 
-  FullHttpResponse handleRequest(HttpRequest request, String rawPath, ByteBufAllocator allocator) {
+  /** Adds the query of {@code request} to {@code batch} and returns null, or returns a refusal. */
+  @Nullable FullHttpResponse collectQuery(HttpRequest request, QueryBatch batch) {
     if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
       return Responses.from(
           ApiResponse.ofError(405, "State is read-only. Use GET.").withHeader("Allow", "GET"));
@@ -35,29 +39,41 @@ final class StateEndpoint {
     if (refusal != null) {
       return Responses.from(refusal);
     }
+    String rawPath = new QueryStringDecoder(request.uri()).rawPath();
     int separatorIndex = rawPath.indexOf('/', PATH_PREFIX.length());
     if (separatorIndex < 0) {
       return Responses.fromError(400, "The path has no key. Expected /v1/state/{view}/{key}.");
     }
     ByteBuf view = decodeBytes(rawPath.substring(PATH_PREFIX.length(), separatorIndex));
     ByteBuf key = decodeBytes(rawPath.substring(separatorIndex + 1));
-    int viewIndex = executor.findView(view, 0, view.readableBytes());
-    return switch (executor.executeQuery(viewIndex, key, 0, key.readableBytes())) {
-      case FOUND -> createAnswer(HttpResponseStatus.OK, allocator);
-      case ABSENT -> createAnswer(HttpResponseStatus.NOT_FOUND, allocator);
+    int viewIndex = eventLoopExecutor.findView(view, 0, view.readableBytes());
+    batch.addQuery().setTarget(viewIndex, key, 0, key.readableBytes());
+    return null;
+  }
+
+  /** Executes the query of the request for {@code uri}, with the current thread's executor. */
+  FullHttpResponse answerQuery(
+      QueryExecutor executor,
+      Query query,
+      long waitStartNanos,
+      String uri,
+      IntFunction<ByteBuf> bodyAllocator) {
+    return switch (executor.executeQuery(query, waitStartNanos)) {
+      case FOUND -> createAnswer(HttpResponseStatus.OK, executor.getEnvelope(), bodyAllocator);
+      case ABSENT ->
+          createAnswer(HttpResponseStatus.NOT_FOUND, executor.getEnvelope(), bodyAllocator);
       case REDIRECTED ->
           Responses.from(
-              ApiResponse.ofRedirect(
-                  policy.getScheme(), executor.getOwner().httpAddress(), request.uri()));
+              ApiResponse.ofRedirect(policy.getScheme(), executor.getOwner().httpAddress(), uri));
       case RECOVERING, ISOLATED, OVERLOADED -> Responses.fromError(503, executor.getErrorMessage());
       case INVALID -> Responses.fromError(400, executor.getErrorMessage());
       case FAILED -> Responses.fromError(500, executor.getErrorMessage());
     };
   }
 
-  private FullHttpResponse createAnswer(HttpResponseStatus status, ByteBufAllocator allocator) {
-    Envelope envelope = executor.getEnvelope();
-    ByteBuf body = allocator.ioBuffer(envelope.getLength());
+  private static FullHttpResponse createAnswer(
+      HttpResponseStatus status, Envelope envelope, IntFunction<ByteBuf> bodyAllocator) {
+    ByteBuf body = bodyAllocator.apply(envelope.getLength());
     envelope.writeTo(body);
     return Responses.fromJson(status, body);
   }

@@ -66,6 +66,10 @@ enum Command {
     return count >= minArgumentCount && count <= maxArgumentCount;
   }
 
+  boolean readsState() {
+    return keyIndex > 0;
+  }
+
   boolean requiresAuthentication() {
     return this != HELLO && this != AUTH && this != QUIT;
   }

@@ -3,14 +3,16 @@ package io.keyflow.query.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.query.execution.LocationService;
-import io.keyflow.query.execution.Outcome;
+import io.keyflow.query.execution.Query;
+import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
-import io.keyflow.routing.NodeStatus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 
-/** The commands that read state. Confined to one event loop; an answer allocates nothing. */
+/**
+ * Converts the commands that read state to queries, without allocating. Confined to one event loop.
+ */
 final class ReadCommands {
   private static final int KEY_INDEX = 1;
   private static final int VIEW_INDEX = 2;
@@ -26,58 +28,33 @@ final class ReadCommands {
     this.locations = locations;
   }
 
-  /** {@code GET key} and {@code HGET key view}. */
-  void executeGet(RespRequest request, RespWriter writer) {
-    writeOutcome(executeQuery(request), writer);
-  }
-
   /**
-   * {@code KF.GET key view cluster-id}: like {@code HGET}, but a redirect or a refusal is the
-   * node's status, which tells the client whether its location table is outdated.
+   * Adds the query of {@code GET key}, {@code HGET key view} or {@code KF.GET key view cluster-id}
+   * to {@code batch}. Returns false for any other request, and for the ID of another cluster.
    */
-  void executeKeyflowGet(RespRequest request, RespWriter writer) {
-    if (!isForThisCluster(request)) {
-      writer.writeSimpleString(locations.getStatus().toString());
-      return;
+  boolean collectQuery(RespRequest request, QueryBatch batch) {
+    Command command = Command.find(request);
+    if (command == null
+        || !command.readsState()
+        || !command.acceptsArgumentCount(request.getArgumentCount())
+        || (command == Command.KF_GET && !isForThisCluster(request))) {
+      return false;
     }
-    Outcome outcome = executeQuery(request);
-    switch (outcome) {
-      case FOUND, ABSENT, INVALID, FAILED -> writeOutcome(outcome, writer);
-      case REDIRECTED, RECOVERING, ISOLATED, OVERLOADED -> {
-        NodeStatus status = locations.getStatus();
-        if (outcome == Outcome.OVERLOADED && status.hasTable()) {
-          status =
-              new NodeStatus(NodeStatus.State.OVERLOADED, status.attempt(), status.clusterId());
-        }
-        writer.writeSimpleString(status.toString());
-      }
-    }
-  }
-
-  private Outcome executeQuery(RespRequest request) {
     ByteBuf buffer = request.getBuffer();
     int viewIndex =
         request.getArgumentCount() > VIEW_INDEX
             ? executor.findView(
                 buffer, request.getOffset(VIEW_INDEX), request.getLength(VIEW_INDEX))
             : QueryExecutor.DEFAULT_VIEW_INDEX;
-    return executor.executeQuery(
-        viewIndex, buffer, request.getOffset(KEY_INDEX), request.getLength(KEY_INDEX));
+    Query query = batch.addQuery();
+    query.setTarget(viewIndex, buffer, request.getOffset(KEY_INDEX), request.getLength(KEY_INDEX));
+    query.setRequest(request.getSizeBytes(), command == Command.KF_GET);
+    return true;
   }
 
-  private void writeOutcome(Outcome outcome, RespWriter writer) {
-    switch (outcome) {
-      case FOUND, ABSENT -> writer.writeEnvelope(executor.getEnvelope());
-      case REDIRECTED ->
-          writer.writeError(
-              "MOVED",
-              executor.getKeyGroup()
-                  + " "
-                  + TopologyEncoder.formatAddress(executor.getOwner().respAddress()));
-      case RECOVERING, OVERLOADED -> writer.writeError("TRYAGAIN", executor.getErrorMessage());
-      case ISOLATED -> writer.writeError("CLUSTERDOWN", executor.getErrorMessage());
-      case INVALID, FAILED -> writer.writeError("ERR", executor.getErrorMessage());
-    }
+  /** Answers a {@code KF.GET} that names another cluster. */
+  void refuseOtherCluster(RespWriter writer) {
+    writer.writeSimpleString(locations.getStatus().toString());
   }
 
   private boolean isForThisCluster(RespRequest request) {

@@ -26,6 +26,7 @@ final class RespRequest {
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int argumentCount;
   private int position;
+  private int startPosition;
 
   /** Consumes one request from {@code input}, or returns false and consumes nothing. */
   boolean parse(ByteBuf input) throws RespProtocolException {
@@ -33,7 +34,8 @@ final class RespRequest {
       return false;
     }
     buffer = input;
-    position = input.readerIndex();
+    startPosition = input.readerIndex();
+    position = startPosition;
     argumentCount = 0;
     boolean complete = input.getByte(position) == '*' ? parseArray() : parseInline();
     if (complete) {
@@ -44,6 +46,10 @@ final class RespRequest {
 
   int getArgumentCount() {
     return argumentCount;
+  }
+
+  int getSizeBytes() {
+    return position - startPosition;
   }
 
   ByteBuf getBuffer() {

@@ -2,7 +2,7 @@ package io.keyflow.query.resp;
 
 import io.keyflow.protocol.security.Permission;
 import io.keyflow.query.execution.LocationService;
-import io.keyflow.query.execution.QueryExecutor;
+import io.keyflow.query.execution.QueryServices;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
@@ -17,17 +17,19 @@ import java.util.function.Function;
 public final class RespService {
   private static final int MAX_ECHOED_NAME_CHARS = 64;
 
+  private final QueryServices services;
   private final ReadCommands readCommands;
   private final ClusterCommands clusterCommands;
   private final StatusWatchers watchers;
   private final Function<String, Permission> authenticator;
 
   public RespService(
-      QueryExecutor executor,
+      QueryServices services,
       LocationService locations,
       Function<String, Permission> authenticator,
       ScheduledExecutorService eventLoop) {
-    this.readCommands = new ReadCommands(executor, locations);
+    this.services = services;
+    this.readCommands = new ReadCommands(services.executor(), locations);
     this.clusterCommands = new ClusterCommands(locations);
     this.watchers = new StatusWatchers(locations, eventLoop);
     this.authenticator = authenticator;
@@ -46,6 +48,9 @@ public final class RespService {
         new RespConnection(
             channel,
             writer,
+            services,
+            (request, batch) ->
+                session.isAuthenticated() && readCommands.collectQuery(request, batch),
             (source, request) -> dispatchRequest(source, session, request, writer));
     channel.pipeline().addLast(connection);
     var _ = channel.closeFuture().addListener(_ -> watchers.removeWatcher(connection));
@@ -82,8 +87,9 @@ public final class RespService {
       session.writeAuthenticationRequired();
     } else {
       switch (command) {
-        case GET, HGET -> readCommands.executeGet(request, writer);
-        case KF_GET -> readCommands.executeKeyflowGet(request, writer);
+        case GET, HGET ->
+            throw new IllegalStateException(command + " must be collected as a query");
+        case KF_GET -> readCommands.refuseOtherCluster(writer);
         case KF_WATCH -> executeWatch(connection, writer);
         case KF_LOCATIONS -> clusterCommands.executeLocations(writer);
         case CLUSTER -> clusterCommands.executeCluster(request, writer);

@@ -2,13 +2,13 @@ package io.keyflow.query.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.keyflow.query.execution.AsciiNumbers;
 import io.keyflow.query.execution.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.io.NumberOutput;
 
 /**
  * Encodes replies in RESP2 or RESP3. Holds a buffer only between a write and {@link #takeBuffer}.
@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class RespWriter {
   static final short CRLF = ('\r' << 8) | '\n';
   private static final int INITIAL_BUFFER_BYTES = 8 * 1024;
+  private static final int MAX_HEADER_BYTES = ("$" + Long.MIN_VALUE + "\r\n").length();
   private static final int MAX_LINE_CHARS = 1024;
 
   private final ByteBufAllocator allocator;
-  private final byte[] header = new byte[AsciiNumbers.MAX_LENGTH + 3];
+  private final byte[] header = new byte[MAX_HEADER_BYTES];
   private @Nullable ByteBuf buffer;
   private boolean resp3;
 
@@ -124,7 +125,7 @@ final class RespWriter {
 
   private RespWriter writeHeader(char type, long value) {
     header[0] = (byte) type;
-    int length = AsciiNumbers.putDecimal(header, 1, value);
+    int length = NumberOutput.outputLong(value, header, 1);
     header[length++] = '\r';
     header[length++] = '\n';
     getBuffer().writeBytes(header, 0, length);

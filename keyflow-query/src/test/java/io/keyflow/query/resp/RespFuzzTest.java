@@ -8,10 +8,13 @@ import io.keyflow.protocol.security.Permission;
 import io.keyflow.query.RawConnection;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.execution.ConnectionScheduler;
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.QueryMetrics;
-import io.keyflow.query.limits.OverloadDetector;
+import io.keyflow.query.execution.QueryServices;
+import io.keyflow.query.execution.SlowViewDetector;
+import io.keyflow.query.execution.SlowViewPool;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.LocationTable;
@@ -53,9 +56,15 @@ class RespFuzzTest {
         new QueryExecutor(
             backend,
             locations,
-            new OverloadDetector(channel.eventLoop(), Duration.ofDays(1)),
+            new SlowViewDetector(backend.getViewNames(), new SimpleMeterRegistry()),
+            Duration.ofDays(1),
             METRICS);
-    new RespService(executor, locations, _ -> Permission.READ, channel.eventLoop())
+    var services =
+        new QueryServices(
+            executor,
+            new ConnectionScheduler(channel.eventLoop(), executor),
+            new SlowViewPool(1, 1, () -> executor));
+    new RespService(services, locations, _ -> Permission.READ, channel.eventLoop())
         .addConnection(channel, Duration.ofDays(1));
     for (int offset = 0; offset < input.length && channel.isOpen(); offset += packetSize) {
       channel.writeInbound(Unpooled.buffer().writeBytes(input, offset, packetSize));

@@ -5,13 +5,13 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
-import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.KeyGroupLookup;
+import io.keyflow.state.table.ReadPrefetcher;
 import io.keyflow.state.table.TableSchema;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +37,7 @@ public final class KeyReader implements KeyState {
   private static final int LAST_RUN = 16;
 
   private final TableSchema schema;
+  private final KeyGroupLookup groups;
   private final ReadSection section;
   private final EntryCopier copier;
   private final EntryKey mapEntryKey;
@@ -47,8 +48,9 @@ public final class KeyReader implements KeyState {
   private long version;
   private boolean hasConflict;
 
-  KeyReader(TableSchema schema, IntFunction<@Nullable KeyGroup> groups, ExpiryClock clock) {
+  KeyReader(TableSchema schema, KeyGroupLookup groups, ExpiryClock clock) {
     this.schema = schema;
+    this.groups = groups;
     section = new ReadSection(schema, groups, clock);
     copier = new EntryCopier(schema, section::validateLength);
     mapEntryKey = new EntryKey(schema);
@@ -79,6 +81,11 @@ public final class KeyReader implements KeyState {
     } finally {
       section.resumeWriter();
     }
+  }
+
+  /** Adds a key that is about to be read to {@code prefetcher}. */
+  public void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int length) {
+    prefetcher.addKey(groups, keyGroup, EntryKey.computeHash(schema, key, 0, length));
   }
 
   /** Returns the version of the key that the last read found, or found absent. */

@@ -4,9 +4,9 @@ import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.KeyGroupLookup;
 import io.keyflow.state.table.SequenceLock;
 import io.keyflow.state.table.TableSchema;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +26,22 @@ final class ReadSection {
   private static final int SPINNING_ATTEMPTS = 256;
   private static final int MAX_ATTEMPTS = 20_000;
 
-  private final IntFunction<@Nullable KeyGroup> groups;
+  private final KeyGroupLookup groups;
   private final ExpiryClock clock;
   private final EntryKey key;
   private KeyGroup group;
+
+  /** The key group and stamp at which {@code entry} was located, or null for a new key. */
+  private @Nullable KeyGroup locatedGroup;
+
+  private long locatedStamp;
   private int keyGroupId;
   private long stamp;
   private long entry;
   private long version;
   private boolean isPausingWriter;
 
-  ReadSection(TableSchema schema, IntFunction<@Nullable KeyGroup> groups, ExpiryClock clock) {
+  ReadSection(TableSchema schema, KeyGroupLookup groups, ExpiryClock clock) {
     this.groups = groups;
     this.clock = clock;
     this.key = new EntryKey(schema);
@@ -45,6 +50,7 @@ final class ReadSection {
 
   void selectKey(int keyGroup, byte[] array, int offset, int length) {
     keyGroupId = keyGroup;
+    locatedGroup = null;
     key.wrapBytes(Entry.ROOT, array, offset, length);
   }
 
@@ -54,7 +60,7 @@ final class ReadSection {
    */
   Outcome runCopy(Runnable copy) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
-      KeyGroup currentGroup = groups.apply(keyGroupId);
+      KeyGroup currentGroup = groups.findGroup(keyGroupId);
       if (currentGroup == null) {
         return Outcome.NOT_OWNED;
       }
@@ -117,7 +123,11 @@ final class ReadSection {
       return false;
     }
     try {
-      locateKey();
+      if (!group.equals(locatedGroup) || stamp != locatedStamp) {
+        locateKey();
+        locatedGroup = group;
+        locatedStamp = stamp;
+      }
       copy.run();
     } catch (ReadConflictException | IndexOutOfBoundsException e) {
       if (lock.isReadValid(stamp)) {

@@ -10,6 +10,8 @@ import io.keyflow.state.memory.Memory;
  * <p>Thread ownership: one writer. {@link #findEntry} may race with it under a sequence lock.
  */
 final class HashIndex {
+  static final int GUESS_BUCKET_COUNT = 4;
+
   private static final int MIN_CAPACITY = 32;
   private static final long DIRTY_BIT = 1L << (Memory.ADDRESS_BITS - Entry.ALIGNMENT_BITS);
   private static final int HASH_SHIFT = Long.SIZE - Entry.HASH_BITS;
@@ -96,6 +98,20 @@ final class HashIndex {
       index = findIndex(entry);
     }
     setBucket(index, getBucket(index) | DIRTY_BIT);
+  }
+
+  /**
+   * Returns an entry with this hash in the first buckets of its probe sequence, or the null
+   * address. A reader may call it without validation.
+   */
+  long guessEntry(int hash) {
+    long home = getHomeAddress(hash);
+    long match = EMPTY;
+    for (int distance = GUESS_BUCKET_COUNT - 1; distance >= 0; distance--) {
+      long bucket = Memory.getLong(home + (long) distance * Long.BYTES);
+      match = getHash(bucket) == hash ? bucket : match;
+    }
+    return getEntry(match);
   }
 
   boolean isDirty(long entry) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.state.table.KeyGroup;
+import io.keyflow.state.table.ReadPrefetcher;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,8 +109,12 @@ class KeyReaderTest {
 
   private void readHotKey() {
     KeyReader threadReader = test.store.createReader();
+    var prefetcher = new ReadPrefetcher();
+    byte[] key = "hot".getBytes(StandardCharsets.UTF_8);
     long lastVersion = 0;
     for (int count = 0; count < READS_PER_THREAD; ) {
+      threadReader.addPrefetchKey(prefetcher, 0, key, key.length);
+      prefetcher.prefetchKeys();
       KeyReader.Result result =
           test.readKey(threadReader, "hot", () -> verifyHotKey(threadReader, () -> {}));
       if (result != KeyReader.Result.BUSY) {

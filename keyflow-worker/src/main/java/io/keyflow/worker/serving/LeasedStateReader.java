@@ -4,6 +4,7 @@ import io.keyflow.api.graph.JobGraph;
 import io.keyflow.operators.ViewReader;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.ReadResult;
+import io.keyflow.state.table.ReadPrefetcher;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.serving.ServingState.Ownership;
 import io.keyflow.worker.shuffle.TaskPartitioner;
@@ -19,9 +20,14 @@ import java.util.List;
  * <p>Thread ownership: one query thread.
  */
 final class LeasedStateReader implements BackendReader {
-  private record ViewRoute(int indexInStage, List<ViewReader> readersByTask) {}
+  private record ViewRoute(int indexInStage, List<ViewReader> readersByTask) {
+    ViewReader getReader(int keyGroup) {
+      return readersByTask.get(TaskPartitioner.getTaskIndex(keyGroup, readersByTask.size()));
+    }
+  }
 
   private final ServingState serving;
+  private final ReadPrefetcher prefetcher = new ReadPrefetcher();
   private final List<ViewRoute> routesByView = new ArrayList<>();
 
   LeasedStateReader(JobGraph graph, Dataflow dataflow, ServingState serving) {
@@ -44,14 +50,26 @@ final class LeasedStateReader implements BackendReader {
     return answered;
   }
 
+  @Override
+  public void addPrefetchKey(int viewIndex, int keyGroup, byte[] key, int keyLength) {
+    routesByView
+        .get(viewIndex)
+        .getReader(keyGroup)
+        .addPrefetchKey(prefetcher, keyGroup, key, keyLength);
+  }
+
+  @Override
+  public void prefetchKeys() {
+    prefetcher.prefetchKeys();
+  }
+
   private boolean readIfOwner(
       ViewRoute route, int keyGroup, byte[] key, int keyLength, ReadResult result) {
     Ownership ownership = serving.getOwnership();
     if (!ownership.keyGroups().get(keyGroup)) {
       return false;
     }
-    ViewReader reader =
-        route.readersByTask.get(TaskPartitioner.getTaskIndex(keyGroup, route.readersByTask.size()));
+    ViewReader reader = route.getReader(keyGroup);
     switch (reader.readView(route.indexInStage, keyGroup, key, 0, keyLength)) {
       case FOUND ->
           result.setValue(

@@ -1,0 +1,100 @@
+package io.keyflow.query.execution;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.routing.KeyGroups;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A reusable request for one key of one view. It has one owner thread at a time. */
+public final class Query {
+  private int viewIndex;
+  private byte[] key = new byte[0];
+  private int keyLength;
+  private int keyGroup;
+  private @Nullable String keyError;
+  private int requestBytes;
+  private boolean expectsStatus;
+
+  /** Selects a view, and copies and validates the key at {@code offset}. */
+  public void setTarget(int viewIndex, ByteBuf buffer, int offset, int length) {
+    this.viewIndex = viewIndex;
+    if (length > KeyGroups.MAX_KEY_BYTES) {
+      keyLength = 0;
+      keyError =
+          "The key has %d bytes; the limit is %d.".formatted(length, KeyGroups.MAX_KEY_BYTES);
+      return;
+    }
+    if (key.length < length) {
+      key = new byte[Math.min(2 * length, KeyGroups.MAX_KEY_BYTES)];
+    }
+    buffer.getBytes(offset, key, 0, length);
+    keyLength = length;
+    keyGroup = KeyGroups.getKeyGroup(key, 0, length);
+    keyError = hasUtf8Key() ? null : "The key is not valid UTF-8.";
+  }
+
+  /**
+   * Describes the RESP request that carried this query.
+   *
+   * @param expectsStatus whether the node's status replaces a redirect or a refusal
+   */
+  public void setRequest(int requestBytes, boolean expectsStatus) {
+    this.requestBytes = requestBytes;
+    this.expectsStatus = expectsStatus;
+  }
+
+  public Query createCopy() {
+    var copy = new Query();
+    copy.viewIndex = viewIndex;
+    copy.key = Arrays.copyOf(key, keyLength);
+    copy.keyLength = keyLength;
+    copy.keyGroup = keyGroup;
+    copy.keyError = keyError;
+    copy.setRequest(requestBytes, expectsStatus);
+    return copy;
+  }
+
+  /** Returns an index into the view names of the backend, or -1 for an unknown view. */
+  public int getViewIndex() {
+    return viewIndex;
+  }
+
+  /** Returns a reused array that starts with the key. */
+  public byte[] getKey() {
+    return key;
+  }
+
+  public int getKeyLength() {
+    return keyLength;
+  }
+
+  public int getKeyGroup() {
+    return keyGroup;
+  }
+
+  /** Returns why the key is invalid, or null. */
+  public @Nullable String getKeyError() {
+    return keyError;
+  }
+
+  public int getRequestBytes() {
+    return requestBytes;
+  }
+
+  public boolean expectsStatus() {
+    return expectsStatus;
+  }
+
+  private boolean hasUtf8Key() {
+    int combinedBits = 0;
+    for (int index = 0; index < keyLength; index++) {
+      combinedBits |= key[index];
+    }
+    boolean isAscii = combinedBits >= 0;
+    return isAscii || ByteBufUtil.isText(Unpooled.wrappedBuffer(key), 0, keyLength, UTF_8);
+  }
+}

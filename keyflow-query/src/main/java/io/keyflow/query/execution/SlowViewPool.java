@@ -1,0 +1,76 @@
+package io.keyflow.query.execution;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Runs the queries of slow views outside the event loops. Each view has its own threads, which
+ * exist only while it needs them. A connection submits one task at a time, which bounds the queues.
+ * Thread-safe.
+ */
+public final class SlowViewPool implements AutoCloseable {
+  private static final long IDLE_TIMEOUT_SECONDS = 60;
+
+  private final List<ExecutorService> threadsByView = new ArrayList<>();
+  private final FastThreadLocal<QueryExecutor> executors;
+
+  /**
+   * Creates a pool without threads.
+   *
+   * @param executorFactory called once on each new thread
+   */
+  public SlowViewPool(int viewCount, int threadsPerView, Supplier<QueryExecutor> executorFactory) {
+    var threadFactory = new DefaultThreadFactory("slow-view", true);
+    for (int index = 0; index < viewCount; index++) {
+      var threads =
+          new ThreadPoolExecutor(
+              threadsPerView,
+              threadsPerView,
+              IDLE_TIMEOUT_SECONDS,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              threadFactory);
+      threads.allowCoreThreadTimeOut(true);
+      threadsByView.add(threads);
+    }
+    executors =
+        new FastThreadLocal<>() {
+          @Override
+          protected QueryExecutor initialValue() {
+            return executorFactory.get();
+          }
+
+          @Override
+          protected void onRemoval(QueryExecutor executor) {
+            executor.close();
+          }
+        };
+  }
+
+  /** Runs {@code task} on a thread of the view, with the executor of that thread. */
+  public <T> CompletableFuture<T> submitTask(int viewIndex, Function<QueryExecutor, T> task) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          QueryExecutor executor = executors.get();
+          executor.updateClock();
+          return task.apply(executor);
+        },
+        threadsByView.get(viewIndex));
+  }
+
+  /** Discards the queued tasks, interrupts the running ones and waits for them. */
+  @Override
+  public void close() {
+    threadsByView.forEach(ExecutorService::shutdownNow);
+    threadsByView.forEach(ExecutorService::close);
+  }
+}

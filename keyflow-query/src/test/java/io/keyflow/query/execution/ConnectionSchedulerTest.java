@@ -1,0 +1,98 @@
+package io.keyflow.query.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.query.FakeNode;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ConnectionSchedulerTest {
+  @AutoClose private final FakeNode node = new FakeNode();
+  private final EmbeddedChannel taskRunner = new EmbeddedChannel();
+  private final ConnectionScheduler scheduler = createScheduler();
+  private final List<String> answeredRequests = new ArrayList<>();
+
+  @Test
+  void answersSingleRequestFirstAndAlternatesBetweenBacklogs() {
+    new FakeConnection().receiveRequests("a1", "a2", "a3");
+    new FakeConnection().receiveRequests("b1", "b2");
+    new FakeConnection().receiveRequests("single");
+
+    runUntilIdle();
+
+    assertThat(answeredRequests).containsExactly("single", "a1", "b1", "a2", "b2", "a3");
+  }
+
+  @Test
+  void closesOnlyConnectionWhoseTurnFails() {
+    var failing = new FakeConnection();
+    failing.receiveRequests("fail", "unanswered");
+    new FakeConnection().receiveRequests("b1", "b2");
+
+    runUntilIdle();
+
+    assertThat(answeredRequests).containsExactly("b1", "b2");
+    assertThat(failing.channel.isOpen()).isFalse();
+  }
+
+  private void runUntilIdle() {
+    while (taskRunner.hasPendingTasks()) {
+      taskRunner.runPendingTasks();
+    }
+  }
+
+  private ConnectionScheduler createScheduler() {
+    var registry = new SimpleMeterRegistry();
+    var metrics = new QueryMetrics(registry);
+    return new ConnectionScheduler(
+        taskRunner.eventLoop(),
+        new QueryExecutor(
+            node,
+            new LocationService(node, node.getAddress().getRespEndpoint(), metrics),
+            new SlowViewDetector(node.getViewNames(), registry),
+            Duration.ofDays(1),
+            metrics));
+  }
+
+  /** Answers one request per turn. */
+  private final class FakeConnection extends ScheduledConnection {
+    private final Queue<String> requests = new ArrayDeque<>();
+
+    FakeConnection() {
+      super(new EmbeddedChannel(), scheduler);
+      channel.pipeline().addLast(this);
+    }
+
+    void receiveRequests(String... received) {
+      requests.addAll(List.of(received));
+      onInput();
+    }
+
+    @Override
+    protected void collectQueries(QueryBatch batch) {}
+
+    @Override
+    protected boolean answerRequests(QueryBatch batch, long waitStartNanos) {
+      if (requests.element().equals("fail")) {
+        throw new IllegalStateException("Injected failure");
+      }
+      answeredRequests.add(requests.remove());
+      return !requests.isEmpty();
+    }
+
+    @Override
+    protected void flushReplies() {}
+
+    @Override
+    protected boolean hasBacklog() {
+      return requests.size() > 1;
+    }
+  }
+}
