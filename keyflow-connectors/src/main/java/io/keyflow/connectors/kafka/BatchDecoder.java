@@ -135,8 +135,13 @@ final class BatchDecoder {
     return true;
   }
 
+  /** Most of a record's varints have one or two bytes, and their lengths are predictable. */
   private int readSignedVarInt() {
-    return (int) window.readSignedVarLong();
+    int zigzag = window.readByte();
+    if (zigzag < 0) {
+      zigzag = (zigzag & 0x7F) | (window.readVarInt() << 7);
+    }
+    return (zigzag >>> 1) ^ -(zigzag & 1);
   }
 
   /** Reads until the window has {@code byteCount} unread bytes or the batch ends. */

@@ -39,11 +39,16 @@ final class BrokerConnections implements AutoCloseable {
   private static final Time TIME = Time.SYSTEM;
   private static final ByteBuffer NO_BUFFER = ByteBuffer.allocate(0);
 
+  /** Keeps a response that is waiting in its socket from timing out. */
+  private static final long MAX_POLL_INTERVAL_NANOS = 100_000_000;
+
   private final ResponseBufferPool buffers = new ResponseBufferPool();
   private final Metadata metadata;
   private final Metrics metrics;
   private final Selector selector;
   private final NetworkClient client;
+  private boolean hasPendingIo;
+  private long lastPollNanos;
 
   BrokerConnections(String topicName, ConsumerConfig config) {
     String clientId = config.getString(CommonClientConfigs.CLIENT_ID_CONFIG);
@@ -109,6 +114,7 @@ final class BrokerConnections implements AutoCloseable {
     if (NetworkClientUtils.isUnavailable(client, broker, TIME)) {
       NetworkClientUtils.maybeThrowAuthFailure(client, broker);
     }
+    hasPendingIo = true;
     return client.ready(broker, TIME.milliseconds());
   }
 
@@ -116,6 +122,12 @@ final class BrokerConnections implements AutoCloseable {
   void sendRequest(Node broker, AbstractRequest.Builder<?> request) {
     long nowMillis = TIME.milliseconds();
     client.send(client.newClientRequest(broker.idString(), request, nowMillis, true), nowMillis);
+    hasPendingIo = true;
+  }
+
+  /** Returns whether a caller that needs no response yet should poll nevertheless. */
+  boolean isPollDue() {
+    return hasPendingIo || System.nanoTime() - lastPollNanos > MAX_POLL_INTERVAL_NANOS;
   }
 
   /**
@@ -124,6 +136,8 @@ final class BrokerConnections implements AutoCloseable {
    */
   void pollResponses(long timeoutMillis, BiConsumer<ClientResponse, ByteBuffer> receiver) {
     List<ClientResponse> responses = client.poll(timeoutMillis, TIME.milliseconds());
+    hasPendingIo = false;
+    lastPollNanos = System.nanoTime();
     // A selector completes at most one receive per connection and poll.
     Map<String, ByteBuffer> buffersByBroker = new HashMap<>();
     for (NetworkReceive receive : selector.completedReceives()) {

@@ -120,7 +120,9 @@ final class TopicFetcher implements AutoCloseable {
     KafkaException failure = partitionFailure;
     if (failure == null && !queue.isEmpty()) {
       sendRequests(topicId);
-      pollResponses(0);
+      if (connections.isPollDue()) {
+        pollResponses(0);
+      }
     } else if (failure != null && queue.isEmpty()) {
       partitionFailure = null;
       throw failure;

@@ -16,10 +16,9 @@ import java.lang.invoke.MethodHandle;
 public final class SystemClock implements Clock {
   private static final int LINUX_CLOCK_BOOTTIME = 7;
   private static final int MACOS_CLOCK_MONOTONIC = 6;
-  private static final int CLOCK_ID =
-      "Mac OS X".equals(System.getProperty("os.name"))
-          ? MACOS_CLOCK_MONOTONIC
-          : LINUX_CLOCK_BOOTTIME;
+  private static final int LINUX_CLOCK_THREAD_CPUTIME = 3;
+  private static final int MACOS_CLOCK_THREAD_CPUTIME = 16;
+  private static final boolean IS_MACOS = "Mac OS X".equals(System.getProperty("os.name"));
 
   @SuppressWarnings("restricted")
   private static final MethodHandle CLOCK_GETTIME =
@@ -31,15 +30,24 @@ public final class SystemClock implements Clock {
 
   @Override
   public long getElapsedNanos() {
+    return readClock(IS_MACOS ? MACOS_CLOCK_MONOTONIC : LINUX_CLOCK_BOOTTIME);
+  }
+
+  @Override
+  public long getThreadCpuNanos() {
+    return readClock(IS_MACOS ? MACOS_CLOCK_THREAD_CPUTIME : LINUX_CLOCK_THREAD_CPUTIME);
+  }
+
+  private static long readClock(int clockId) {
     long[] timespec = new long[2];
     int result;
     try {
-      result = (int) CLOCK_GETTIME.invokeExact(CLOCK_ID, MemorySegment.ofArray(timespec));
+      result = (int) CLOCK_GETTIME.invokeExact(clockId, MemorySegment.ofArray(timespec));
     } catch (Throwable e) {
       throw new IllegalStateException("Cannot call clock_gettime", e);
     }
     if (result != 0) {
-      throw new IllegalStateException("clock_gettime failed for clock " + CLOCK_ID);
+      throw new IllegalStateException("clock_gettime failed for clock " + clockId);
     }
     return timespec[0] * 1_000_000_000L + timespec[1];
   }

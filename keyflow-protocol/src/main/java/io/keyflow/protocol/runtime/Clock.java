@@ -10,4 +10,9 @@ public interface Clock {
 
   /** Returns epoch milliseconds. The value can jump, so no safety decision may depend on it. */
   long getWallMillis();
+
+  /** Returns the calling thread's CPU time. By default a thread counts as always running. */
+  default long getThreadCpuNanos() {
+    return getElapsedNanos();
+  }
 }

@@ -11,7 +11,8 @@ import java.util.function.LongSupplier;
 /**
  * Polls a source task's reader and decodes the records. While the task has a backlog and other
  * tasks of its source have none (a hot partition, or fewer partitions than tasks), it uses their
- * share of the cores to decode several polls in parallel.
+ * share of the cores to decode several polls in parallel, as far as {@link DecodeDemand} finds that
+ * useful.
  *
  * <p>Invariant: results are committed in poll order, and the {@link SplitState}s advance only then.
  * A barrier therefore never waits for a decode.
@@ -19,9 +20,6 @@ import java.util.function.LongSupplier;
  * <p>Thread ownership: the source task's thread.
  */
 final class SourcePoller<T> {
-  /** Below this lag, parallel decoding is not worth its copy and hand-over. */
-  private static final int MIN_BACKLOG_RECORD_COUNT = 10_000;
-
   /** A finished decode is committed only after the poll in progress. */
   private static final Duration TIMEOUT_WHILE_DECODING = Duration.ofMillis(2);
 
@@ -31,6 +29,7 @@ final class SourcePoller<T> {
   private final List<SplitState> splits;
   private final TaskOutput<T> output;
   private final SourceRecordHandler<T> directHandler;
+  private final DecodeDemand demand;
   private final Deque<DecodeJob<T>> runningJobs = new ArrayDeque<>();
   private final Deque<DecodeJob<T>> freeJobs = new ArrayDeque<>();
   private boolean hasFailed;
@@ -42,6 +41,7 @@ final class SourcePoller<T> {
     this.attempt = attempt;
     this.splits = splits;
     this.output = output;
+    demand = new DecodeDemand(definition.clock());
     directHandler =
         createHandler(
             output,
@@ -68,7 +68,7 @@ final class SourcePoller<T> {
         runningJobs.isEmpty() && task.getDecodeThreadCount() == 1
             ? pollAndDecode(reader, timeout)
             : pollIntoJob(reader, timeout);
-    task.setBacklogged(task.getStatus().getLagRecords() >= MIN_BACKLOG_RECORD_COUNT);
+    task.setBacklogged(demand.needsMoreThreads(task.getStatus().getLagRecords()));
     return recordCount;
   }
 
