@@ -18,6 +18,10 @@ import io.keyflow.state.table.TableSchema;
 final class ChangeRecord {
   static final int VERSION_FLOOR_TAG = 3;
   static final int DELETION_FLAG = 4;
+
+  /** In undo logs only: the update leaves the version and the timestamp as they are. */
+  static final int CELLS_ONLY_FLAG = 8;
+
   static final int END_OF_CELLS = 0;
 
   private final EntryChange change;
@@ -40,6 +44,10 @@ final class ChangeRecord {
       versionFloor = input.readVarLong();
       return;
     }
+    boolean hasOnlyCells = isUndo && (tag & CELLS_ONLY_FLAG) != 0;
+    if (hasOnlyCells) {
+      tag &= ~CELLS_ONLY_FLAG;
+    }
     int kind = tag & ~DELETION_FLAG;
     if (kind < Entry.ROOT || kind > Entry.TIMER) {
       throw new DecodeException("Unknown record tag " + tag);
@@ -49,7 +57,9 @@ final class ChangeRecord {
     if (!change.getKey().isWellFormed()) {
       throw new DecodeException("Malformed key of %d bytes with tag %d".formatted(keyLength, tag));
     }
-    if (tag == Entry.ROOT) {
+    if (hasOnlyCells) {
+      change.keepVersionAndTimestamp();
+    } else if (tag == Entry.ROOT) {
       change.setVersionAndTimestamp(input.readVarLong(), input.readVarLong());
     }
     if (tag == kind) {

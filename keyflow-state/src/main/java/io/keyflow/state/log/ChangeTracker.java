@@ -96,7 +96,10 @@ public final class ChangeTracker {
       }
       group.markDirty(entry, change.getKey(), false);
       dirtyBytes = change.getKey().getLength() + RECORD_OVERHEAD_BYTES;
-      openUndoRecord(group, entry);
+      isUndoRecordOpen = undoLog.isRecording();
+      if (isUndoRecordOpen) {
+        RecordWriter.beginUpdate(undoLog.beginRecord(group), schema, entry);
+      }
     }
     for (CellChange cell = change.getFirstChangedCell(); cell != null; cell = cell.getNext()) {
       dirtyBytes +=
@@ -114,7 +117,7 @@ public final class ChangeTracker {
   private boolean openUndoRecord(KeyGroup group, long entry) {
     if (!isUndoRecordOpen && undoLog.isRecording() && !Entry.isCreatedSinceBarrier(entry)) {
       isUndoRecordOpen = true;
-      RecordWriter.beginUpdate(undoLog.beginRecord(group), schema, entry);
+      RecordWriter.beginCellUpdate(undoLog.beginRecord(group), schema, entry);
     }
     return isUndoRecordOpen;
   }

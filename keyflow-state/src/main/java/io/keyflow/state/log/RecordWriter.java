@@ -8,8 +8,8 @@ import java.nio.ByteOrder;
 
 /** Encodes change records from stored entries. {@link ChangeRecord} decodes them. */
 final class RecordWriter {
-  /** Room for the numbers of one call, each of which is stored as a whole word. */
-  private static final int MAX_NUMBER_BYTES = 48;
+  /** Room for the numbers of one call, each stored as a whole word, and for the slack of a copy. */
+  private static final int MAX_OVERHEAD_BYTES = 48 + Memory.COPY_SLACK_BYTES;
 
   private static final int VARINT_BITS_PER_WORD = 56;
   private static final long CONTINUATION_BITS = 0x8080808080808080L;
@@ -26,13 +26,19 @@ final class RecordWriter {
     output.setPosition(address);
   }
 
+  /** Starts an undo record without a version and a timestamp, which an earlier record restores. */
+  static void beginCellUpdate(SegmentBuffer output, TableSchema schema, long entry) {
+    output.setPosition(putKey(output, schema, entry, ChangeRecord.CELLS_ONLY_FLAG));
+  }
+
   /** Writes a change that sets a value to what the entry holds. */
   static void writeValue(SegmentBuffer output, Cell cell, long entry) {
     int length = cell.getLength(entry);
     long address =
-        putVarIntPair(output.ensureWritable(MAX_NUMBER_BYTES + length), cell.getSlot() + 1, length);
+        putVarIntPair(
+            output.ensureWritable(MAX_OVERHEAD_BYTES + length), cell.getSlot() + 1, length);
     output.setPosition(address + length);
-    Memory.copyBytes(cell.getDataAddress(entry), address, length);
+    Memory.copyBytesWithSlack(cell.getDataAddress(entry), address, length);
   }
 
   /** Writes a list change that adds the {@code addedLength} bytes at {@code addedPosition}. */
@@ -45,16 +51,18 @@ final class RecordWriter {
       int addedCount,
       int addedPosition,
       int addedLength) {
-    long address = output.ensureWritable(MAX_NUMBER_BYTES + addedLength);
+    long address = output.ensureWritable(MAX_OVERHEAD_BYTES + addedLength);
     address = putVarIntPair(address, cell.getSlot() + 1, keptCount);
     address = putVarLong(address, keptLength);
     address = putVarIntPair(address, addedCount, addedLength);
     output.setPosition(address + addedLength);
-    cell.copyTo(entry, addedPosition, addedLength, address);
+    cell.copyWithSlack(entry, addedPosition, addedLength, address);
   }
 
   static void endUpdate(SegmentBuffer output) {
-    writeNumber(output, ChangeRecord.END_OF_CELLS);
+    long address = output.ensureWritable(Long.BYTES);
+    putWord(address, ChangeRecord.END_OF_CELLS);
+    output.setPosition(address + 1);
   }
 
   static void writeDeletion(SegmentBuffer output, TableSchema schema, long entry) {
@@ -72,15 +80,15 @@ final class RecordWriter {
   }
 
   private static void writeNumber(SegmentBuffer output, long value) {
-    output.setPosition(putVarLong(output.ensureWritable(MAX_NUMBER_BYTES), value));
+    output.setPosition(putVarLong(output.ensureWritable(MAX_OVERHEAD_BYTES), value));
   }
 
   private static long putKey(SegmentBuffer output, TableSchema schema, long entry, int flags) {
     int kind = Entry.getKind(entry);
     int keyLength = Entry.getKeyLength(entry);
-    long address = output.ensureWritable(MAX_NUMBER_BYTES + keyLength);
+    long address = output.ensureWritable(MAX_OVERHEAD_BYTES + keyLength);
     address = putVarIntPair(address, kind | flags, keyLength);
-    Memory.copyBytes(schema.getShape(kind).getKeyAddress(entry), address, keyLength);
+    Memory.copyBytesWithSlack(schema.getShape(kind).getKeyAddress(entry), address, keyLength);
     return address + keyLength;
   }
 

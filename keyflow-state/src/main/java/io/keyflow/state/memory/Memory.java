@@ -23,6 +23,8 @@ public final class Memory {
   public static final long NULL = 0;
   public static final int ADDRESS_BITS = 40;
   public static final int CACHE_LINE_BYTES = 64;
+  private static final int BLOCK_BYTES = 32;
+  public static final int COPY_SLACK_BYTES = BLOCK_BYTES;
 
   /** The size of a transparent huge page: the unit in which memory is taken and returned. */
   static final int PAGE_BYTES = 2 << 20;
@@ -150,6 +152,20 @@ public final class Memory {
     return sum;
   }
 
+  /** Like {@link #copyBytes}, but may overwrite up to {@link #COPY_SLACK_BYTES} more bytes. */
+  public static void copyBytesWithSlack(long sourceAddress, long destinationAddress, int length) {
+    if (!IS_DIRECT || length > 2 * BLOCK_BYTES) {
+      copyBytes(sourceAddress, destinationAddress, length);
+      return;
+    }
+    long from = toPointer(sourceAddress);
+    long to = toPointer(destinationAddress);
+    copyBlock(from, to);
+    if (length > BLOCK_BYTES) {
+      copyBlock(from + BLOCK_BYTES, to + BLOCK_BYTES);
+    }
+  }
+
   public static void clearBytes(long address, long length) {
     RANGE.asSlice(address, length).fill((byte) 0);
   }
@@ -162,7 +178,7 @@ public final class Memory {
   }
 
   private static long toPointer(long address, long length) {
-    if ((address | length | (SIZE - address) | (SIZE - address - length)) < 0) {
+    if ((address | length) < 0 || address > SIZE - length) {
       throw new IndexOutOfBoundsException(address);
     }
     return base + address;
@@ -173,5 +189,11 @@ public final class Memory {
       throw new IndexOutOfBoundsException(offset);
     }
     return ARRAY_BASE + offset;
+  }
+
+  private static void copyBlock(long from, long to) {
+    for (int offset = 0; offset < BLOCK_BYTES; offset += Long.BYTES) {
+      UnsafeApi.putLong(null, to + offset, UnsafeApi.getLong(null, from + offset));
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.keyflow.state.store;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
+import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Cell;
 import io.keyflow.state.table.CellChange;
 
@@ -46,9 +47,14 @@ final class PendingCell {
   /** Points {@code result} at the elements that the cell would have after the commit. */
   ByteReader readResult(long entry, ByteWriter scratch, ByteReader result) {
     int storedLength = cell.getLength(entry);
+    scratch.reset();
+    if (!cell.isList() && !change.isPresent()) {
+      byte[] value = scratch.ensureWritable(storedLength);
+      Memory.getBytes(cell.getDataAddress(entry), value, 0, storedLength);
+      return result.wrap(value, 0, storedLength);
+    }
     int keptLength = change.isPresent() ? change.getKeptLength() : storedLength;
     int addedLength = change.isPresent() ? change.getAddedLength() : 0;
-    scratch.reset();
     byte[] array = scratch.ensureWritable(keptLength + addedLength);
     cell.copyTo(entry, storedLength - keptLength, keptLength, array, 0);
     if (addedLength > 0) {

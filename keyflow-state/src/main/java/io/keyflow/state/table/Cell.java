@@ -107,6 +107,17 @@ public final class Cell {
     }
   }
 
+  /** Like {@link #copyTo(long, int, int, long)}, with {@link Memory#copyBytesWithSlack}. */
+  public void copyWithSlack(long entry, int position, int length, long destination) {
+    int capacity = getCapacity(entry);
+    int start = wrapIndex(getHead(entry), position, capacity);
+    if (length <= capacity - start) {
+      Memory.copyBytesWithSlack(getDataAddress(entry) + start, destination, length);
+    } else {
+      copyTo(entry, position, length, destination);
+    }
+  }
+
   /** Returns the position that follows the element at {@code start}. */
   public int skipElement(long entry, int start) {
     int length = getLength(entry);

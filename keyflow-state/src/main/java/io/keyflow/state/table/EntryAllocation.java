@@ -4,8 +4,8 @@ import io.keyflow.state.memory.Memory;
 
 /** Decides how much spare capacity each cell gets, and lays out an entry accordingly. */
 final class EntryAllocation {
-  /** A full list gets 1/16 spare, for the variation in the lengths of its elements. */
-  private static final int LIST_SLACK_DIVISOR = 16;
+  /** A full list gets 1/10 spare, for the variation in the lengths of its elements. */
+  private static final int LIST_SLACK_DIVISOR = 10;
 
   /**
    * A value gets up to 1/32 of its entry spare, because outgrowing its cell moves the whole entry.

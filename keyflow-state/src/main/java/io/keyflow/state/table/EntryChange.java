@@ -11,6 +11,7 @@ public final class EntryChange {
   private final EntryKey key;
   private final CellChange[][] cellsByKind = new CellChange[Entry.TIMER + 1][];
   private @Nullable CellChange firstChangedCell;
+  private boolean hasVersionAndTimestamp;
   private long version;
   private long timestamp;
 
@@ -50,6 +51,15 @@ public final class EntryChange {
   public void setVersionAndTimestamp(long version, long timestamp) {
     this.version = version;
     this.timestamp = timestamp;
+    hasVersionAndTimestamp = true;
+  }
+
+  public void keepVersionAndTimestamp() {
+    hasVersionAndTimestamp = false;
+  }
+
+  boolean hasVersionAndTimestamp() {
+    return hasVersionAndTimestamp;
   }
 
   long getVersion() {

@@ -71,7 +71,7 @@ public final class KeyGroup {
     for (CellChange cell = change.getFirstChangedCell(); cell != null; cell = cell.getNext()) {
       cell.getCell().applyChange(entry, cell);
     }
-    if (change.getKey().getKind() == Entry.ROOT) {
+    if (change.getKey().getKind() == Entry.ROOT && change.hasVersionAndTimestamp()) {
       Entry.setVersionAndTimestamp(entry, change.getVersion(), change.getTimestamp());
       oldestTimestamp = Math.min(oldestTimestamp, change.getTimestamp());
     }
