@@ -49,6 +49,10 @@ public class CodecBenchmark {
     ORDERED,
     /** Fields in a random order. */
     SHUFFLED,
+    /** A space follows every comma and colon. */
+    SPACED,
+    /** Every scan has two fields that the record does not declare. */
+    UNKNOWN_FIELDS,
     /** Every scan has a note with escapes and non-ASCII text. */
     ESCAPED
   }
@@ -145,6 +149,11 @@ public class CodecBenchmark {
     if (layout == InputLayout.SHUFFLED) {
       Collections.shuffle(members, random);
     }
-    return "{" + String.join(",", members) + "}";
+    if (layout == InputLayout.UNKNOWN_FIELDS) {
+      members.addAll(
+          5, List.of("\"device\":\"d" + random.nextInt(100_000) + "\"", "\"weight\":1.5"));
+    }
+    String json = "{" + String.join(",", members) + "}";
+    return layout == InputLayout.SPACED ? json.replaceAll("[,:]", "$0 ") : json;
   }
 }

@@ -89,10 +89,11 @@ final class FieldEmitter {
 
   /** Declares a local variable that holds the value of an absent field, and returns its slot. */
   int emitVariable(CodeBuilder code) {
+    Object absentValue = field.getAbsentValue();
     if (field.isPrimitive()) {
       code.iconst_0().conversion(TypeKind.INT, getKind());
-    } else if (field.codec() instanceof OptionalCodec optional && optional.emptyValue() != null) {
-      builder.emitConstant(code, Object.class, optional.emptyValue());
+    } else if (absentValue != null) {
+      builder.emitConstant(code, Object.class, absentValue);
     } else {
       code.aconst_null();
     }

@@ -364,7 +364,7 @@ public final class JsonReader {
     position++;
   }
 
-  private boolean tryReadLiteral(JsonLiteral expected) {
+  boolean tryReadLiteral(JsonLiteral expected) {
     if (!expected.isAt(array, position)) {
       return false;
     }

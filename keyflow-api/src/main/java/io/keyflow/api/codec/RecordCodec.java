@@ -1,5 +1,7 @@
 package io.keyflow.api.codec;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodType;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +19,15 @@ abstract class RecordCodec<T> implements Codec<T> {
   private final Schema schema;
   private final NameTable names;
   private final boolean hasImmutableValues;
+  private final Codec<?>[] codecs;
+  private final @Nullable Object[] absentValues;
+  private final JsonLiteral[] namesAfterComma;
+  private final MethodHandle arrayConstructor;
 
-  RecordCodec(Class<T> type, List<RecordField> fields) {
+  /** Each element is the bit set of 32 fields. */
+  private final int[] requiredFields;
+
+  RecordCodec(Class<T> type, List<RecordField> fields, MethodHandle constructor) {
     typeName = type.getSimpleName();
     schema =
         new Schema(
@@ -27,6 +36,56 @@ abstract class RecordCodec<T> implements Codec<T> {
             fields.stream().map(field -> field.codec().getSchema()).toList());
     names = new NameTable(schema.names());
     hasImmutableValues = fields.stream().allMatch(field -> field.codec().hasImmutableValues());
+    codecs = fields.stream().map(RecordField::codec).toArray(Codec<?>[]::new);
+    absentValues = new Object[fields.size()];
+    arrayConstructor =
+        constructor
+            .asType(MethodType.genericMethodType(fields.size()))
+            .asSpreader(Object[].class, fields.size());
+    namesAfterComma =
+        schema.names().stream()
+            .map(name -> JsonLiteral.ofName(",", name))
+            .toArray(JsonLiteral[]::new);
+    requiredFields = new int[fields.size() / Integer.SIZE + 1];
+    for (int index = 0; index < fields.size(); index++) {
+      absentValues[index] = fields.get(index).getAbsentValue();
+      requiredFields[index / Integer.SIZE] |= fields.get(index).isRequired() ? 1 << index : 0;
+    }
+  }
+
+  /** Collects the values in an array. The subclass overrides this unless the record is wide. */
+  @Override
+  public T readJson(JsonReader input) {
+    @Nullable Object[] values = absentValues.clone();
+    int[] readFields = new int[requiredFields.length];
+    input.beginObject();
+    for (int index = advanceToField(input); index >= 0; ) {
+      try {
+        readFields[index / Integer.SIZE] = markFieldAsRead(readFields[index / Integer.SIZE], index);
+        values[index] = codecs[index].readJson(input);
+      } catch (DecodeException e) {
+        throw createFieldError(e, index);
+      }
+      index++;
+      if (index == values.length || !input.tryReadLiteral(namesAfterComma[index])) {
+        index = advanceToField(input);
+      }
+    }
+    for (int bitSetIndex = 0; bitSetIndex < readFields.length; bitSetIndex++) {
+      checkRequiredFields(readFields[bitSetIndex], bitSetIndex);
+    }
+    return createRecord(values);
+  }
+
+  @SuppressWarnings("unchecked")
+  private T createRecord(@Nullable Object[] values) {
+    try {
+      return (T) arrayConstructor.invokeExact(values);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw createConstructorError(e);
+    }
   }
 
   @Override
@@ -67,11 +126,11 @@ abstract class RecordCodec<T> implements Codec<T> {
     return readFields | (1 << index);
   }
 
-  /** Checks the bit set of the 32 fields that start at {@code firstIndex}. */
-  final void checkRequiredFields(int readFields, int requiredFields, int firstIndex) {
-    int missingFields = requiredFields & ~readFields;
+  final void checkRequiredFields(int readFields, int bitSetIndex) {
+    int missingFields = requiredFields[bitSetIndex] & ~readFields;
     if (missingFields != 0) {
-      throw createMissingFieldError(firstIndex + Integer.numberOfTrailingZeros(missingFields));
+      throw createMissingFieldError(
+          bitSetIndex * Integer.SIZE + Integer.numberOfTrailingZeros(missingFields));
     }
   }
 
@@ -83,7 +142,7 @@ abstract class RecordCodec<T> implements Codec<T> {
     return cause.withLocation("Field '" + schema.names().get(index) + "'");
   }
 
-  final DecodeException createConstructorError(RuntimeException cause) {
+  final DecodeException createConstructorError(Throwable cause) {
     return new DecodeException(
         "Invalid %s: %s"
             .formatted(typeName, Objects.requireNonNullElse(cause.getMessage(), cause.toString())),

@@ -21,6 +21,12 @@ import java.util.stream.IntStream;
  * <p>Thread ownership: one thread generates one codec.
  */
 final class RecordCodecGenerator {
+  /**
+   * The JIT compilers take seconds for the generated {@code readJson} of a wide record, or fail.
+   * See {@code journal/codecs.md}.
+   */
+  private static final int MAX_READ_JSON_FIELDS = 16;
+
   private final HiddenClassBuilder builder = new HiddenClassBuilder(RecordCodec.class);
   private final List<FieldEmitter> fields = new ArrayList<>();
   private final MethodHandle constructor;
@@ -46,8 +52,11 @@ final class RecordCodecGenerator {
       builder.implementMethod(Codec.class, "encode", generator::emitEncode);
       builder.implementMethod(Codec.class, "decode", generator::emitDecode);
       builder.implementMethod(Codec.class, "writeJson", generator::emitWriteJson);
-      builder.implementMethod(Codec.class, "readJson", generator::emitReadJson);
-      return (Codec<?>) builder.createInstance(type.getSimpleName(), type, fields);
+      if (!fields.isEmpty() && fields.size() <= MAX_READ_JSON_FIELDS) {
+        builder.implementMethod(Codec.class, "readJson", generator::emitReadJson);
+      }
+      return (Codec<?>)
+          builder.createInstance(type.getSimpleName(), type, fields, generator.constructor);
     } catch (ReflectiveOperationException e) {
       throw new IllegalArgumentException("Cannot access the components of " + type.getName(), e);
     }
@@ -82,15 +91,11 @@ final class RecordCodecGenerator {
 
   private void emitReadJson(CodeBuilder code) {
     int[] valueSlots = fields.stream().mapToInt(field -> field.emitVariable(code)).toArray();
-    int[] bitSetSlots = new int[Math.ceilDiv(fields.size(), Integer.SIZE)];
-    for (int index = 0; index < bitSetSlots.length; index++) {
-      bitSetSlots[index] = code.allocateLocal(TypeKind.INT);
-      code.iconst_0().istore(bitSetSlots[index]);
-    }
-    emitMemberLoop(code, valueSlots, bitSetSlots);
-    for (int index = 0; index < bitSetSlots.length; index++) {
-      emitRequiredFieldCheck(code, bitSetSlots[index], index * Integer.SIZE);
-    }
+    int readFieldsSlot = code.allocateLocal(TypeKind.INT);
+    code.iconst_0().istore(readFieldsSlot);
+    emitMemberLoop(code, valueSlots, readFieldsSlot);
+    emitCall(
+        code.aload(0).iload(readFieldsSlot).iconst_0(), RecordCodec.class, "checkRequiredFields");
     emitReturnOfRecord(code, valueSlots);
   }
 
@@ -108,7 +113,7 @@ final class RecordCodecGenerator {
    * }
    * }</pre>
    */
-  private void emitMemberLoop(CodeBuilder code, int[] valueSlots, int[] bitSetSlots) {
+  private void emitMemberLoop(CodeBuilder code, int[] valueSlots, int readFieldsSlot) {
     Label lookup = code.newLabel();
     Label dispatch = code.newLabel();
     Label end = code.newLabel();
@@ -116,17 +121,13 @@ final class RecordCodecGenerator {
         IntStream.range(0, fields.size())
             .mapToObj(index -> SwitchCase.of(index, code.newLabel()))
             .toList();
-    if (fields.isEmpty()) {
-      emitCall(code.aload(FieldEmitter.INPUT_SLOT), JsonReader.class, "beginObject");
-    } else {
-      fields.getFirst().emitFirstNameMatch(code.iconst_0());
-      code.ifne(dispatch).pop();
-    }
+    fields.getFirst().emitFirstNameMatch(code.iconst_0());
+    code.ifne(dispatch).pop();
     emitAdvanceToField(code);
     code.labelBinding(dispatch).lookupswitch(end, cases);
     for (int index = 0; index < fields.size(); index++) {
       code.labelBinding(cases.get(index).target());
-      emitReadField(code, index, valueSlots[index], bitSetSlots[index / Integer.SIZE]);
+      emitReadField(code, index, valueSlots[index], readFieldsSlot);
       if (index + 1 < fields.size()) {
         fields.get(index + 1).emitNextNameMatch(code);
         code.ifeq(lookup);
@@ -142,13 +143,13 @@ final class RecordCodecGenerator {
     emitCall(code.aload(0).aload(FieldEmitter.INPUT_SLOT), RecordCodec.class, "advanceToField");
   }
 
-  private void emitReadField(CodeBuilder code, int index, int valueSlot, int bitSetSlot) {
+  private void emitReadField(CodeBuilder code, int index, int valueSlot, int readFieldsSlot) {
     FieldEmitter field = fields.get(index);
     code.trying(
         body -> {
           emitCall(
-              body.iload(bitSetSlot).loadConstant(index), RecordCodec.class, "markFieldAsRead");
-          field.emitReadJson(body.istore(bitSetSlot));
+              body.iload(readFieldsSlot).loadConstant(index), RecordCodec.class, "markFieldAsRead");
+          field.emitReadJson(body.istore(readFieldsSlot));
           body.storeLocal(field.getKind(), valueSlot);
         },
         catches ->
@@ -159,15 +160,6 @@ final class RecordCodecGenerator {
                   emitCall(handler, RecordCodec.class, "createFieldError");
                   handler.athrow();
                 }));
-  }
-
-  private void emitRequiredFieldCheck(CodeBuilder code, int bitSetSlot, int firstIndex) {
-    int requiredFields =
-        IntStream.range(firstIndex, Math.min(fields.size(), firstIndex + Integer.SIZE))
-            .filter(index -> fields.get(index).isRequired())
-            .reduce(0, (bitSet, index) -> bitSet | (1 << index));
-    code.aload(0).iload(bitSetSlot).loadConstant(requiredFields).loadConstant(firstIndex);
-    emitCall(code, RecordCodec.class, "checkRequiredFields");
   }
 
   private void emitReturnOfRecord(CodeBuilder code, int[] valueSlots) {

@@ -3,6 +3,7 @@ package io.keyflow.api.codec;
 import java.lang.reflect.RecordComponent;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** One component of a record, and the codec of its values. */
 record RecordField(RecordComponent component, Codec<Object> codec) {
@@ -23,6 +24,11 @@ record RecordField(RecordComponent component, Codec<Object> codec) {
 
   boolean isRequired() {
     return !(codec instanceof OptionalCodec);
+  }
+
+  /** Returns the value of an optional field that is absent from JSON input. */
+  @Nullable Object getAbsentValue() {
+    return codec instanceof OptionalCodec optional ? optional.emptyValue() : null;
   }
 
   boolean isNullable() {

@@ -70,7 +70,7 @@ class RecordCodecTest {
       int aVeryLongNameThatDiffersOnly1AfterItsFirstWords,
       int aVeryLongNameThatDiffersOnly2AfterItsFirstWords) {}
 
-  /** Has more fields than one bit set of the generated decoder. */
+  /** Has too many fields for a generated JSON decoder, and for one bit set. */
   record Wide(
       int f0,
       int f1,
@@ -105,12 +105,22 @@ class RecordCodecTest {
       int f30,
       int f31,
       int f32,
-      int f33) {}
+      long f33,
+      Omittable<String> note,
+      @Nullable Point point) {
+    Wide {
+      if (f0 < 0) {
+        throw new IllegalArgumentException("f0 must not be negative");
+      }
+    }
+  }
 
   record Tree(List<Tree> children) {}
 
   record Unsupported(Map<Long, String> names) {}
 
+  private static final List<String> WIDE_MEMBERS =
+      IntStream.range(0, 34).mapToObj(index -> "\"f" + index + "\":" + index).toList();
   private static final String ALL_TYPES_JSON =
       """
       {"is_active":true,"small_count":-2147483648,"total_http_bytes":-9223372036854775808,\
@@ -223,8 +233,7 @@ class RecordCodecTest {
   @Test
   void namesEachMissingOrDuplicateFieldOfWideRecord() {
     Codec<Wide> codec = Codecs.of(Wide.class);
-    List<String> members =
-        IntStream.range(0, 34).mapToObj(index -> "\"f" + index + "\":" + index).toList();
+    List<String> members = WIDE_MEMBERS;
     assertThat(roundTripJson(codec, joinMembers(members))).isEqualTo(joinMembers(members));
 
     for (int index = 0; index < members.size(); index++) {
@@ -236,6 +245,21 @@ class RecordCodecTest {
       assertThatThrownBy(() -> parseJson(codec, joinMembers(changed)))
           .hasMessage("Field 'f%d': The field appears more than once", index);
     }
+  }
+
+  @Test
+  void readsWideRecordInAnyOrderAndRunsItsConstructor() {
+    Codec<Wide> codec = Codecs.of(Wide.class);
+    var members = new ArrayList<>(WIDE_MEMBERS);
+    members.addAll(List.of("\"note\":null", "\"point\":{\"x\":1,\"y\":2}"));
+    String expected = joinMembers(members);
+    members.add(" \"unknown\" : [] ");
+    Collections.shuffle(members, new SplittableRandom(1));
+
+    assertThat(roundTripJson(codec, joinMembers(members))).isEqualTo(expected);
+    assertThatThrownBy(() -> parseJson(codec, expected.replace("\"f0\":0", "\"f0\":-1")))
+        .isInstanceOf(DecodeException.class)
+        .hasMessage("Invalid Wide: f0 must not be negative");
   }
 
   private static String joinMembers(List<String> members) {
