@@ -2,7 +2,6 @@ package io.keyflow.state.table;
 
 import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.Memory;
-import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 
 /**
@@ -26,9 +25,7 @@ final class EntryArena {
     void onEntryMoved(long oldEntry, long newEntry);
   }
 
-  private record Chunk(long start, long end, long limit) {}
-
-  private final ArrayDeque<Chunk> fullChunks = new ArrayDeque<>(0);
+  private final ChunkQueue fullChunks = new ChunkQueue();
   private long start;
   private long position;
   private long limit;
@@ -90,8 +87,8 @@ final class EntryArena {
   }
 
   void forEachEntry(LongConsumer consumer) {
-    for (Chunk chunk : fullChunks) {
-      visitRange(chunk.start, chunk.end, consumer);
+    for (int index = 0; index < fullChunks.getSize(); index++) {
+      visitRange(fullChunks.getStart(index), fullChunks.getEnd(index), consumer);
     }
     visitRange(start, position, consumer);
   }
@@ -103,14 +100,12 @@ final class EntryArena {
    */
   long evacuateOldestChunk(LongConsumer mover) {
     reusableEntry = Memory.NULL;
-    if (fullChunks.isEmpty()) {
+    if (fullChunks.getSize() == 0) {
       closeChunk();
     }
-    Chunk chunk = fullChunks.removeFirst();
-    visitRange(chunk.start, chunk.end, mover);
-    freedBytes -= chunk.end - chunk.start;
-    freeChunk(chunk);
-    return chunk.limit - chunk.start;
+    visitRange(fullChunks.getStart(0), fullChunks.getEnd(0), mover);
+    freedBytes -= fullChunks.getEnd(0) - fullChunks.getStart(0);
+    return freeOldestChunk();
   }
 
   /**
@@ -120,27 +115,30 @@ final class EntryArena {
   long relocateChunks(long relocationLimit, MoveListener listener) {
     long copiedBytes = 0;
     reusableEntry = Memory.NULL;
-    fullChunks.addLast(new Chunk(start, position, limit));
-    for (int remaining = fullChunks.size(); remaining > 0; remaining--) {
-      Chunk chunk = fullChunks.removeFirst();
+    fullChunks.addLast(start, position, limit);
+    // Each chunk becomes the open one in turn, and the one that was open comes last.
+    for (int remaining = fullChunks.getSize(); remaining > 0; remaining--) {
+      start = fullChunks.getStart(0);
+      position = fullChunks.getEnd(0);
+      limit = fullChunks.getLimit(0);
+      fullChunks.removeFirst();
       if (copiedBytes < MAX_RELOCATED_BYTES
-          && Allocator.needsRelocation(chunk.start, chunk.limit - chunk.start, relocationLimit)) {
-        chunk = relocateChunk(chunk, listener);
-        copiedBytes += chunk.limit - chunk.start;
+          && Allocator.needsRelocation(start, limit - start, relocationLimit)) {
+        relocateOpenChunk(listener);
+        copiedBytes += limit - start;
       }
-      fullChunks.addLast(chunk);
+      if (remaining > 1) {
+        fullChunks.addLast(start, position, limit);
+      }
     }
-    Chunk openChunk = fullChunks.removeLast();
-    start = openChunk.start;
-    position = openChunk.end;
-    limit = openChunk.limit;
     return copiedBytes;
   }
 
   void clear() {
     closeChunk();
-    fullChunks.forEach(this::freeChunk);
-    fullChunks.clear();
+    while (fullChunks.getSize() > 0) {
+      freeOldestChunk();
+    }
     reusableEntry = Memory.NULL;
     liveBytes = 0;
     freedBytes = 0;
@@ -167,32 +165,37 @@ final class EntryArena {
 
   private void closeChunk() {
     if (limit > start) {
-      fullChunks.addLast(new Chunk(start, position, limit));
+      fullChunks.addLast(start, position, limit);
       start = 0;
       position = 0;
       limit = 0;
     }
   }
 
-  private void freeChunk(Chunk chunk) {
-    allocatedBytes -= chunk.limit - chunk.start;
-    Allocator.INSTANCE.freeChunk(chunk.start, chunk.limit - chunk.start);
+  private long freeOldestChunk() {
+    long size = fullChunks.getLimit(0) - fullChunks.getStart(0);
+    allocatedBytes -= size;
+    Allocator.INSTANCE.freeChunk(fullChunks.getStart(0), size);
+    fullChunks.removeFirst();
+    return size;
   }
 
-  private static Chunk relocateChunk(Chunk chunk, MoveListener listener) {
-    long size = chunk.limit - chunk.start;
-    long distance = Allocator.INSTANCE.allocateChunk(size) - chunk.start;
-    Memory.copyBytes(chunk.start, chunk.start + distance, chunk.end - chunk.start);
+  private void relocateOpenChunk(MoveListener listener) {
+    long size = limit - start;
+    long distance = Allocator.INSTANCE.allocateChunk(size) - start;
+    Memory.copyBytes(start, start + distance, position - start);
     visitRange(
-        chunk.start,
-        chunk.end,
+        start,
+        position,
         entry -> {
           // Moving an earlier entry may have changed the map links of this one.
           Memory.copyBytes(entry, entry + distance, Entry.getSize(entry));
           listener.onEntryMoved(entry, entry + distance);
         });
-    Allocator.INSTANCE.freeChunk(chunk.start, size);
-    return new Chunk(chunk.start + distance, chunk.end + distance, chunk.limit + distance);
+    Allocator.INSTANCE.freeChunk(start, size);
+    start += distance;
+    position += distance;
+    limit += distance;
   }
 
   private static void visitRange(long start, long end, LongConsumer consumer) {
