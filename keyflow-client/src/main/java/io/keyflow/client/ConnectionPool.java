@@ -5,10 +5,13 @@ import io.keyflow.client.transport.NettyQueryTransport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -28,8 +31,8 @@ public final class ConnectionPool implements AutoCloseable {
   private int nextTransportIndex;
   private boolean closed;
 
-  private ConnectionPool(int threadCount, Connector connector) {
-    EventLoopGroup group = Connector.createEventLoops(threadCount);
+  private ConnectionPool(int threadCount, ThreadFactory threadFactory, Connector connector) {
+    EventLoopGroup group = Connector.createEventLoops(threadCount, threadFactory);
     this.eventLoops = group;
     this.transports =
         Stream.generate(() -> new NettyQueryTransport(group.next(), connector))
@@ -83,6 +86,7 @@ public final class ConnectionPool implements AutoCloseable {
   /** Configures a {@link ConnectionPool}. */
   public static final class Builder {
     private int threadCount = 1;
+    private ThreadFactory threadFactory = new DefaultThreadFactory("keyflow-client", true);
     private @Nullable String token;
     private @Nullable Path trustedCertificates;
 
@@ -95,6 +99,12 @@ public final class ConnectionPool implements AutoCloseable {
             "threadCount is " + threadCount + "; expected at least 1");
       }
       this.threadCount = threadCount;
+      return this;
+    }
+
+    /** Sets the factory of the I/O threads. The default creates daemon threads. */
+    public Builder threadFactory(ThreadFactory threadFactory) {
+      this.threadFactory = Objects.requireNonNull(threadFactory, "threadFactory must not be null");
       return this;
     }
 
@@ -114,7 +124,7 @@ public final class ConnectionPool implements AutoCloseable {
 
     public ConnectionPool build() {
       return new ConnectionPool(
-          threadCount, new Connector(isSecure() ? createTlsContext() : null, token));
+          threadCount, threadFactory, new Connector(isSecure() ? createTlsContext() : null, token));
     }
 
     boolean isSecure() {

@@ -15,7 +15,7 @@ import java.util.Map;
  * preempts a busy one when it wakes up, instead of waiting for the rest of that thread's slice of
  * about 3 ms. Its share of the CPU is unchanged, and no privilege is needed. See sched_setattr(2).
  */
-final class ThreadScheduling {
+public final class ThreadScheduling {
   private static final long SHORT_SLICE_NANOS = 100_000;
 
   /** The number of {@code sched_setattr}; {@code sched_getattr} has the next one. */
@@ -32,7 +32,7 @@ final class ThreadScheduling {
 
   /** Returns false if the platform does not have the system call or refuses it. */
   @SuppressWarnings("restricted")
-  static boolean requestShortSlice() {
+  public static boolean requestShortSlice() {
     Long platformNumber =
         SETATTR_NUMBER_BY_PLATFORM.get(
             System.getProperty("os.name") + " " + System.getProperty("os.arch"));

@@ -13,7 +13,8 @@ public record LocationAnswer(String key, long attempt, long version, @Nullable L
   public record Location(int scanCount, long scanChecksum, Scan latest) {}
 
   public static LocationAnswer parseJson(byte[] json) {
-    return READER.readValue(json);
+    LocationAnswer answer = CompactAnswerParser.tryParse(json);
+    return answer != null ? answer : READER.readValue(json);
   }
 
   public int getScanCount() {

@@ -1,6 +1,8 @@
 package io.keyflow.bench.load;
 
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.LongConsumer;
 
 /**
@@ -14,10 +16,18 @@ public final class OpenLoopThread implements AutoCloseable {
   /** Starts the thread, which sleeps for at least {@code minSleepMicros} when it is ahead. */
   public OpenLoopThread(
       String name, double callsPerSecond, long minSleepMicros, LongConsumer action) {
+    this(Thread.ofPlatform().name(name).daemon().factory(), callsPerSecond, minSleepMicros, action);
+  }
+
+  OpenLoopThread(
+      ThreadFactory threadFactory,
+      double callsPerSecond,
+      long minSleepMicros,
+      LongConsumer action) {
     completion =
         CompletableFuture.runAsync(
             () -> runSchedule(callsPerSecond, minSleepMicros, action),
-            Thread.ofPlatform().name(name).daemon()::start);
+            task -> Objects.requireNonNull(threadFactory.newThread(task)).start());
   }
 
   private void runSchedule(double callsPerSecond, long minSleepMicros, LongConsumer action) {

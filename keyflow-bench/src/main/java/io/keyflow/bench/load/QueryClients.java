@@ -30,9 +30,7 @@ final class QueryClients implements AutoCloseable {
 
   QueryClients(LoadContext context) {
     this.context = context;
-    var poolBuilder =
-        ConnectionPool.builder()
-            .threadCount(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3));
+    var poolBuilder = QueryThreads.createPoolBuilder();
     context.target().access().readToken().ifPresent(poolBuilder::token);
     context.target().access().caFile().ifPresent(poolBuilder::trustedCertificates);
     pool = poolBuilder.build();

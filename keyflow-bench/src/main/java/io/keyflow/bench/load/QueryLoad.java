@@ -26,8 +26,7 @@ final class QueryLoad implements AutoCloseable {
     this.clients = clients;
     timeline = context.timeline();
     sampler = ParcelSampler.createForQueries(context.workload(), streamIndex);
-    queryThread =
-        new OpenLoopThread("queries", context.workload().queriesPerSecond(), 0, this::sendQuery);
+    queryThread = QueryThreads.startSender(context.workload().queriesPerSecond(), this::sendQuery);
     lookupCountThread =
         new OpenLoopThread(
             "lookup-count", 1000.0 / Timeline.SLOT_MILLIS, 0, this::recordLookupCount);

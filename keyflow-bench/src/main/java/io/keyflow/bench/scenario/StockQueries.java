@@ -6,6 +6,7 @@ import io.keyflow.bench.load.LoadClock;
 import io.keyflow.bench.load.LoadTarget;
 import io.keyflow.bench.load.OpenLoopThread;
 import io.keyflow.bench.load.Parallel;
+import io.keyflow.bench.load.QueryThreads;
 import io.keyflow.bench.report.Counter;
 import io.keyflow.bench.report.Timeline;
 import io.keyflow.bench.workload.ParcelSampler;
@@ -33,10 +34,7 @@ final class StockQueries implements AutoCloseable {
 
   private final StockOracle oracle;
   private final Violations violations;
-  private final ConnectionPool pool =
-      ConnectionPool.builder()
-          .threadCount(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 3))
-          .build();
+  private final ConnectionPool pool = QueryThreads.createPoolBuilder().build();
   private final List<KeyflowClient> clients;
   private final List<StateView<String>> stockViews;
 
@@ -55,10 +53,8 @@ final class StockQueries implements AutoCloseable {
   OpenLoopThread startQueries(Workload workload, int streamIndex, Timeline timeline) {
     var sampler = ParcelSampler.createForQueries(workload, streamIndex);
     var sentCount = new AtomicLong();
-    return new OpenLoopThread(
-        "queries",
+    return QueryThreads.startSender(
         workload.queriesPerSecond(),
-        0,
         scheduledMicros -> {
           long scheduledMillis = scheduledMicros / 1000;
           timeline.recordSend(

@@ -21,6 +21,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +49,9 @@ public final class Connector {
             .toArray(byte[][]::new);
   }
 
-  /** Creates daemon event loops of the type that this class's sockets require. */
-  public static EventLoopGroup createEventLoops(int threadCount) {
-    return new MultiThreadIoEventLoopGroup(
-        threadCount, new DefaultThreadFactory("keyflow-client", true), NioIoHandler.newFactory());
+  /** Creates event loops of the type that this class's sockets require. */
+  public static EventLoopGroup createEventLoops(int threadCount, ThreadFactory threadFactory) {
+    return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, NioIoHandler.newFactory());
   }
 
   byte[][] getHelloCommand() {
