@@ -16,7 +16,7 @@ import net.jpountz.lz4.LZ4Factory;
 
 /**
  * Measures the phases that happen once or rarely, and so run partly cold, which JMH would hide:
- * preload, snapshots, rollback and restore, with the memory after each.
+ * preload, snapshots, rollback, restore and the firing of timers, with the memory after each.
  *
  * <p>Arguments: a {@link Workload}, the item count, the checkpoint count and a {@link
  * SnapshotMode}. {@code -DskipWarmUp=true} omits the warm-up that a worker runs.
@@ -69,6 +69,19 @@ public final class StateLifecycleBenchmark {
               .formatted(interval, getMillisSince(startNanos), isRolledBack));
       printPhase(restoreKeyGroups());
     }
+    if (operator.getStatistics().timerCount() > 0) {
+      printPhase(fireAllTimers());
+    }
+  }
+
+  private String fireAllTimers() {
+    long timerCount = operator.getStatistics().timerCount();
+    long startNanos = System.nanoTime();
+    while (operator.getNextProcessingTimerMillis() != Long.MAX_VALUE) {
+      operator.advanceProcessingTime(operator.getNextProcessingTimerMillis());
+      operator.fireTimers();
+    }
+    return "firing: %d ns/timer".formatted((System.nanoTime() - startNanos) / timerCount);
   }
 
   private String runInterval() {
