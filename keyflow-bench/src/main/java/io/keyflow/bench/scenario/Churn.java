@@ -3,9 +3,9 @@ package io.keyflow.bench.scenario;
 import java.time.Duration;
 
 /**
- * Creates items continually and removes each {@link #ITEM_LIFETIME} later, by a withdrawal or by
- * the job's TTL. After the last creation only the newest tenth gets deliveries, so the state
- * shrinks to a tenth. Confined to one thread.
+ * Creates items continually. Every second item is withdrawn shortly before {@link #ITEM_LIFETIME}
+ * has passed, and the others then expire. After the last creation only the newest tenth gets
+ * deliveries, so the state shrinks to a tenth. Confined to one thread.
  */
 final class Churn {
   static final Duration ITEM_LIFETIME = Duration.ofSeconds(10);
@@ -13,15 +13,13 @@ final class Churn {
   private final int liveCount;
   private final int createdCount;
   private final int survivorCount;
-  private final boolean sendsWithdrawals;
   private volatile long stepIndex;
 
   /** The caller must run {@code liveCount} steps in each {@link #ITEM_LIFETIME}. */
-  Churn(int liveCount, int createdCount, boolean sendsWithdrawals) {
+  Churn(int liveCount, int createdCount) {
     this.liveCount = liveCount;
     this.createdCount = createdCount;
     this.survivorCount = Math.ceilDiv(liveCount, 10);
-    this.sendsWithdrawals = sendsWithdrawals;
   }
 
   /** Returns the number of items that are absent once {@link #hasShrunk} is true. */
@@ -38,8 +36,8 @@ final class Churn {
     long index = stepIndex;
     producer.sendDelivery(
         (int) (index < createdCount ? index : getRemovedCount() + index % survivorCount));
-    long oldItemIndex = index - liveCount;
-    if (sendsWithdrawals && oldItemIndex >= 0 && oldItemIndex < getRemovedCount()) {
+    long oldItemIndex = index - (liveCount - survivorCount);
+    if (oldItemIndex % 2 == 0 && oldItemIndex >= 0 && oldItemIndex < getRemovedCount()) {
       producer.sendWithdrawal((int) oldItemIndex);
     }
     stepIndex = index + 1;

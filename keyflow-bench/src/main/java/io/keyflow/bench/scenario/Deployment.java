@@ -9,7 +9,6 @@ public enum Deployment {
   COUNTERS_ON_TWO_PARTITIONS("ItemStockJob", 2),
   MAPS("WarehouseStockJob", 8),
   TIMERS("IdleStockJob", 8),
-  DELETED_COUNTERS("ItemStockJob", 8),
   EXPIRING_COUNTERS("ItemStockJob", 8);
 
   private final String jobName;

@@ -19,6 +19,8 @@ public enum Scenario {
   IDLE_PARTITIONS(Deployment.COUNTERS, 1_000_000),
   /** The steady event rate is five times as high for one second. */
   BURST(Deployment.COUNTERS, 1_000_000),
+  /** Repeats {@link #COUNTERS}, to show how much the longer warm-up has changed the figures. */
+  COUNTERS_AGAIN(Deployment.COUNTERS, 1_000_000),
   /** Half of the events create an item, until there are ten times as many. */
   NEW_KEYS(Deployment.COUNTERS, 1_000_000),
   COUNTERS_10X(Deployment.COUNTERS, 10_000_000),
@@ -30,8 +32,7 @@ public enum Scenario {
   TIMERS(Deployment.TIMERS, 1_000_000),
   TIMERS_10X(Deployment.TIMERS, 10_000_000),
   /** See {@link Churn}. */
-  CHURN_DELETION(Deployment.DELETED_COUNTERS, 4_000_000),
-  CHURN_EXPIRY(Deployment.EXPIRING_COUNTERS, 4_000_000);
+  CHURN(Deployment.EXPIRING_COUNTERS, 4_000_000);
 
   private static final int EVENTS_PER_SECOND = 400_000;
   private static final int QUERIES_PER_SECOND = 60_000;
@@ -47,10 +48,6 @@ public enum Scenario {
 
   public Deployment getDeployment() {
     return deployment;
-  }
-
-  boolean hasChurn() {
-    return this == CHURN_DELETION || this == CHURN_EXPIRY;
   }
 
   /** Returns the number of items in stock when the measurement starts. */

@@ -56,7 +56,7 @@ public final class ScenarioReport {
   public String formatRow() {
     var row = new StringJoiner(" ");
     COLUMNS.forEach(column -> row.add(column.formatValue(json)));
-    if (scenario.hasChurn()) {
+    if (scenario == Scenario.CHURN) {
       row.add(
           "(before %s, shrunk %s)".formatted(formatMemory("initial_"), formatMemory("shrunk_")));
     }

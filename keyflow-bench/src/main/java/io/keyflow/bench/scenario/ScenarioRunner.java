@@ -32,8 +32,8 @@ public final class ScenarioRunner implements AutoCloseable {
   private static final Duration WARM_UP = Duration.ofSeconds(3);
   private static final Duration MIN_RAMP_UP = Duration.ofMillis(300);
 
-  /** Allows a checkpoint to complete, and the workers to release pages afterwards. */
-  private static final Duration RELEASE_TIME = Duration.ofSeconds(7);
+  /** Workers keep the pages that they needed in the last 12 to 24 seconds. */
+  private static final Duration RELEASE_TIME = Duration.ofSeconds(28);
 
   /**
    * The parameters that all scenarios of a run share.
@@ -71,7 +71,7 @@ public final class ScenarioRunner implements AutoCloseable {
     Workload workload = scenario.createWorkload(parameters.seed(), parameters.scale());
     try (var load = new StockLoad(cluster.createLoadTarget(), workload, oracle, queries)) {
       Interval steady =
-          scenario.hasChurn()
+          scenario == Scenario.CHURN
               ? measureChurn(scenario, load, report)
               : measureTraffic(scenario, load, report);
       StepLog.printStep("%s: comparing %,d keys with the oracle", scenario, oracle.getKeyCount());
@@ -144,11 +144,7 @@ public final class ScenarioRunner implements AutoCloseable {
       throws InterruptedException {
     int createdCount = countCreatedItems(scenario);
     StepLog.printStep("%s: creating and removing %,d items", scenario, createdCount);
-    var churn =
-        new Churn(
-            scenario.getItemCount(parameters.scale()),
-            createdCount,
-            scenario == Scenario.CHURN_DELETION);
+    var churn = new Churn(scenario.getItemCount(parameters.scale()), createdCount);
     oracle.createItems(createdCount);
     oracle.setRemovedItemCount(churn.getRemovedCount());
     Interval steady;
@@ -171,7 +167,8 @@ public final class ScenarioRunner implements AutoCloseable {
   private int countCreatedItems(Scenario scenario) {
     int itemCount = scenario.getItemCount(parameters.scale());
     // The measurement starts up to one second after the first removal.
-    long churnMillis = scenario.hasChurn() ? parameters.duration().plusSeconds(1).toMillis() : 0;
+    long churnMillis =
+        scenario == Scenario.CHURN ? parameters.duration().plusSeconds(1).toMillis() : 0;
     return Math.toIntExact(itemCount + itemCount * churnMillis / Churn.ITEM_LIFETIME.toMillis());
   }
 

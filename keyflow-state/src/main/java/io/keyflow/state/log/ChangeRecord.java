@@ -67,6 +67,11 @@ final class ChangeRecord {
     }
   }
 
+  /** Returns the time domain of a timer's record, and -1 for any other record. */
+  int getTimerDomain() {
+    return (tag & ~DELETION_FLAG) == Entry.TIMER ? change.getKey().getNamespace() : -1;
+  }
+
   int getKeyHash() {
     return change.getKey().getHash();
   }

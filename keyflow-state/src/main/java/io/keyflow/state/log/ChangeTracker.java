@@ -46,9 +46,9 @@ public final class ChangeTracker {
     return entry;
   }
 
-  /** Loads the objects through which {@link #deleteEntry} records a deletion in {@code group}. */
+  /** Loads the memory in which {@link #deleteEntry} records a deletion in {@code group}. */
   public void prefetchDeletions(KeyGroup group) {
-    loadedSum += snapshotter.getDeletionBytes(group);
+    loadedSum += Memory.getByte(snapshotter.predictDeletionAddress(group));
   }
 
   /** Deletes the entry whose key {@code change} has. The change's cells are overwritten. */

@@ -2,6 +2,7 @@ package io.keyflow.state.log;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.state.memory.Memory;
 import io.keyflow.state.memory.SharedBytes;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.Prefetcher;
@@ -46,8 +47,9 @@ final class CheckpointChain {
     return completed.baseCheckpointId();
   }
 
-  long getDeletionBytes() {
-    return deletions == null ? 0 : deletions.getSizeBytes();
+  /** Returns the probable address of the next deletion record. */
+  long predictDeletionAddress() {
+    return deletions == null ? Memory.NULL : deletions.ensureWritable(0);
   }
 
   void recordDeletion(long entry) {

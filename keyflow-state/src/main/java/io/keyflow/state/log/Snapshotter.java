@@ -138,8 +138,8 @@ public final class Snapshotter {
     getChain(group).recordDeletion(entry);
   }
 
-  long getDeletionBytes(KeyGroup group) {
-    return getChain(group).getDeletionBytes();
+  long predictDeletionAddress(KeyGroup group) {
+    return getChain(group).predictDeletionAddress();
   }
 
   /** Must precede the first change to an entry while its key group's block is being built. */

@@ -55,10 +55,16 @@ final class UndoApplier {
   }
 
   private void undoBatch(int start, int end) {
+    int timerDomain = -1;
     for (int index = start; index < end; index++) {
+      timerDomain = Math.max(timerDomain, records.get(index).getTimerDomain());
       prefetcher.addKey(recordGroups.get(index), records.get(index).getKeyHash());
     }
-    prefetcher.prefetchKeys();
+    if (timerDomain < 0) {
+      prefetcher.prefetchKeys();
+    } else {
+      prefetcher.prefetchTimers(timerDomain);
+    }
     for (int index = end - 1; index >= start; index--) {
       KeyGroup group = recordGroups.get(index);
       group.getLock().beginWrite();

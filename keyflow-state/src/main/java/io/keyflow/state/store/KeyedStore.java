@@ -41,6 +41,7 @@ public final class KeyedStore implements AutoCloseable {
   private final Snapshotter snapshotter;
   private final ExpiryClock clock;
   private final TimerWriter timerWriter;
+  private final FiringPrefetcher firingPrefetcher;
   private final KeyTransaction transaction;
   private final Maintenance maintenance;
   private final Prefetcher prefetcher;
@@ -54,6 +55,7 @@ public final class KeyedStore implements AutoCloseable {
     clock = new ExpiryClock(schema.getLayout());
     var tracker = new ChangeTracker(schema, undoLog, snapshotter);
     timerWriter = new TimerWriter(schema, tracker, timerIndex);
+    firingPrefetcher = new FiringPrefetcher(schema, directory, timerIndex, tracker);
     transaction = new KeyTransaction(schema, tracker, clock, timerWriter);
     maintenance = new Maintenance(schema, directory, clock, transaction);
     prefetcher = new Prefetcher(schema);
@@ -111,6 +113,7 @@ public final class KeyedStore implements AutoCloseable {
   public void beginTimerTransaction(int domain) {
     timerWriter.applyWrites();
     KeyGroup group = directory.getGroup(timerIndex.findFirstKeyGroup(domain));
+    firingPrefetcher.prepareFiring(domain, group.getId());
     timerKey.loadFromEntry(group.getFirstTimerEntry(domain));
     EntryKey key = timerKey.getRootKey();
     transaction.begin(group, key.getArray(), key.getOffset(), key.getLength(), key.getHash(), 0);

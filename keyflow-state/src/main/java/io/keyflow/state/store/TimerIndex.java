@@ -31,6 +31,24 @@ final class TimerIndex {
     return firstTimestamps[domain].getMinimum();
   }
 
+  /**
+   * Fills {@code keyGroups} with those whose first timers are earliest, and returns their count.
+   */
+  int findFirstKeyGroups(int domain, int[] keyGroups) {
+    MinimumTree tree = firstTimestamps[domain];
+    long[] timestamps = new long[keyGroups.length];
+    int count = 0;
+    for (; count < keyGroups.length && tree.getMinimum() != NO_TIMER; count++) {
+      timestamps[count] = tree.getMinimum();
+      keyGroups[count] = findFirstKeyGroup(domain);
+      tree.setValue(keyGroups[count], NO_TIMER);
+    }
+    for (int index = 0; index < count; index++) {
+      tree.setValue(keyGroups[index], timestamps[index]);
+    }
+    return count;
+  }
+
   /** Returns the key group of the earliest timer, which must exist. */
   int findFirstKeyGroup(int domain) {
     return firstTimestamps[domain].findFirstAtMost(getFirstTimestamp(domain));

@@ -82,7 +82,9 @@ final class TimerWriter {
   void applyWrites() {
     for (int start = 0; start < committedCount; start += BATCH_SIZE) {
       int end = Math.min(committedCount, start + BATCH_SIZE);
-      prefetchWrites(start, end);
+      if (end - start > 1) {
+        prefetchWrites(start, end);
+      }
       for (int index = start; index < end; index++) {
         applyWrite(writes.get(index));
       }

@@ -94,7 +94,7 @@ final class HashIndex {
 
   void markDirty(long entry, long probeHint) {
     int index = getHintedIndex(probeHint);
-    if (getEntry(getBucket(index)) != entry) {
+    if (probeHint == 0 || getEntry(getBucket(index)) != entry) {
       index = findIndex(entry);
     }
     setBucket(index, getBucket(index) | DIRTY_BIT);

@@ -85,13 +85,22 @@ public final class Prefetcher {
     }
     loadedSum += sum;
     for (int i = 0; i < count; i++) {
-      addresses[i] = groups[i].getTimerHeap(domain).getNodeAddress(entries[i]);
+      groups[i]
+          .getTimerHeap(domain)
+          .predictAccesses(entries[i], addresses, i * TimerHeap.PREDICTED_ACCESS_COUNT);
     }
-    loadAddresses(addresses, count, 0);
+    loadAddresses(addresses, count * TimerHeap.PREDICTED_ACCESS_COUNT, 0);
+  }
+
+  /** Loads the earliest timer, which must exist, of up to {@link #BATCH_SIZE} key groups. */
+  public void prefetchFirstTimers(KeyGroup[] timerGroups, int count, int domain) {
     for (int i = 0; i < count; i++) {
-      addresses[i] = groups[i].getTimerHeap(domain).getChildAddress(addresses[i]);
+      loadedSum += timerGroups[i].getTimerCount(domain);
     }
-    loadAddresses(addresses, count, 0);
+    for (int i = 0; i < count; i++) {
+      addresses[i] = timerGroups[i].getFirstTimerEntry(domain);
+    }
+    loadLines(addresses, count, 2);
   }
 
   /** Returns the {@linkplain EntryKey#setProbeHint probe hint} of a key of the last batch. */

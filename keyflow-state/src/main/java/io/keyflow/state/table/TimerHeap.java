@@ -4,14 +4,19 @@ import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.Memory;
 
 /**
- * An off-heap binary min-heap of (timestamp, timer entry) nodes. Each entry records its index, so
- * that any timer is removed in logarithmic time. The heap is derived from the entries and never
- * logged.
+ * An off-heap min-heap of (timestamp, timer entry) nodes. Each entry records its index, so that any
+ * timer is removed in logarithmic time. The heap is derived from the entries and never logged.
  *
  * <p>Thread ownership: the key group's writer.
  */
 final class TimerHeap {
+  static final int PREDICTED_ACCESS_COUNT = 4;
+
   private static final long NODE_BYTES = 16;
+
+  /** Each level of a sift misses the cache, in the heap and in the moved node's entry. */
+  private static final int ARITY = 8;
+
   private static final int MIN_CAPACITY = 4;
   private static final int INDEX_OFFSET = Entry.FIRST_WORD_OFFSET;
 
@@ -36,17 +41,15 @@ final class TimerHeap {
   }
 
   /**
-   * Returns the address of the node of {@code entry}, or of a new node's parent. For prefetching.
+   * Stores the addresses of nodes that a removal of {@code entry}, or an addition if it is null,
+   * reads.
    */
-  long getNodeAddress(long entry) {
-    int index =
-        Entry.getKind(entry) == Entry.TIMER ? Memory.getInt(entry + INDEX_OFFSET) : size / 2;
-    return getClampedAddress(index);
-  }
-
-  /** Returns the address of a node's second child, or of the last node. For prefetching. */
-  long getChildAddress(long nodeAddress) {
-    return getClampedAddress((nodeAddress - nodes) / NODE_BYTES * 2 + 2);
+  void predictAccesses(long entry, long[] addresses, int offset) {
+    int index = Entry.getKind(entry) == Entry.TIMER ? Memory.getInt(entry + INDEX_OFFSET) : size;
+    addresses[offset] = getClampedAddress(index == 0 ? size : index);
+    addresses[offset + 1] = getClampedAddress(getParentIndex(index));
+    addresses[offset + 2] = getClampedAddress((long) index * ARITY + 1);
+    addresses[offset + 3] = getClampedAddress((long) index * ARITY + ARITY);
   }
 
   void addEntry(long timestamp, long entry) {
@@ -88,15 +91,13 @@ final class TimerHeap {
   /** Stores a node at the vacant {@code startIndex}, or wherever the heap order moves it. */
   private void siftNode(int startIndex, long timestamp, long entry) {
     int index = startIndex;
-    while (index > 0 && getTimestamp((index - 1) / 2) > timestamp) {
-      int parent = (index - 1) / 2;
+    while (index > 0 && getTimestamp(getParentIndex(index)) > timestamp) {
+      int parent = getParentIndex(index);
       setNode(index, getTimestamp(parent), getEntry(parent));
       index = parent;
     }
-    for (int child = 2 * index + 1; child < size; child = 2 * index + 1) {
-      if (child + 1 < size && getTimestamp(child + 1) < getTimestamp(child)) {
-        child++;
-      }
+    while (index * ARITY + 1 < size) {
+      int child = findEarliestChild(index);
       if (getTimestamp(child) >= timestamp) {
         break;
       }
@@ -104,6 +105,22 @@ final class TimerHeap {
       index = child;
     }
     setNode(index, timestamp, entry);
+  }
+
+  private int findEarliestChild(int index) {
+    int earliest = index * ARITY + 1;
+    int end = Math.min(size, earliest + ARITY);
+    long earliestTimestamp = getTimestamp(earliest);
+    for (int child = earliest + 1; child < end; child++) {
+      long timestamp = getTimestamp(child);
+      earliest = timestamp < earliestTimestamp ? child : earliest;
+      earliestTimestamp = Math.min(timestamp, earliestTimestamp);
+    }
+    return earliest;
+  }
+
+  private static int getParentIndex(int index) {
+    return (index - 1) / ARITY;
   }
 
   private void resizeNodes(int newCapacity) {

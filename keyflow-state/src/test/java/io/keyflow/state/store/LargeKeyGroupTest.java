@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.state.SnapshotMode;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -53,6 +57,44 @@ class LargeKeyGroupTest {
             .as("the block without concurrent events")
             .hasSize(sizeBytes);
       }
+    }
+  }
+
+  @Property(tries = 20)
+  void timersOfManyTransactionsFireInOrder(@ForAll long seed) {
+    var random = new Random(seed);
+    try (var test = new TestStore(1 + random.nextInt(100))) {
+      Set<StoredTimer> expected = new HashSet<>();
+      for (int event = 0; event < ENTRY_COUNT; event++) {
+        String key = "k" + random.nextInt(200);
+        KeyTransaction transaction = test.beginTransaction(key);
+        boolean commits = random.nextInt(10) > 0;
+        for (int count = random.nextInt(event % 500 == 0 ? 1000 : 5); count > 0; count--) {
+          var timer = new StoredTimer(key, 0, random.nextInt(50));
+          Set<StoredTimer> result = commits ? expected : new HashSet<>();
+          if (random.nextBoolean()) {
+            transaction.registerTimer(0, timer.timestamp());
+            result.add(timer);
+          } else {
+            transaction.deleteTimer(0, timer.timestamp());
+            result.remove(timer);
+          }
+        }
+        if (commits) {
+          transaction.commit(0);
+        }
+      }
+
+      List<StoredTimer> fired = new ArrayList<>();
+      while (test.store.getFirstTimerTimestamp(0) != KeyedStore.NO_TIMER) {
+        long timestamp = test.store.getFirstTimerTimestamp(0);
+        test.store.beginTimerTransaction(0);
+        fired.add(new StoredTimer(test.store.getTransaction().getKey(), 0, timestamp));
+        test.store.getTransaction().commit(0);
+      }
+
+      assertThat(fired).hasSameSizeAs(expected).extracting(StoredTimer::timestamp).isSorted();
+      assertThat(new HashSet<>(fired)).isEqualTo(expected);
     }
   }
 
