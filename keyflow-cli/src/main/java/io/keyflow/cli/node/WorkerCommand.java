@@ -36,6 +36,7 @@ public final class WorkerCommand extends NodeCommand {
                 context.job().fingerprint(),
                 context.createSources(),
                 context.createStore(config.checkpoint().uri())));
+    OldGenerationLimiter.startLimiter(context.environment());
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

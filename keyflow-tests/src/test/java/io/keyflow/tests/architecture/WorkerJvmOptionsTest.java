@@ -21,7 +21,11 @@ class WorkerJvmOptionsTest {
     List<String> methodNames =
         new ClassFileImporter()
                 .withImportOption(new ImportOption.DoNotIncludeTests())
-                .importPackages("io.keyflow", "org.apache.kafka.clients")
+                .importPackages(
+                    "io.keyflow",
+                    "org.apache.kafka.common.network",
+                    "io.netty.buffer",
+                    "io.netty.channel")
                 .stream()
                 .flatMap(type -> type.getMethods().stream())
                 .map(method -> method.getOwner().getName() + "::" + method.getName())

@@ -47,7 +47,7 @@ public final class KeyedTask<O> extends MailboxTask {
     }
   }
 
-  private static final long MAINTENANCE_INTERVAL_NANOS = 250_000_000;
+  private static final long MAINTENANCE_INTERVAL_NANOS = 2_000_000_000;
 
   private final Definition<O> definition;
   private final KeyedOperator operator;
