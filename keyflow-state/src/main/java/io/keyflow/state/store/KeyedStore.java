@@ -28,7 +28,10 @@ public final class KeyedStore implements AutoCloseable {
   /** The timestamp of the first timer when there is none. A timer at this time never fires. */
   public static final long NO_TIMER = TimerIndex.NO_TIMER;
 
-  private static final int STATE_BYTES_PER_UNDO_BYTE = 2;
+  /** With the next constant: the undo log size at which a restore is as fast as a rollback. */
+  private static final int STATE_BYTES_PER_UNDO_BYTE = 4;
+
+  private static final int UNDO_BYTES_PER_ENTRY = 24;
   private static final long SNAPSHOT_STEP_BYTES = 2 << 20;
 
   private final TableSchema schema;
@@ -130,8 +133,10 @@ public final class KeyedStore implements AutoCloseable {
 
   /** Runs a bounded step of background work, and returns true if more remains. */
   public boolean runMaintenance(long nowMillis) {
-    undoLog.setLimitBytes(
-        Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_UNDO_BYTE));
+    long undoLimitBytes =
+        maintenance.getStateBytes() / STATE_BYTES_PER_UNDO_BYTE
+            + maintenance.getEntryCount() * UNDO_BYTES_PER_ENTRY;
+    undoLog.setLimitBytes(Math.max(minUndoLimitBytes, undoLimitBytes));
     pageMaintenance.runStep(nowMillis, maintenance.getStateBytes());
     return continueSnapshot(SNAPSHOT_STEP_BYTES) || maintenance.runStep(nowMillis);
   }

@@ -39,6 +39,8 @@ final class Maintenance {
   private long compactionBudgetBytes;
   private long roundStateBytes;
   private long stateBytes;
+  private long roundEntryCount;
+  private long entryCount;
 
   Maintenance(
       TableSchema schema,
@@ -63,6 +65,7 @@ final class Maintenance {
       if (group == null) {
         nextKeyGroup = NO_ROUND;
         stateBytes = roundStateBytes;
+        entryCount = roundEntryCount;
         return isSweepDue();
       }
       costBytes += maintainKeyGroup(group);
@@ -73,6 +76,11 @@ final class Maintenance {
   /** Returns the live bytes that the last round measured. */
   long getStateBytes() {
     return stateBytes;
+  }
+
+  /** Returns the number of entries that the last round counted. */
+  long getEntryCount() {
+    return entryCount;
   }
 
   void resetAfterRollback() {
@@ -89,6 +97,7 @@ final class Maintenance {
     lastRoundMillis = nowMillis;
     nextKeyGroup = 0;
     roundStateBytes = 0;
+    roundEntryCount = 0;
     compactionBudgetBytes = ROUND_COMPACTION_BUDGET_BYTES;
     return true;
   }
@@ -109,15 +118,16 @@ final class Maintenance {
     }
     if (Compaction.isUrgent(group)
         || (compactionBudgetBytes > 0 && Compaction.exceedsBackgroundThreshold(group))) {
-      long entryCount = group.getEntryCount();
+      long groupEntryCount = group.getEntryCount();
       long allocatedBytes = group.getAllocatedBytes();
       long chunkBytes = group.compactOldestChunk();
       long costBytes =
-          chunkBytes + (1 + entryCount * chunkBytes / allocatedBytes) * VISIT_COST_BYTES;
+          chunkBytes + (1 + groupEntryCount * chunkBytes / allocatedBytes) * VISIT_COST_BYTES;
       compactionBudgetBytes -= costBytes;
       return costBytes;
     }
     roundStateBytes += group.getEntryBytes() + group.getIndexBytes();
+    roundEntryCount += group.getEntryCount();
     nextKeyGroup = group.getId() + 1;
     return VISIT_COST_BYTES;
   }

@@ -4,13 +4,13 @@ import io.keyflow.state.memory.Memory;
 
 /** Decides how much spare capacity each cell gets, and lays out an entry accordingly. */
 final class EntryAllocation {
-  /** A full list gets 1/10 spare, for the variation in the lengths of its elements. */
-  private static final int LIST_SLACK_DIVISOR = 10;
+  /** A full list gets 1/14 spare, for the variation in the lengths of its elements. */
+  private static final int LIST_SLACK_DIVISOR = 14;
 
   /**
-   * A value gets up to 1/32 of its entry spare, because outgrowing its cell moves the whole entry.
+   * A value gets up to 1/20 of its entry spare, because outgrowing its cell moves the whole entry.
    */
-  private static final int VALUE_SLACK_DIVISOR = 32;
+  private static final int VALUE_SLACK_DIVISOR = 20;
 
   private static final int MIN_RECLAIMED_BYTES = 256;
 
@@ -88,8 +88,7 @@ final class EntryAllocation {
       capacity =
           length
               + Math.max(
-                  Math.min(length * 3 / 4, contentBytes / VALUE_SLACK_DIVISOR),
-                  isGrowing ? length / 8 : 0);
+                  Math.min(length, contentBytes / VALUE_SLACK_DIVISOR), isGrowing ? length / 8 : 0);
     }
     boolean isShrinking = oldCapacity - length > length + MIN_RECLAIMED_BYTES;
     return (int) (isShrinking ? capacity : Math.max(capacity, oldCapacity));
