@@ -8,15 +8,19 @@ import time
 from pathlib import Path
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
-KEYFLOW_COMMAND = SOURCE_DIRECTORY.parents[1] / "bin" / "keyflow"
+# A configuration "keyflow-NAME" runs this checkout, and "baseline-NAME" runs --baseline-checkout.
 KEYFLOW_ARGUMENTS = {
-    "keyflow-drain": "--profile dense --drain",
-    "keyflow-kill": "--profile dense --duration 30s --fault kill-worker",
+    "drain": "--profile dense --drain --backlog 90000000",
+    "loss": "--profile dense --duration 20s --fault pause-worker",
+    "kill": "--profile dense --duration 20s --fault kill-worker",
 }
+FLINK_ARGUMENTS = (
+    "flink-heap --parcel-count 3000000 --gc Parallel --heap-gib 9 --timeouts tuned --backlog-count 40000000"
+    " --set pipeline.max-parallelism=128 --set execution.checkpointing.local-backup.enabled=false"
+    " --set execution.state-recovery.from-local=false")
 PEER_ARGUMENTS = {
-    "flink": "flink-heap --parcel-count 3000000 --gc Parallel --heap-gib 9 --timeouts tuned --backlog-count 40000000"
-             " --set pipeline.max-parallelism=128 --set execution.checkpointing.local-backup.enabled=false"
-             " --set execution.state-recovery.from-local=false --faults kill --fault-timeout-seconds 100",
+    "flink": FLINK_ARGUMENTS,
+    "flink-kill": FLINK_ARGUMENTS + " --faults kill --fault-timeout-seconds 100",
     "streams": "streams --gc Parallel --heap-gib 2 --backlog-count 16000000 --scan-rate 200000 --warmup-seconds 14",
     "streams-standby": "streams --gc Parallel --heap-gib 2 --timeouts tuned --backlog-count 10000000 --scan-rate 150000"
                        " --warmup-seconds 14 --set num.standby.replicas=1 --faults kill --fault-timeout-seconds 45",
@@ -26,7 +30,8 @@ PEER_ARGUMENTS = {
 KEYFLOW_FIELDS = {
     "valid": "valid", "seed": "seed", "scans/s": "scans_per_second", "scans/cpu-s": "scans_per_cpu_second",
     "query_ms": "query_p50_ms query_p99_ms query_p999_ms", "freshness_p99_ms": "freshness_p99_ms",
-    "checkpoint_bytes_ms": "checkpoint_bytes checkpoint_p99_ms", "resident_bytes": "worker_resident_bytes",
+    "checkpoint_count_bytes_ms": "checkpoint_count checkpoint_bytes checkpoint_p99_ms", "cores": "worker_cpu_cores",
+    "resident_state_bytes": "worker_resident_bytes state_bytes",
     "recovery_s": "recovery_seconds", "invalid_reasons": "invalid_reasons",
 }
 PEER_FIELDS = {
@@ -55,13 +60,16 @@ def format_result(result_file, fields):
                     for label, paths in fields.items() if paths.split()[0] in values)
 
 
-def run_configuration(name, run_directory, first_core, timeout_seconds):
+def run_configuration(name, run_directory, options):
     """Runs one configuration, prints its summary and returns its exit code."""
     result_file = run_directory / "result.json"
-    if name in KEYFLOW_ARGUMENTS:
+    first_core = options.first_core
+    if name not in PEER_ARGUMENTS:
+        version, measurement = name.split("-")
+        checkout = options.baseline_checkout if version == "baseline" else SOURCE_DIRECTORY.parents[1]
         run_directory.mkdir()
         fields = KEYFLOW_FIELDS
-        command = [KEYFLOW_COMMAND, "bench", *KEYFLOW_ARGUMENTS[name].split(), "--json", result_file]
+        command = [checkout / "bin" / "keyflow", "bench", *KEYFLOW_ARGUMENTS[measurement].split(), "--json", result_file]
     else:
         peer, *arguments = PEER_ARGUMENTS[name].split()
         fields = PEER_FIELDS
@@ -69,7 +77,7 @@ def run_configuration(name, run_directory, first_core, timeout_seconds):
                    "--engine-cores", f"{first_core}-{first_core + 7}", "--load-cores", f"{first_core + 8}-{first_core + 15}"]
     start_time = time.monotonic()
     with open(f"{run_directory}.log", "w") as log:
-        exit_code = subprocess.call(["timeout", "--kill-after=10", str(timeout_seconds),
+        exit_code = subprocess.call(["timeout", "--kill-after=10", str(options.timeout_seconds),
                                      "taskset", "-c", f"{first_core}-{first_core + 15}", *command], stdout=log, stderr=log)
     print(f"{run_directory.name} exit={exit_code} wall_s={time.monotonic() - start_time:.0f}",
           format_result(result_file, fields), flush=True)
@@ -77,19 +85,22 @@ def run_configuration(name, run_directory, first_core, timeout_seconds):
 
 
 def main():
-    names = [*KEYFLOW_ARGUMENTS, *PEER_ARGUMENTS]
+    names = [*(f"keyflow-{name}" for name in KEYFLOW_ARGUMENTS), *PEER_ARGUMENTS]
+    baseline_names = [f"baseline-{name}" for name in KEYFLOW_ARGUMENTS]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_directory", type=Path, help="must not exist")
-    parser.add_argument("--configurations", nargs="+", choices=names, default=names)
+    parser.add_argument("--configurations", nargs="+", choices=names + baseline_names, default=names)
+    parser.add_argument("--baseline-checkout", type=Path, help="a checkout of the commit to compare with")
     parser.add_argument("--round-count", type=int, default=3)
     parser.add_argument("--first-core", type=int, default=0)
     parser.add_argument("--timeout-seconds", type=int, default=600, help="for each run")
     options = parser.parse_args()
     if options.output_directory.exists():
         parser.error(f"output_directory={options.output_directory} already exists")
+    if options.baseline_checkout is None and set(baseline_names) & set(options.configurations):
+        parser.error("a baseline configuration requires --baseline-checkout")
     options.output_directory.mkdir(parents=True)
-    exit_codes = [run_configuration(name, options.output_directory / f"{name}-{round_index + 1}",
-                                    options.first_core, options.timeout_seconds)
+    exit_codes = [run_configuration(name, options.output_directory / f"{name}-{round_index + 1}", options)
                   for round_index in range(options.round_count) for name in options.configurations]
     return int(any(exit_codes))
 

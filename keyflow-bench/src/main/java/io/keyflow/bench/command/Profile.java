@@ -5,7 +5,7 @@ import java.util.Locale;
 /** The sizes of the standard benchmarks. */
 enum Profile {
   SMOKE(new Load(30_000, 4_000, 600, 20, 1_000_000), new Cluster(3, 0, 8)),
-  DENSE(new Load(3_000_000, 400_000, 60_000, 16, 50_000_000), new Cluster(4, 8, 8)),
+  DENSE(new Load(3_000_000, 400_000, 60_000, 16, 90_000_000), new Cluster(4, 8, 8)),
   PEYTO(new Load(3_000_000, 400_000, 60_000, 2_000, 50_000_000), new Cluster(200, 0, 200)),
   SCALE(new Load(30_000_000, 400_000, 60_000, 2_000, 50_000_000), new Cluster(1_000, 0, 200));
 
