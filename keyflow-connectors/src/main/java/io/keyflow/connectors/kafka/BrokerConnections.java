@@ -1,5 +1,7 @@
 package io.keyflow.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.Selector;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.utils.Time;
@@ -43,6 +46,7 @@ final class BrokerConnections implements AutoCloseable {
   private static final long MAX_POLL_INTERVAL_NANOS = 100_000_000;
 
   private final ResponseBufferPool buffers = new ResponseBufferPool();
+  private final ApiVersions apiVersions = new ApiVersions();
   private final Metadata metadata;
   private final Metrics metrics;
   private final Selector selector;
@@ -93,7 +97,7 @@ final class BrokerConnections implements AutoCloseable {
             config.getLong(CommonClientConfigs.SOCKET_CONNECTION_SETUP_TIMEOUT_MAX_MS_CONFIG),
             TIME,
             /* discoverBrokerVersions= */ true,
-            new ApiVersions(),
+            apiVersions,
             /* throttleTimeSensor= */ null,
             logContext,
             new DefaultHostResolver(),
@@ -116,6 +120,16 @@ final class BrokerConnections implements AutoCloseable {
     }
     hasPendingIo = true;
     return client.ready(broker, TIME.milliseconds());
+  }
+
+  /** Returns true from a disconnection or a timeout until the next attempt to connect. */
+  boolean hasConnectionFailed(Node broker) {
+    return client.connectionFailed(broker);
+  }
+
+  /** Requires that {@link #prepareConnection} has returned true. */
+  short getMaxFetchVersion(Node broker) {
+    return requireNonNull(apiVersions.get(broker.idString())).latestUsableVersion(ApiKeys.FETCH);
   }
 
   /** Queues a request, which the next {@link #pollResponses} writes. */

@@ -87,7 +87,7 @@ final class KafkaSourceReader implements SourceReader {
 
   @Override
   public long estimateLagRecords(int splitIndex) {
-    return partitions.get(splitIndex).estimateLagRecords();
+    return partitions.get(splitIndex).estimateLagRecords(fetcher.getMaxLagAgeNanos());
   }
 
   @Override

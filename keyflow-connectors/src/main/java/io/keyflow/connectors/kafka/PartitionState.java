@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: confined to the reader's thread.
  */
 final class PartitionState {
-  private static final long MAX_LAG_AGE_NANOS = SECONDS.toNanos(3);
   private static final long MAX_FOLLOWER_LAG_AGE_NANOS = SECONDS.toNanos(1);
 
   private final TopicPartition partition;
@@ -40,8 +39,8 @@ final class PartitionState {
   private Optional<Integer> followerId = Optional.empty();
   private long followerSelectionNanos;
   private long retryNanos = System.nanoTime();
-  private long highWatermark;
-  private long highWatermarkNanos = retryNanos - MAX_LAG_AGE_NANOS;
+  private long highWatermark = FetchResponse.INVALID_HIGH_WATERMARK;
+  private long highWatermarkNanos = retryNanos;
   private boolean isIdle;
   private boolean isFetching;
 
@@ -84,13 +83,13 @@ final class PartitionState {
 
   /**
    * Returns the distance to the high watermark, which includes records behind an open transaction.
-   * Returns -1 instead of a 0 that no broker has confirmed recently.
+   * Returns -1 instead of a 0 that no broker has confirmed within {@code maxAgeNanos}.
    */
-  long estimateLagRecords() {
+  long estimateLagRecords(long maxAgeNanos) {
     if (highWatermark > position) {
       return highWatermark - position;
     }
-    return getLagAgeNanos() < MAX_LAG_AGE_NANOS ? 0 : -1;
+    return highWatermark >= 0 && getLagAgeNanos() < maxAgeNanos ? 0 : -1;
   }
 
   long getLagAgeNanos() {
@@ -108,7 +107,7 @@ final class PartitionState {
     if (!leader.epoch.equals(leaderEpoch)) {
       leaderEpoch = leader.epoch;
       isValidated = false;
-      followerId = Optional.empty();
+      returnToLeader();
       retryNanos = nowNanos;
     }
     if (nowNanos - retryNanos < 0) {
@@ -126,7 +125,7 @@ final class PartitionState {
         && nowNanos - followerSelectionNanos <= MILLISECONDS.toNanos(metadata.metadataExpireMs())) {
       return follower.get();
     }
-    followerId = Optional.empty();
+    returnToLeader();
     return leader.leader.get();
   }
 
@@ -137,8 +136,10 @@ final class PartitionState {
   /**
    * Returns this partition's part of a fetch request. A new leader also gets the epoch of the last
    * fetched batch, and reports a diverging epoch if its log was truncated below the fetch offset.
+   *
+   * @param canValidateEpoch false for a broker before Kafka 2.7, whose requests lack that field
    */
-  FetchRequest.PartitionData startFetch(Uuid topicId, int maxBytes) {
+  FetchRequest.PartitionData startFetch(Uuid topicId, int maxBytes, boolean canValidateEpoch) {
     isFetching = true;
     return new FetchRequest.PartitionData(
         topicId,
@@ -146,7 +147,7 @@ final class PartitionState {
         FetchRequest.INVALID_LOG_START_OFFSET,
         maxBytes,
         leaderEpoch,
-        isValidated ? Optional.empty() : lastFetchedEpoch);
+        canValidateEpoch && !isValidated ? lastFetchedEpoch : Optional.empty());
   }
 
   /** Records the end of the request, whatever its result. */
@@ -167,7 +168,7 @@ final class PartitionState {
     if (isReadingFromFollower() && !hasRecords) {
       // A follower that has lost its leader has no records either, so the leader must confirm.
       if (getLagAgeNanos() > MAX_FOLLOWER_LAG_AGE_NANOS) {
-        followerId = Optional.empty();
+        returnToLeader();
       }
       return;
     }
@@ -183,9 +184,13 @@ final class PartitionState {
     }
   }
 
+  void returnToLeader() {
+    followerId = Optional.empty();
+  }
+
   /** Directs the next fetch to the leader, after {@code delayMillis} or a leader change. */
   void delayFetch(long delayMillis) {
-    followerId = Optional.empty();
+    returnToLeader();
     retryNanos = System.nanoTime() + MILLISECONDS.toNanos(delayMillis);
   }
 

@@ -1,6 +1,7 @@
 package io.keyflow.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.api.connector.RecordHandler;
 import java.io.IOException;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TopicFetcher implements AutoCloseable {
   private static final short LAST_VERSION_WITHOUT_TOPIC_ID = 12;
+  private static final short FIRST_VERSION_WITH_LAST_FETCHED_EPOCH = 12;
   private static final int MAX_QUEUED_RESPONSES_PER_BROKER = 2;
 
   /** While all partitions are idle, a fetch waits this long, but returns at the first record. */
@@ -49,6 +51,8 @@ final class TopicFetcher implements AutoCloseable {
 
   /** The end of a backoff causes no I/O event. */
   private static final long BACKOFF_CHECK_INTERVAL_MILLIS = 20;
+
+  private static final long LAG_TIMEOUT_MILLIS = 3000;
 
   private record Request(Map<Integer, PartitionState> partitions, boolean isIdle, long sendNanos) {}
 
@@ -129,6 +133,14 @@ final class TopicFetcher implements AutoCloseable {
     }
   }
 
+  /**
+   * Returns the age at which a lag of 0 becomes unknown. A response confirms the time of its
+   * request, so the age reaches twice {@code fetch.max.wait.ms} even with a healthy broker.
+   */
+  long getMaxLagAgeNanos() {
+    return MILLISECONDS.toNanos(LAG_TIMEOUT_MILLIS + 2L * config.maxWaitMs);
+  }
+
   boolean hasBatches() {
     return !queue.isEmpty();
   }
@@ -174,6 +186,10 @@ final class TopicFetcher implements AutoCloseable {
     }
     for (var entry : partitionsByBroker.entrySet()) {
       Node broker = entry.getKey();
+      if (connections.hasConnectionFailed(broker)) {
+        // A follower that has failed can remain in the metadata, so the leader must choose again.
+        entry.getValue().values().forEach(PartitionState::returnToLeader);
+      }
       if (!requestsByBroker.containsKey(broker.idString())
           && queue.countResponses(broker.idString()) < MAX_QUEUED_RESPONSES_PER_BROKER
           && connections.prepareConnection(broker)) {
@@ -187,8 +203,12 @@ final class TopicFetcher implements AutoCloseable {
 
   private void sendRequest(Node broker, Uuid topicId, Request request) {
     Map<TopicPartition, FetchRequest.PartitionData> fetches = new LinkedHashMap<>();
+    boolean canValidateEpoch =
+        connections.getMaxFetchVersion(broker) >= FIRST_VERSION_WITH_LAST_FETCHED_EPOCH;
     for (PartitionState partition : request.partitions().values()) {
-      fetches.put(partition.getPartition(), partition.startFetch(topicId, config.fetchSize));
+      fetches.put(
+          partition.getPartition(),
+          partition.startFetch(topicId, config.fetchSize, canValidateEpoch));
     }
     requestsByBroker.put(broker.idString(), request);
     connections.sendRequest(
@@ -276,7 +296,7 @@ final class TopicFetcher implements AutoCloseable {
       metadata.requestUpdate(false);
       partition.delayFetch(retryBackoffMillis);
     } else {
-      partition.delayFetch(0);
+      partition.returnToLeader();
       partitionFailure =
           new KafkaException(
               "the broker returned %s for partition %s: %s"
@@ -285,7 +305,7 @@ final class TopicFetcher implements AutoCloseable {
   }
 
   private void reportMissingOffset(PartitionState partition) {
-    partition.delayFetch(0);
+    partition.returnToLeader();
     partitionFailure =
         new OffsetOutOfRangeException(Map.of(partition.getPartition(), partition.getFetchOffset()));
   }
