@@ -31,7 +31,7 @@ final class ReplayBuffer {
 
   private static final int INTERVAL_BYTES_PER_SEGMENT_BYTE = 16;
 
-  private record Batch(int stageIndex, SharedBytes records) {}
+  private record Batch(int stageIndex, int unpackedBytes, SharedBytes records) {}
 
   private record Segment(List<Batch> batches, List<SplitPosition> endPositions) {}
 
@@ -40,6 +40,7 @@ final class ReplayBuffer {
 
   private final long capacityBytes;
   private final AtomicLong usedBytes;
+  private final BatchPacker packer = new BatchPacker();
   private final Deque<Interval> intervals = new ArrayDeque<>();
   private final Deque<Segment> pendingReplay = new ArrayDeque<>();
   private final List<Batch> openBatches = new ArrayList<>();
@@ -104,9 +105,10 @@ final class ReplayBuffer {
       stopRecording();
     }
     if (isRecording) {
-      usedBytes.addAndGet(sizeBytes);
+      SharedBytes packed = packer.packBatch(batch.getArray(), sizeBytes);
+      usedBytes.addAndGet(packed.getLength());
       openBytes += sizeBytes;
-      openBatches.add(new Batch(stageIndex, new SharedBytes(batch.getArray(), sizeBytes)));
+      openBatches.add(new Batch(stageIndex, sizeBytes, packed));
     }
   }
 
@@ -141,11 +143,11 @@ final class ReplayBuffer {
   List<SplitPosition> replaySegment(IntFunction<ChannelWriter> channelsByStage) {
     Segment segment = pendingReplay.remove();
     for (Batch batch : segment.batches) {
-      int sizeBytes = batch.records.getLength();
-      usedBytes.addAndGet(-sizeBytes); // Before the batch is sent, which records it again.
+      // Before the batch is sent, which records it again.
+      usedBytes.addAndGet(-batch.records.getLength());
       channelsByStage
           .apply(batch.stageIndex)
-          .writeBatch(sizeBytes, array -> batch.records.copyTo(0, array, 0, sizeBytes));
+          .writeBatch(batch.unpackedBytes, array -> packer.unpackBatch(batch.records, array));
       batch.records.release();
     }
     return segment.endPositions;
