@@ -42,6 +42,16 @@
               <reportNameSuffix>direct-string-access</reportNameSuffix>
             </configuration>
           </execution>
+          <!-- Stored map keys are compared as bytes, so no JVM option may change a string's encoding. -->
+          <execution>
+            <id>utf16-strings</id>
+            <goals><goal>test</goal></goals>
+            <configuration>
+              <argLine>${argLine} --add-opens=java.base/java.lang=ALL-UNNAMED -XX:-CompactStrings</argLine>
+              <includes><include>**/WordOperationsTest.java</include></includes>
+              <reportNameSuffix>utf16-strings</reportNameSuffix>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

@@ -23,8 +23,11 @@ final class AsciiStrings {
 
   private static @Nullable VarHandle findStringValue() {
     try {
-      return MethodHandles.privateLookupIn(String.class, MethodHandles.lookup())
-          .findVarHandle(String.class, "value", byte[].class);
+      VarHandle handle =
+          MethodHandles.privateLookupIn(String.class, MethodHandles.lookup())
+              .findVarHandle(String.class, "value", byte[].class);
+      // With -XX:-CompactStrings, ASCII text also has two bytes for each character.
+      return ((byte[]) handle.get("a")).length == 1 ? handle : null;
     } catch (ReflectiveOperationException _) {
       return null;
     }

@@ -174,6 +174,6 @@ final class RecordCodecGenerator {
         });
     Label handler = code.areturn().newBoundLabel();
     emitCall(code.aload(0).swap(), RecordCodec.class, "createConstructorError");
-    code.athrow().exceptionCatch(start, handler, handler, describeClass(RuntimeException.class));
+    code.athrow().exceptionCatch(start, handler, handler, describeClass(Exception.class));
   }
 }

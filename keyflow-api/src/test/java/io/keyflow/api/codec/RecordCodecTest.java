@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.evolution.StoredValues;
 import java.math.BigDecimal;
+import java.net.URISyntaxException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -129,6 +130,26 @@ class RecordCodecTest {
       "samples":[1,null],"price":19.90,"created_at":"2027-01-08T00:00:00Z",\
       "uuid":"00000000-0000-0001-0000-000000000002"}\
       """;
+
+  @Test
+  void reportsCheckedExceptionOfConstructorAsInvalidInput() {
+    record Link(String uri) {
+      @SuppressWarnings("UnusedMethod") // The codec calls it.
+      Link {
+        throwUndeclared(new URISyntaxException(uri, "No scheme"));
+      }
+    }
+
+    assertThatThrownBy(() -> parseJson(Codecs.of(Link.class), "{\"uri\":\"x\"}"))
+        .isInstanceOf(DecodeException.class)
+        .hasMessage("Invalid Link: No scheme: x");
+  }
+
+  /** Throws a checked exception without declaring it, as Kotlin and Lombok code can. */
+  @SuppressWarnings("unchecked")
+  private static <E extends Exception> void throwUndeclared(Exception exception) throws E {
+    throw (E) exception;
+  }
 
   @Test
   void roundTripsEverySupportedType() {

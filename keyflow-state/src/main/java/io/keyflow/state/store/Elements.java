@@ -16,7 +16,7 @@ public final class Elements {
     int start = output.reserve(1);
     try {
       codec.encode(value, output);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       output.setPosition(start);
       throw e;
     }

@@ -72,12 +72,8 @@ public final class ReadPrefetcher {
   }
 
   private void loadLines(int count, int lineCount, int strideBytes) {
-    long sum = 0;
     for (int line = 0; line < lineCount; line++) {
-      for (int i = 0; i < count; i++) {
-        sum += Memory.getByte(addresses[i] + (long) line * strideBytes);
-      }
+      loadedSum += Memory.sumBytes(addresses, count, line * strideBytes);
     }
-    loadedSum += sum;
   }
 }
