@@ -1,7 +1,6 @@
 package io.keyflow.cli.data;
 
 import io.keyflow.cli.CommandException;
-import io.keyflow.cli.Json;
 import io.keyflow.connectors.kafka.KafkaFailures;
 import java.io.IOException;
 import java.io.InputStream;
@@ -15,8 +14,6 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.core.JacksonException;
-import tools.jackson.core.JsonParser;
 
 /** Sends each line of a stream, unchanged, to the partitions of a topic in turn. */
 final class LineProducer implements LineSplitter.Listener {
@@ -39,10 +36,11 @@ final class LineProducer implements LineSplitter.Listener {
   private final int partitionCount;
   private final AtomicLong acknowledgedCount = new AtomicLong();
   private final AtomicReference<@Nullable String> firstFailure = new AtomicReference<>();
+  private final JsonLineChecker checker;
   private long sentCount;
-  private boolean hasWarned;
 
-  private LineProducer(Producer<byte[], byte[]> producer, String topic) {
+  private LineProducer(Producer<byte[], byte[]> producer, String topic, JsonLineChecker checker) {
+    this.checker = checker;
     this.producer = producer;
     this.topic = topic;
     this.partitionCount = producer.partitionsFor(topic).size();
@@ -54,8 +52,9 @@ final class LineProducer implements LineSplitter.Listener {
     var properties = new HashMap<>(DEFAULT_PROPERTIES);
     properties.putAll(kafkaProperties);
     try (var producer =
-        new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer())) {
-      var lineProducer = new LineProducer(producer, topic);
+            new KafkaProducer<>(properties, new ByteArraySerializer(), new ByteArraySerializer());
+        var checker = new JsonLineChecker(LineProducer::printJsonWarning)) {
+      var lineProducer = new LineProducer(producer, topic, checker);
       LineSplitter.splitLines(input, MAX_LINE_SIZE_BYTES, lineProducer);
       producer.flush();
       lineProducer.throwIfFailed();
@@ -70,12 +69,7 @@ final class LineProducer implements LineSplitter.Listener {
 
   @Override
   public void onLine(long lineNumber, byte[] line) {
-    if (!hasWarned && !isOneJsonValue(line)) {
-      hasWarned = true;
-      System.err.printf(
-          "Warning: line %d is not one JSON value. All lines are sent unchanged; `keyflow status` counts those that the job rejects.%n",
-          lineNumber);
-    }
+    checker.addLine(lineNumber, line);
     var _ =
         producer.send(
             new ProducerRecord<>(topic, (int) (sentCount++ % partitionCount), null, line),
@@ -99,12 +93,10 @@ final class LineProducer implements LineSplitter.Listener {
     throwIfFailed();
   }
 
-  static boolean isOneJsonValue(byte[] line) {
-    try (JsonParser parser = Json.MAPPER.createParser(line)) {
-      return parser.nextToken() != null && parser.skipChildren().nextToken() == null;
-    } catch (JacksonException _) {
-      return false;
-    }
+  private static void printJsonWarning(long lineNumber) {
+    System.err.printf(
+        "Warning: line %d is not one JSON value. All lines are sent unchanged; `keyflow status` counts those that the job rejects.%n",
+        lineNumber);
   }
 
   private void throwIfFailed() {
