@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.EncodedEvent;
 import io.keyflow.api.codec.RecordPrefix;
+import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.function.TwoInputKeyedFunction;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
 import java.util.ArrayList;
@@ -95,6 +97,43 @@ class EncodedEventTest {
       assertThatThrownBy(() -> harness.sendRecord("orders", SMALL_ORDER))
           .rootCause()
           .hasMessageContaining("valid only during the call");
+    }
+  }
+
+  @Test
+  void sharesStateBetweenEncodedAndDecodedInputs() {
+    var function =
+        new TwoInputKeyedFunction<EncodedEvent<Order>, Order, Void>() {
+          @Override
+          public void processFirst(EncodedEvent<Order> order, KeyedContext<Void> context) {
+            context.get(RECENT).addEncoded(order);
+          }
+
+          @Override
+          public void processSecond(Order order, KeyedContext<Void> context) {
+            context.get(RECENT).add(order);
+          }
+        };
+    try (var harness =
+        new JobHarness(
+            job ->
+                job.readJson("orders", Order.class)
+                    .keyBy(Order.class, Order::customer)
+                    .withoutDecoding()
+                    .processWith(
+                        "customers",
+                        job.readJson("returns", Order.class).keyBy(Order.class, Order::customer),
+                        function)
+                    .withState(RECENT)
+                    .withView(
+                        "recent",
+                        Codecs.listOf(Codecs.of(Order.class)),
+                        state -> state.get(RECENT).toList()))) {
+      harness.sendRecord("orders", LARGE_ORDER);
+      harness.sendRecord("returns", SMALL_ORDER);
+
+      assertThat(harness.queryJson("recent", "ada"))
+          .contains("[" + LARGE_ORDER + "," + SMALL_ORDER + "]");
     }
   }
 
