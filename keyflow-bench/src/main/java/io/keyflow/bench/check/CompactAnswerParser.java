@@ -1,17 +1,17 @@
 package io.keyflow.bench.check;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.bench.workload.Scan;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Parses the most common form of a {@link LocationAnswer}: the usual member order, no whitespace,
- * unescaped ASCII strings and short plain numbers. It accepts only JSON from which Jackson reads
- * the same answer. Jackson alone took a fifth of the client threads' time, which delayed other
- * answers.
+ * the commonest escapes and short plain numbers. It accepts only JSON from which Jackson reads the
+ * same answer. Jackson alone took a fifth of the client threads' time, which delayed other answers.
  */
 final class CompactAnswerParser {
+  private static final char REPLACEMENT_CHARACTER = 0xFFFD;
   private static final int MAX_LONG_DIGITS = 18;
 
   /**
@@ -60,12 +60,17 @@ final class CompactAnswerParser {
   private String readString(String prefix) {
     skipText(prefix);
     int start = position;
-    while (peekByte() >= ' ' && peekByte() != '"' && peekByte() != '\\') {
-      position++;
+    boolean hasEscape = false;
+    while (peekByte() >= ' ' && peekByte() != '"') {
+      if (json[position++] == '\\') {
+        hasEscape = true;
+        hasFailed |= !(trySkipByte('"') || trySkipByte('\\') || trySkipByte('n'));
+      }
     }
-    var text = new String(json, start, position - start, ISO_8859_1);
+    var text = new String(json, start, position - start, UTF_8);
+    hasFailed |= text.indexOf(REPLACEMENT_CHARACTER) >= 0;
     skipText("\"");
-    return text;
+    return hasEscape && !hasFailed ? text.translateEscapes() : text;
   }
 
   private long readLong(String prefix) {
@@ -114,8 +119,8 @@ final class CompactAnswerParser {
     return matches;
   }
 
-  /** Returns a negative value at the end, and for a byte that is not ASCII. */
+  /** Returns -1 at the end. */
   private int peekByte() {
-    return position < json.length ? json[position] : -1;
+    return position < json.length ? Byte.toUnsignedInt(json[position]) : -1;
   }
 }

@@ -18,7 +18,7 @@ class CompactAnswerParserTest {
   private static final String INSERTED_CHARACTERS = "0019-+.eE\"\\,:{} \n\0\177\303";
 
   @ParameterizedTest
-  @ValueSource(strings = {"}}}", ",\"note\":\"text\"}}}"})
+  @ValueSource(strings = {"}}}", ",\"note\":\"\303\251\\n\\\\\\\"text\"}}}"})
   void acceptsOnlyWhatJacksonReadsAsTheSameAnswer(String answerEnd) {
     assertThat(checkAgainstJackson(ANSWER_START + answerEnd)).isTrue();
 

@@ -58,7 +58,8 @@ class ConnectionSchedulerTest {
             new LocationService(node, node.getAddress().getRespEndpoint(), metrics),
             new SlowViewDetector(node.getViewNames(), registry),
             Duration.ofDays(1),
-            metrics));
+            metrics),
+        Duration.ZERO);
   }
 
   /** Answers one request per turn. */
