@@ -11,11 +11,12 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [throughput](throughput.md) | Throughput and freshness of the data plane |
 | Jobs | [job-api](job-api.md) | Windows, watermarks, the Kafka sink, the file source and schema evolution |
 | | [codecs](codecs.md) | JSON decoding and the binary form of records |
-| Data plane | [kafka-source](kafka-source.md) | Fetch settings, recreated topics and lag |
-| | [shuffle](shuffle.md) | Channels, credit and barrier alignment |
+| Data plane | [kafka-source](kafka-source.md) | Reading without `KafkaConsumer`, fetch settings, recreated topics and lag |
+| | [worker-jvm](worker-jvm.md) | Heap size, pauses, compilation and an idle worker |
+| | [shuffle](shuffle.md) | Channels, credit, barrier alignment and copies |
 | | [keyed-state](keyed-state.md) | The off-heap store: time per event, readers and memory |
 | Checkpoints | [deltas-and-rollback](deltas-and-rollback.md) | Incremental snapshots and in-memory rollback |
-| | [checkpoint-format](checkpoint-format.md) | The layout of checkpoint objects |
+| | [checkpoint-format](checkpoint-format.md) | The layout and compression of checkpoint objects, and S3 timeouts |
 | | [savepoints](savepoints.md) | Savepoints and operator restores |
 | Control plane | [coordinator](coordinator.md) | Level-triggered control and unhealthy workers |
 | | [consensus](consensus.md) | Ratis settings, the start-up gate and failover time |

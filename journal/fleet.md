@@ -57,7 +57,7 @@ With `shuffle.message-budget=250`, 8 brokers and 12 MinIO servers, on `f8ef3c7` 
   the machines had used most of the machine time.
 - The preload of 960M scans took under two minutes, far faster than the store could follow. Uploads then hit the 5 s read timeout,
   their retries added load, and each later checkpoint was larger: none completed. With `s3.read-timeout-seconds=120` and
-  `checkpoint.timeout=10m` they did, at about 0.5 GB/s. The default still has this failure mode on an overloaded store.
+  `checkpoint.timeout=10m` they did, at about 0.5 GB/s. `checkpoint-format.md` has the later fix, for this and the next item.
 - A retried `CompleteMultipartUpload` returned "no such upload". That aborts the checkpoint, which is safe but
   probably unnecessary.
 - With 16 cold JVMs on 8 cores, up to 190 workers missed their heartbeats during the first attempt, were evicted and rejoined.

@@ -59,3 +59,24 @@ Each mutation was compiled by itself and run against the `Dataflow*Test` classes
 | Forward a watermark before its timers fire | no late timer output | `deliversTimerOutputBeforeTheWatermarkUnderBackpressure` |
 
 Jazzer ran 2.0 million inputs against the frame decoder and found nothing.
+
+## Copies and hand-overs
+
+Shares of profiled `dense` drains on a loaded machine, one run each. Other changes landed in between, so only the shares of the named
+methods are comparable.
+
+| Change | Before | After |
+|---|---|---|
+| A keyed task gets partly filled batches at most every 2 ms; a full batch is handed over instead of copied; batches from 1 KiB are pooled. Not measured separately | Flush copies 0.6%; every batch under 32 KiB allocated | Neither appears in the CPU or the allocation profile; parking and unparking 0.6% |
+| Parallel decoding continues only while the source thread has 70% of a core (`DecodeDemand`) | Its copy 1.7% | None in a drain |
+| The replay buffer packs headers (`BatchPacker`); a loop over synthetic records | 108 bytes and 11-14 ns per record | 77 bytes and 27-29 ns; unpacking 23-24 ns |
+
+The first 3 s of a backlog are still decoded in parallel, so a recovery behaves as before. Packing trades under 1% of the CPU for about 30 MB
+per `dense` worker.
+
+**The exchange thread itself gained little:** 215 ns per scan before and 180 after, within the noise between runs. Routing twice is a third of
+it, and TCP most of the rest.
+
+- Touching every cache line of a batch before routing it did not help: routing cost 2.4 times the `writev` calls without it, and 2.3 with it.
+- Not built: sources that split records by keyed task, so that routers forward whole batches. I estimate a gain of 2% of a drain. It needs
+  a batch per task of the whole cluster in every source, so it suits only small meshes.

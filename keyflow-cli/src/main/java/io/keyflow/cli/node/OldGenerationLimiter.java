@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
  * Keeps the heap proportional to its live objects. The serial collector expands the old generation
  * up to {@code -Xmx} before it collects it, so slowly promoted garbage would fill gigabytes.
  *
- * <p>The collection, a pause of about 100 ms, waits for a minute after the limit is exceeded. The
- * cause may be a recovery, which it must not delay.
+ * <p>The collection, a pause of up to about 200 ms, waits for a minute after the limit is exceeded.
+ * The cause may be a recovery, which it must not delay.
  *
  * <p>Thread ownership: one scheduler thread.
  */
