@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 import io.keyflow.bench.Json;
 import io.keyflow.bench.cluster.ResourceUsage;
 import io.keyflow.bench.report.BenchReport;
+import io.keyflow.bench.report.ClusterRecord;
+import io.keyflow.bench.report.Interval;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -73,7 +75,13 @@ public final class ScenarioReport {
     return json.path("valid").asBoolean();
   }
 
-  void addDrain(int eventCount, ResourceUsage start, ResourceUsage end) {
+  void addDrain(int eventCount, ResourceUsage start, ResourceUsage end, ClusterRecord cluster) {
+    var drain = new Interval(start.timeMillis(), end.timeMillis());
+    json.put(
+        "drain_checkpoint_count",
+        cluster.checkpoints().stream()
+            .filter(checkpoint -> drain.containsTime(checkpoint.triggerTimeMs()))
+            .count());
     json.put(
             "events_per_second",
             eventCount * 1000L / Math.max(1, end.timeMillis() - start.timeMillis()))

@@ -12,6 +12,7 @@ import io.keyflow.bench.report.Interval;
 import io.keyflow.bench.workload.Workload;
 import io.keyflow.cli.Polling;
 import io.keyflow.cli.local.NodeRole;
+import io.keyflow.coordinator.status.CheckpointStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -29,6 +30,7 @@ public final class ScenarioRunner implements AutoCloseable {
   private static final int EVENTS_PER_NEW_KEY = 2;
   private static final int BURST_PRODUCER_COUNT = 4;
   private static final Duration BURST_DURATION = Duration.ofSeconds(1);
+  private static final Duration DRAIN_LEAD_TIME = Duration.ofMillis(700);
   private static final Duration WARM_UP = Duration.ofSeconds(3);
   private static final Duration MIN_RAMP_UP = Duration.ofMillis(300);
 
@@ -104,11 +106,13 @@ public final class ScenarioRunner implements AutoCloseable {
 
     StepLog.printStep("%s: producing and draining %,d events", scenario, eventCount);
     Runnable commit = load.produceBacklog(eventCount, step);
+    waitUntilNearCheckpoint();
     try (var _ = load.startQueries()) {
       ResourceUsage start = cluster.measureUsage(NodeRole.WORKER);
       commit.run();
       load.waitUntilApplied();
-      report.addDrain(eventCount, start, cluster.measureUsage(NodeRole.WORKER));
+      report.addDrain(
+          eventCount, start, cluster.measureUsage(NodeRole.WORKER), monitor.createRecord());
     }
 
     StepLog.printStep("%s: measuring the steady state", scenario);
@@ -128,6 +132,19 @@ public final class ScenarioRunner implements AutoCloseable {
     }
     load.waitUntilApplied();
     return steady;
+  }
+
+  /** A drain is shorter than the checkpoint interval, and must still contain a checkpoint. */
+  private void waitUntilNearCheckpoint() throws InterruptedException {
+    List<CheckpointStatus> checkpoints = cluster.getAdmin().getCheckpoints();
+    CheckpointStatus last =
+        checkpoints.isEmpty()
+            ? cluster.getAdmin().waitForCheckpointTrigger()
+            : checkpoints.getLast();
+    Thread.sleep(
+        Math.floorMod(
+            last.triggerTimeMs() - DRAIN_LEAD_TIME.toMillis() - LoadClock.getMillis(),
+            CHECKPOINT_INTERVAL.toMillis()));
   }
 
   private void warmUpCluster(StockLoad load, int eventCount) throws InterruptedException {

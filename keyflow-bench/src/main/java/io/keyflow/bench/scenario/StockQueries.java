@@ -127,7 +127,9 @@ final class StockQueries implements AutoCloseable {
     List<StockOracle.Audit> expected = oracle.computeAudits();
     for (int index = 0; index < expected.size(); index++) {
       Answer<StockOracle.Audit> answer = view.get(oracle.getKey(index), AdminView.WAIT_TIMEOUT);
-      if (!answer.getValue().equals(Optional.of(expected.get(index)))) {
+      if (!answer
+          .getValue()
+          .equals(Optional.of(expected.get(index)).filter(audit -> audit.itemCount() > 0))) {
         violations.addViolation(
             Violations.Promise.P3,
             "The audit is %s, expected %s".formatted(answer, expected.get(index)));
