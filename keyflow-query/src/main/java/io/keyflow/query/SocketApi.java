@@ -27,6 +27,13 @@ public enum SocketApi {
 
   private static final Logger LOG = LoggerFactory.getLogger(SocketApi.class);
 
+  static {
+    // Netty 4.2.21 repeats a failed multishot accept without its usual pause of one second, so a
+    // node
+    // without free file descriptors would spin and fill its log.
+    System.setProperty("io.netty.iouring.acceptMultiShotEnabled", "false");
+  }
+
   /** Uses this interface, or the next simpler one that the platform permits. */
   EventLoops createEventLoops(int threadCount, ThreadFactory threadFactory) {
     Function<IoHandlerFactory, EventLoopGroup> groupFactory =

@@ -188,6 +188,38 @@ class HttpServerTest {
         .startsWith("HTTP/1.1 413");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Connection: close", "Expect: 100-continue"})
+  void refusesOversizedBodyAfterAnsweringEarlierRequests(String header) throws IOException {
+    try (var connection = new RawConnection(node.getAddress().getHttpEndpoint())) {
+      connection.sendBytes(
+          "GET /v1/state/length/bar HTTP/1.1\r\n\r\n"
+              + "POST /admin/name HTTP/1.1\r\nContent-Length: 100000\r\n"
+              + header
+              + "\r\n\r\n");
+
+      assertThat(connection.readUntilClosed()).startsWith("HTTP/1.1 200").contains("HTTP/1.1 413");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Content-Length: 100000\r\n\r\n%s",
+        "Transfer-Encoding: chunked\r\n\r\n186a0\r\n%s\r\n0\r\n\r\n"
+      })
+  void discardsOversizedBodyAndAnswersNextRequest(String framing) throws IOException {
+    try (var connection = new RawConnection(node.getAddress().getHttpEndpoint())) {
+      connection.sendBytes(
+          "GET /v1/state/length/bar HTTP/1.1\r\n\r\nPOST /admin/name HTTP/1.1\r\n"
+              + framing.formatted("x".repeat(100_000)));
+
+      assertThat(connection.executeHttp("GET /v1/state/length/absent"))
+          .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 413", "HTTP/1.1 404");
+      assertThat(adminCallCount).hasValue(0);
+    }
+  }
+
   private String executeHttp(String methodAndTarget, String... headers) throws IOException {
     try (var connection = new RawConnection(node.getAddress().getHttpEndpoint())) {
       return connection.executeHttp(methodAndTarget, headers);

@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The view {@code large} becomes slow, and then blocks on the key {@code blocking}. */
@@ -17,27 +16,8 @@ class SlowViewTest {
   private final CompletableFuture<Boolean> blockingReadStarted = new CompletableFuture<>();
   private final CompletableFuture<Boolean> blockingReadReleased = new CompletableFuture<>();
 
-  @AutoClose
-  private final FakeNode node =
-      new FakeNode(Map.of("thread-count", "1", "max-queue-delay", "1m"), NodeSecurity.DISABLED);
-
+  @AutoClose private FakeNode node;
   @AutoClose private RawConnection connection;
-
-  @BeforeEach
-  void makeViewSlow() throws IOException {
-    node.setReadListener(
-        key -> {
-          if (key.equals("slow")) {
-            new CompletableFuture<>().completeOnTimeout(true, 100, TimeUnit.MILLISECONDS).join();
-          } else if (key.equals("blocking")) {
-            blockingReadStarted.complete(true);
-            blockingReadReleased.join();
-          }
-        });
-    connection = new RawConnection(node.getAddress().getRespEndpoint());
-    connection.executeCommand("HGET", "slow", "large");
-    assertThat(node.isViewSlow("large")).isTrue();
-  }
 
   @AfterEach
   void releaseBlockingRead() {
@@ -46,6 +26,7 @@ class SlowViewTest {
 
   @Test
   void servesOtherViewsAndKeepsPipelineOrderWhileViewBlocks() throws IOException {
+    startNodeWithSlowView("1m");
     connection.sendBytes("GET first\nHGET blocking large\nHGET third large\nGET fourth\nPING\n");
     connection.shutDownOutput();
 
@@ -61,6 +42,7 @@ class SlowViewTest {
 
   @Test
   void servesOtherViewsWhileViewBlocksOverHttp() throws IOException {
+    startNodeWithSlowView("1m");
     try (var http = new RawConnection(node.getAddress().getHttpEndpoint())) {
       http.sendBytes("GET /v1/state/large/blocking HTTP/1.1\r\n\r\n");
 
@@ -74,11 +56,51 @@ class SlowViewTest {
 
   @Test
   void refusesSlowViewWhileRecovering() throws IOException {
+    startNodeWithSlowView("1m");
     node.setReady(false);
 
     assertThat(connection.executeCommand("HGET", "key", "large")).startsWith("-TRYAGAIN ");
     assertThat(connection.executeCommand("KF.GET", "key", "large", "cluster"))
         .isEqualTo("+RECOVERING 1 cluster");
+  }
+
+  @Test
+  void refusesQueriesThatWaitBehindBlockedRead() throws IOException {
+    startNodeWithSlowView("3s");
+    connection.sendBytes("HGET blocking large\n");
+    assertOtherViewIsServed();
+
+    try (var resp = new RawConnection(node.getAddress().getRespEndpoint());
+        var http = new RawConnection(node.getAddress().getHttpEndpoint())) {
+      resp.sendBytes("HGET queued large\nPING\n");
+      resp.shutDownOutput();
+
+      assertThat(http.executeHttp("GET /v1/state/large/queued")).startsWith("HTTP/1.1 503");
+      assertThat(resp.readUntilClosed())
+          .startsWith("-TRYAGAIN The query waited")
+          .endsWith("+PONG\r\n");
+    }
+
+    releaseBlockingRead();
+    assertThat(connection.readReply()).startsWith("{\"key\":\"blocking\"");
+  }
+
+  private void startNodeWithSlowView(String maxQueueDelay) throws IOException {
+    node =
+        new FakeNode(
+            Map.of("thread-count", "1", "max-queue-delay", maxQueueDelay), NodeSecurity.DISABLED);
+    node.setReadListener(
+        key -> {
+          if (key.equals("slow")) {
+            new CompletableFuture<>().completeOnTimeout(true, 100, TimeUnit.MILLISECONDS).join();
+          } else if (key.equals("blocking")) {
+            blockingReadStarted.complete(true);
+            blockingReadReleased.join();
+          }
+        });
+    connection = new RawConnection(node.getAddress().getRespEndpoint());
+    connection.executeCommand("HGET", "slow", "large");
+    assertThat(node.isViewSlow("large")).isTrue();
   }
 
   private void assertOtherViewIsServed() throws IOException {

@@ -86,6 +86,10 @@ public final class QueryExecutor implements AutoCloseable {
     return clockNanos;
   }
 
+  long getMaxQueueDelayNanos() {
+    return maxQueueDelayNanos;
+  }
+
   /** Returns whether {@code query} must run in the {@link SlowViewPool}. */
   public boolean hasSlowView(Query query) {
     return hasKnownView(query) && slowViewDetector.isSlow(query.getViewIndex());

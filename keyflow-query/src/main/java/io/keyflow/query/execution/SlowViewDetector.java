@@ -17,8 +17,15 @@ public final class SlowViewDetector {
   private static final long MAX_LEVEL_NANOS = 1_000_000_000;
 
   private final AtomicLongArray levelNanosByView;
+  private final long maxFastReadNanos;
 
   public SlowViewDetector(List<String> viewNames, MeterRegistry registry) {
+    this(viewNames, MAX_FAST_READ_NANOS, registry);
+  }
+
+  /** Creates a detector for which a read is slow if it exceeds {@code maxFastReadNanos}. */
+  public SlowViewDetector(List<String> viewNames, long maxFastReadNanos, MeterRegistry registry) {
+    this.maxFastReadNanos = maxFastReadNanos;
     levelNanosByView = new AtomicLongArray(viewNames.size());
     for (String name : viewNames) {
       int viewIndex = viewNames.indexOf(name);
@@ -34,7 +41,7 @@ public final class SlowViewDetector {
   }
 
   void recordRead(int viewIndex, long durationNanos) {
-    boolean isFast = durationNanos <= MAX_FAST_READ_NANOS;
+    boolean isFast = durationNanos <= maxFastReadNanos;
     if (!isFast || levelNanosByView.get(viewIndex) > 0) {
       levelNanosByView.accumulateAndGet(
           viewIndex,

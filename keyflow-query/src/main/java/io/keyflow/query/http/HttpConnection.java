@@ -15,11 +15,11 @@ import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.timeout.IdleStateEvent;
@@ -77,7 +77,7 @@ public final class HttpConnection extends ScheduledConnection {
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES),
                 MAX_QUEUED_REQUESTS),
-            new HttpObjectAggregator(MAX_BODY_BYTES, true),
+            new RequestAggregator(MAX_BODY_BYTES),
             new IdleStateHandler(0, 0, idleTimeout.toNanos(), TimeUnit.NANOSECONDS),
             new HttpConnection(channel, router, services));
   }
@@ -101,7 +101,6 @@ public final class HttpConnection extends ScheduledConnection {
     var request = (FullHttpRequest) message;
     if (isClosing()) {
       request.release();
-
     } else {
       requests.add(request);
       onInput();
@@ -198,7 +197,9 @@ public final class HttpConnection extends ScheduledConnection {
           executor ->
               stateEndpoint.answerQuery(executor, copy, waitStartNanos, uri, Unpooled::buffer);
       awaitResult(
-          services.slowViewPool().submitTask(copy.getViewIndex(), task),
+          services
+              .slowViewPool()
+              .submitTask(copy.getViewIndex(), channel.eventLoop(), services.executor(), task),
           response -> sendResponse(request, response));
     } else {
       sendResponse(
@@ -228,7 +229,10 @@ public final class HttpConnection extends ScheduledConnection {
           .set("Access-Control-Expose-Headers", "ETag, Retry-After")
           .set("Vary", "Origin");
     }
-    boolean keepAlive = request.decoderResult().isSuccess() && HttpUtil.isKeepAlive(request);
+    boolean canParseNextRequest =
+        request.decoderResult().isSuccess()
+            || request.decoderResult().cause() instanceof TooLongHttpContentException;
+    boolean keepAlive = canParseNextRequest && HttpUtil.isKeepAlive(request);
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
     if (!keepAlive) {
       HttpUtil.setKeepAlive(response, false);
@@ -253,6 +257,8 @@ public final class HttpConnection extends ScheduledConnection {
       case TooLongHttpHeaderException _ ->
           Responses.fromError(
               431, "The headers exceed the limit of " + MAX_HEADER_BYTES + " bytes.");
+      case TooLongHttpContentException _ ->
+          Responses.fromError(413, "The body exceeds the limit of " + MAX_BODY_BYTES + " bytes.");
       default ->
           Responses.fromError(
               400, "The request is not valid HTTP/1.1. RESP is served on the previous port.");

@@ -185,7 +185,10 @@ final class RespConnection extends ScheduledConnection implements StatusWatchers
         services
             .slowViewPool()
             .submitTask(
-                viewIndex, executor -> answerSlowQueries(executor, queries, waitStartNanos)),
+                viewIndex,
+                channel.eventLoop(),
+                services.executor(),
+                executor -> answerSlowQueries(executor, queries, waitStartNanos)),
         replies -> {
           writer.writeEncoded(replies.bytes());
           input.skipBytes(replies.requestBytes());

@@ -56,7 +56,8 @@ class RespFuzzTest {
         new QueryExecutor(
             backend,
             locations,
-            new SlowViewDetector(backend.getViewNames(), new SimpleMeterRegistry()),
+            // EmbeddedChannel supports only one thread, so a pause must not make the view slow.
+            new SlowViewDetector(backend.getViewNames(), Long.MAX_VALUE, new SimpleMeterRegistry()),
             Duration.ofDays(1),
             METRICS);
     var services =

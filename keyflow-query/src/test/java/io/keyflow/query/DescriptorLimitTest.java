@@ -1,0 +1,99 @@
+package io.keyflow.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.protocol.security.NodeSecurity;
+import io.keyflow.routing.Endpoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DescriptorLimitTest {
+  private static final int MAX_DESCRIPTOR_COUNT = 200;
+
+  /** Prints the RESP port of a node, which runs until standard input ends. */
+  static final class NodeProcess {
+    private NodeProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (var node =
+          new FakeNode(
+              Map.of("socket-api", arguments[0], "thread-count", "1"), NodeSecurity.DISABLED)) {
+        System.out.println(node.getAddress().port());
+        var _ = System.in.readAllBytes();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"epoll", "io-uring"})
+  void pausesAcceptingWhileNoDescriptorIsFree(String socketApi, @TempDir Path directory)
+      throws Exception {
+    Path logFile = directory.resolve("node.log");
+    long startNanos = System.nanoTime();
+    Process process = startNodeProcess(socketApi, logFile);
+    List<RawConnection> connections = new ArrayList<>();
+    try {
+      var address =
+          new Endpoint("127.0.0.1", Integer.parseInt(process.inputReader(UTF_8).readLine()));
+      connections.add(new RawConnection(address));
+      assertPingSucceeds(connections.getFirst()); // Loading classes needs descriptors.
+      while (connections.size() < MAX_DESCRIPTOR_COUNT) {
+        connections.add(new RawConnection(address));
+      }
+      await().atMost(Duration.ofMinutes(1)).until(() -> countAcceptFailures(logFile) > 0);
+      for (int index = 0; index < 100; index++) {
+        assertPingSucceeds(connections.getFirst());
+      }
+
+      // A listener retries once per second, so a slower machine only raises the limit.
+      assertThat(countAcceptFailures(logFile))
+          .isLessThanOrEqualTo(2 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
+
+      while (connections.size() > 1) {
+        connections.removeFirst().close();
+      }
+      assertPingSucceeds(connections.getFirst());
+    } finally {
+      process.destroyForcibly().waitFor();
+      for (RawConnection connection : connections) {
+        connection.close();
+      }
+    }
+  }
+
+  private static Process startNodeProcess(String socketApi, Path logFile) throws IOException {
+    return new ProcessBuilder(
+            "sh",
+            "-c",
+            "ulimit -n " + MAX_DESCRIPTOR_COUNT + " && LC_ALL=C exec \"$0\" \"$@\"",
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "--enable-native-access=ALL-UNNAMED",
+            "-cp",
+            System.getProperty("java.class.path"),
+            NodeProcess.class.getName(),
+            socketApi)
+        .redirectError(logFile.toFile())
+        .start();
+  }
+
+  private static void assertPingSucceeds(RawConnection connection) throws IOException {
+    assertThat(connection.executeCommand("PING")).isEqualTo("+PONG");
+  }
+
+  private static long countAcceptFailures(Path logFile) throws IOException {
+    return Files.readString(logFile)
+        .lines()
+        .filter(line -> line.contains("accept(..) failed"))
+        .count();
+  }
+}
