@@ -22,6 +22,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [consensus](consensus.md) | Ratis settings, the start-up gate and failover time |
 | | [process-environment](process-environment.md) | The injected environment, configuration and the local cluster |
 | Queries | [query-server](query-server.md) | Peak rate, tail latency and clients that do not read |
+| | [query-scheduling](query-scheduling.md) | Prefetching, io_uring, slow views, and what the slowest 1% wait for |
 | | [query-client](query-client.md) | How the Java client finds a new owner |
 | Testing | [benchmark](benchmark.md) | The load generator and its oracle |
 | | [fault-harness](fault-harness.md) | Fault injection into real processes, and the checker |

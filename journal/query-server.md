@@ -1,5 +1,7 @@
 # The query server
 
+This entry describes the first version; [query-scheduling.md](query-scheduling.md) continues it.
+
 Targets: p99 of 2 ms and p99.9 of 10 ms under `dense`, and Valkey's peak rate per core. **All three are missed**: p99 by a
 factor of two, p99.9 narrowly, and the unpipelined rate by about 15% with epoll.
 

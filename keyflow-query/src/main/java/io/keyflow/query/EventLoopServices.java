@@ -43,9 +43,7 @@ final class EventLoopServices implements AutoCloseable {
     this.executor = shared.executorFactory().get();
     this.queryServices =
         new QueryServices(
-            executor,
-            new ConnectionScheduler(eventLoop, executor, config.catchUpInterval()),
-            shared.slowViewPool());
+            executor, new ConnectionScheduler(eventLoop, executor), shared.slowViewPool());
     this.respService =
         new RespService(
             queryServices, shared.locations(), shared.security()::authenticate, eventLoop);

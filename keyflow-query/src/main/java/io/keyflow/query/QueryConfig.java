@@ -26,11 +26,6 @@ public record QueryConfig(
                 "Asks Linux 6.12 or later to run a query thread as soon as it wakes up, ahead of busy threads.")
         boolean shortTimeSlice,
     @Setting(
-            defaultValue = "2ms",
-            description =
-                "While `lag_ms` is 1,000 or more, frequent queries are answered in batches at this interval, which leaves more CPU time for catching up. `0ms` answers each at once.")
-        Duration catchUpInterval,
-    @Setting(
             defaultValue = "10000",
             description =
                 "Open RESP and HTTP connections per node. Further ones get a retryable error.")
@@ -59,17 +54,11 @@ public record QueryConfig(
                 "DNS names accepted in the HTTP Host header without the `security` section, besides `localhost` and `node.advertised-host`.")
         List<String> allowedHosts) {
   private static final int CORES_PER_THREAD = 8;
-  private static final Duration MAX_CATCH_UP_INTERVAL = Duration.ofMillis(20);
   private static final long MIN_BUFFERED_BYTES = 1 << 20;
 
   public QueryConfig {
     checkSetting(
         threadCount >= 0 && threadCount <= 256, "query.thread-count", threadCount, "0 to 256");
-    checkSetting(
-        !catchUpInterval.isNegative() && catchUpInterval.compareTo(MAX_CATCH_UP_INTERVAL) <= 0,
-        "query.catch-up-interval",
-        catchUpInterval,
-        "0ms to 20ms");
     checkSetting(maxConnections > 0, "query.max-connections", maxConnections, "a positive number");
     checkSetting(
         maxBufferedSize.bytes() >= MIN_BUFFERED_BYTES,
@@ -100,7 +89,6 @@ public record QueryConfig(
         threadCount,
         socketApi,
         shortTimeSlice,
-        catchUpInterval,
         maxConnections,
         maxBufferedSize,
         maxQueueDelay,

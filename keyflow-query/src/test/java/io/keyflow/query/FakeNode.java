@@ -38,7 +38,6 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile NodeAddress address;
   private volatile LocationTable table;
   private volatile Consumer<String> readListener = _ -> {};
-  private volatile long lagMillis = 5;
   private volatile boolean ready = true;
   private volatile boolean tableCurrent = true;
 
@@ -94,10 +93,6 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
     return registry.get("keyflow.query.view.slow").tag("view", viewName).gauge().value() == 1;
   }
 
-  public void setLagMillis(long lagMillis) {
-    this.lagMillis = lagMillis;
-  }
-
   public void isolate() {
     ready = false;
     tableCurrent = false;
@@ -142,9 +137,9 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
             default -> throw new IllegalStateException("first line\r\n+second line");
           };
       if (Arrays.equals(key, 0, keyLength, ABSENT_KEY, 0, ABSENT_KEY.length)) {
-        result.setAbsent(served.getAttempt(), 42, lagMillis);
+        result.setAbsent(served.getAttempt(), 42, 5);
       } else {
-        result.setValue(served.getAttempt(), 42, lagMillis, json, json.length);
+        result.setValue(served.getAttempt(), 42, 5, json, json.length);
       }
       return true;
     };

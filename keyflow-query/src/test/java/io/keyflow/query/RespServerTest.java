@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.protocol.security.NodeSecurity;
 import java.io.IOException;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,19 +143,6 @@ class RespServerTest {
       assertThat(connection.readReply()).startsWith("{\"key\":\"bar\"");
     }
     assertThat(connection.readUntilClosed()).isEmpty();
-  }
-
-  /** Lasts long enough for the event loop to begin its catch-up pauses. */
-  @Test
-  void answersFrequentQueriesWhileJobIsBehind() throws IOException {
-    node.setLagMillis(5_000);
-    long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(400);
-    do {
-      connection.sendBytes("GET bar\n".repeat(20));
-      for (int index = 0; index < 20; index++) {
-        assertThat(connection.readReply()).contains("\"lag_ms\":5000");
-      }
-    } while (System.nanoTime() < endNanos);
   }
 
   @Test

@@ -1,13 +1,11 @@
 package io.keyflow.query.execution;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Gives turns to the connections that have requests, after each I/O phase of their event loop.
@@ -30,7 +28,6 @@ public final class ConnectionScheduler {
 
   private final ScheduledExecutorService eventLoop;
   private final QueryExecutor executor;
-  private final CatchUpPacer pacer;
   private final Queue<Turn> interactiveTurns = new ArrayDeque<>();
   private final Queue<Turn> bulkTurns = new ArrayDeque<>();
   private final List<Turn> group = new ArrayList<>();
@@ -38,11 +35,9 @@ public final class ConnectionScheduler {
   private final Runnable iterationTask = this::runIteration;
   private boolean iterationScheduled;
 
-  public ConnectionScheduler(
-      ScheduledExecutorService eventLoop, QueryExecutor executor, Duration catchUpInterval) {
+  public ConnectionScheduler(ScheduledExecutorService eventLoop, QueryExecutor executor) {
     this.eventLoop = eventLoop;
     this.executor = executor;
-    this.pacer = new CatchUpPacer(catchUpInterval, executor.updateClock());
   }
 
   /**
@@ -63,7 +58,6 @@ public final class ConnectionScheduler {
   }
 
   private void runIteration() {
-    long pauseNanos = 0;
     try {
       long startNanos = executor.updateClock();
       long nowNanos = startNanos;
@@ -77,30 +71,13 @@ public final class ConnectionScheduler {
         runGroup(bulkTurns, startNanos);
         nowNanos = executor.updateClock();
       }
-      pauseNanos = pacer.recordIteration(executor.takeStaleAnswerCount(), startNanos, nowNanos);
     } finally {
-      scheduleNextIteration(pauseNanos);
+      iterationScheduled = !bulkTurns.isEmpty() || !interactiveTurns.isEmpty();
+      if (iterationScheduled) {
+        // Unlike execute, schedule lets the loop perform its I/O first.
+        var _ = eventLoop.schedule(iterationTask, 0, TimeUnit.NANOSECONDS);
+      }
     }
-  }
-
-  private void scheduleNextIteration(long pauseNanos) {
-    if (!bulkTurns.isEmpty() || !interactiveTurns.isEmpty()) {
-      runAfterIo(iterationTask);
-    } else if (pauseNanos > 0) {
-      // io_uring sends the replies in the I/O phase. A timer would let each request wake the loop.
-      runAfterIo(
-          () -> {
-            LockSupport.parkNanos(pauseNanos);
-            runAfterIo(iterationTask);
-          });
-    } else {
-      iterationScheduled = false;
-    }
-  }
-
-  /** Unlike {@code execute}, {@code schedule} lets the loop perform its I/O first. */
-  private void runAfterIo(Runnable task) {
-    var _ = eventLoop.schedule(task, 0, TimeUnit.NANOSECONDS);
   }
 
   private void runGroup(Queue<Turn> turns, long iterationStartNanos) {

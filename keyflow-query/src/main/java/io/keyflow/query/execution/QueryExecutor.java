@@ -39,7 +39,6 @@ public final class QueryExecutor implements AutoCloseable {
   private final Envelope envelope = new Envelope(result);
   private long readCount;
   private long clockNanos;
-  private int staleAnswerCount;
   private @Nullable WorkerLocation owner;
   private String errorMessage = "";
 
@@ -93,13 +92,6 @@ public final class QueryExecutor implements AutoCloseable {
   /** Returns whether {@code query} must run in the {@link SlowViewPool}. */
   public boolean hasSlowView(Query query) {
     return hasKnownView(query) && slowViewDetector.isSlow(query.getViewIndex());
-  }
-
-  /** Returns the number of stale answers since the previous call. */
-  int takeStaleAnswerCount() {
-    int count = staleAnswerCount;
-    staleAnswerCount = 0;
-    return count;
   }
 
   void prefetchKeys(QueryBatch batch) {
@@ -184,9 +176,6 @@ public final class QueryExecutor implements AutoCloseable {
       }
     } catch (RuntimeException | StackOverflowError | AssertionError | LinkageError e) {
       return reject(Outcome.FAILED, "View %s failed: %s".formatted(viewNames.get(viewIndex), e));
-    }
-    if (result.getLagMillis() >= CatchUpPacer.MIN_STALE_LAG_MILLIS) {
-      staleAnswerCount++;
     }
     envelope.format(query.getKey(), query.getKeyLength());
     return result.isPresent() ? Outcome.FOUND : Outcome.ABSENT;

@@ -58,8 +58,7 @@ class ConnectionSchedulerTest {
             new LocationService(node, node.getAddress().getRespEndpoint(), metrics),
             new SlowViewDetector(node.getViewNames(), registry),
             Duration.ofDays(1),
-            metrics),
-        Duration.ZERO);
+            metrics));
   }
 
   /** Answers one request per turn. */

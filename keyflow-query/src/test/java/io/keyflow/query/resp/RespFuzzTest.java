@@ -63,7 +63,7 @@ class RespFuzzTest {
     var services =
         new QueryServices(
             executor,
-            new ConnectionScheduler(channel.eventLoop(), executor, Duration.ZERO),
+            new ConnectionScheduler(channel.eventLoop(), executor),
             new SlowViewPool(1, 1, () -> executor));
     new RespService(services, locations, _ -> Permission.READ, channel.eventLoop())
         .addConnection(channel, Duration.ofDays(1));
