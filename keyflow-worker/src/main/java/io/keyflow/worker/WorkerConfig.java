@@ -34,7 +34,7 @@ public record WorkerConfig(
                 "The most state that may be assigned to this worker; allow 1.5 times as much memory. 0B: no limit.")
         ByteSize stateCapacity,
     @Setting(
-            defaultValue = "1.45",
+            defaultValue = "1.35",
             description =
                 "Off-heap memory kept resident for each byte of state. The spare part lets a restore avoid page faults; with few workers, 1.2 + 1.1 / (workers - 1) avoids them all.")
         double residentMemoryRatio,

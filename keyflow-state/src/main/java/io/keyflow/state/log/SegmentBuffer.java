@@ -14,11 +14,12 @@ import java.util.List;
  */
 final class SegmentBuffer {
   private static final int MIN_CHUNK_BYTES = 1 << 10;
+  private static final int MIN_GAP_BYTES = 4 << 10;
   private static final int MAX_CHUNK_BYTES = 32 << 10;
 
   private final List<SharedBytes> segments = new ArrayList<>();
   private long segmentBytes;
-  private long nextChunkBytes = MIN_CHUNK_BYTES;
+  private int nextChunkBytes = MIN_CHUNK_BYTES;
   private boolean isChunkDivisible;
   private long start;
   private long recordStart;
@@ -66,10 +67,22 @@ final class SegmentBuffer {
     takeLastSegments().forEach(SharedBytes::release);
   }
 
+  /** Prefers the gaps between the chunks of entries, which no entry chunk fits, to a new page. */
   private void openChunk(int byteCount) {
+    long minSize = position - recordStart + byteCount;
+    for (int size = nextChunkBytes; size >= Math.max(minSize, MIN_GAP_BYTES); size /= 2) {
+      long chunk = Allocator.INSTANCE.allocateFromUsedPages(size);
+      if (chunk != Memory.NULL) {
+        continueInChunk(chunk, size);
+        return;
+      }
+    }
+    long size = Allocator.roundUpSize(Math.max(nextChunkBytes, minSize));
+    continueInChunk(Allocator.INSTANCE.allocateChunk(size), size);
+  }
+
+  private void continueInChunk(long chunk, long size) {
     long openRecordBytes = position - recordStart;
-    long size = Allocator.roundUpSize(Math.max(nextChunkBytes, openRecordBytes + byteCount));
-    long chunk = Allocator.INSTANCE.allocateChunk(size);
     Memory.copyBytes(recordStart, chunk, openRecordBytes);
     cutSegment();
     replaceChunk(chunk, size);

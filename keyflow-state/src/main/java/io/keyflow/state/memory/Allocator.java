@@ -18,7 +18,8 @@ public final class Allocator {
   private final PagePool pages = new PagePool();
   private final FreeExtents extents = new FreeExtents();
   private long allocatedBytes;
-  private long peakUsedBytes;
+
+  private long peakAllocatedBytes;
 
   private Allocator() {}
 
@@ -39,18 +40,29 @@ public final class Allocator {
   /** Returns the address of {@code size > 0} uninitialized bytes, aligned to a cache line. */
   public synchronized long allocateChunk(long size) {
     long roundedSize = roundUpSize(size);
-    long address =
-        roundedSize >= PAGE_BYTES
-            ? pages.allocatePages((int) (roundedSize / PAGE_BYTES))
-            : allocateExtent((int) roundedSize);
+    if (roundedSize < PAGE_BYTES) {
+      return allocateExtent((int) roundedSize, getCompactLimit());
+    }
+    long address = pages.allocatePages((int) (roundedSize / PAGE_BYTES));
     allocatedBytes += roundedSize;
-    peakUsedBytes = Math.max(peakUsedBytes, pages.getUsedBytes());
+    return address;
+  }
+
+  /**
+   * Like {@link #allocateChunk}, for a rounded size below a page, but returns the null address
+   * instead of taking another page.
+   */
+  public synchronized long allocateFromUsedPages(int size) {
+    long address = extents.takeExtent(size, getCompactLimit());
+    allocatedBytes += address == Memory.NULL ? 0 : size;
     return address;
   }
 
   /** Frees a chunk; {@code size} is the size that was requested, or its rounded value. */
   public synchronized void freeChunk(long address, long size) {
     long roundedSize = roundUpSize(size);
+    peakAllocatedBytes = Math.max(peakAllocatedBytes, allocatedBytes);
+
     allocatedBytes -= roundedSize;
     if (roundedSize >= PAGE_BYTES) {
       pages.freePages(address, (int) (roundedSize / PAGE_BYTES), true);
@@ -70,35 +82,45 @@ public final class Allocator {
   }
 
   /**
-   * Returns the address from which owners should reallocate their chunks, because a few of them
-   * keep many pages in use, or {@code Long.MAX_VALUE}.
+   * Returns the address from which owners should reallocate their chunks, so that about {@code
+   * targetBytes} of pages remain in use, or {@code Long.MAX_VALUE} if no more are in use now.
    */
-  public synchronized long getRelocationLimit() {
-    return pages.getUsedBytes() > getCompactBytes() ? getCompactBytes() : Long.MAX_VALUE;
-  }
-
-  /** Returns true if a chunk shares a page at or above a {@link #getRelocationLimit} result. */
-  public static boolean needsRelocation(long address, long size, long relocationLimit) {
-    return address >= relocationLimit && roundUpSize(size) < PAGE_BYTES;
+  synchronized long getRelocationLimit(long targetBytes) {
+    long limit = Math.min(getCompactBytes(), addSparePages(targetBytes));
+    return pages.getUsedBytes() > limit ? limit : Long.MAX_VALUE;
   }
 
   /**
-   * Moves a chunk if it {@linkplain #needsRelocation needs relocation}, and returns its address.
+   * Allocates the destination of a chunk that shares a page at or above {@code relocationLimit}.
+   * Returns the null address for any other chunk, and if there is no room below the limit.
+   */
+  public long allocateReplacement(long address, long size, long relocationLimit) {
+    if (address < relocationLimit || !isDivisible(size)) {
+      return Memory.NULL;
+    }
+    synchronized (this) {
+      return allocateExtent((int) roundUpSize(size), relocationLimit);
+    }
+  }
+
+  /**
+   * Moves a chunk to its {@linkplain #allocateReplacement replacement}, if any, and returns its
+   * address.
    */
   public long relocateChunk(long address, long size, long relocationLimit) {
-    if (!needsRelocation(address, size, relocationLimit)) {
+    long newAddress = allocateReplacement(address, size, relocationLimit);
+    if (newAddress == Memory.NULL) {
       return address;
     }
-    long newAddress = allocateChunk(size);
     Memory.copyBytes(address, newAddress, size);
     freeChunk(address, size);
     return newAddress;
   }
 
-  /** Returns the largest size of the pages in use since the previous call. */
-  synchronized long takePeakUsedBytes() {
-    long peak = peakUsedBytes;
-    peakUsedBytes = pages.getUsedBytes();
+  /** Returns the largest {@link #getAllocatedBytes} since the previous call. */
+  synchronized long takePeakAllocatedBytes() {
+    long peak = Math.max(peakAllocatedBytes, allocatedBytes);
+    peakAllocatedBytes = 0;
     return peak;
   }
 
@@ -138,19 +160,25 @@ public final class Allocator {
 
   /** Returns the page-aligned size in which all chunks fit despite ordinary fragmentation. */
   private long getCompactBytes() {
-    return (allocatedBytes * 2 / PAGE_BYTES + SPARE_PAGE_COUNT) * PAGE_BYTES;
+    return addSparePages(allocatedBytes * 2);
+  }
+
+  private static long addSparePages(long bytes) {
+    return (bytes / PAGE_BYTES + SPARE_PAGE_COUNT) * PAGE_BYTES;
   }
 
   private long getCompactLimit() {
-    return Math.max(getCompactBytes(), pages.getFirstFreeAddress());
+    return Math.max(getCompactBytes(), pages.getFirstFreeAddress() + PAGE_BYTES);
   }
 
-  private long allocateExtent(int size) {
-    long address = extents.takeExtent(size, getCompactLimit());
-    if (address == Memory.NULL) {
-      address = pages.allocatePage(getCompactLimit());
+  /** Returns the null address if no page below {@code limitAddress} has room or is free. */
+  private long allocateExtent(int size, long limitAddress) {
+    long address = extents.takeExtent(size, limitAddress);
+    if (address == Memory.NULL && pages.getFirstFreeAddress() < limitAddress) {
+      address = pages.allocatePage(limitAddress);
       extents.addExtent(address + size, PAGE_BYTES - size);
     }
+    allocatedBytes += address == Memory.NULL ? 0 : size;
     return address;
   }
 }

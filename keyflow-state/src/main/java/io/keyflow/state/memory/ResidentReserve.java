@@ -16,6 +16,7 @@ public final class ResidentReserve {
   public static final ResidentReserve INSTANCE = new ResidentReserve();
 
   private static final long PEAK_WINDOW_MILLIS = 12_000;
+  private static final int PEAK_BYTES_PER_GAP_BYTE = 100;
   private static final long PREFAULT_INTERVAL_MILLIS = 50;
   private static final int STATE_BYTES_PER_REPLAY_BYTE = 8;
   private static final int MAX_RELEASED_PAGES_PER_CALL = 16;
@@ -23,11 +24,13 @@ public final class ResidentReserve {
   private final Allocator allocator = Allocator.INSTANCE;
   private final AtomicLong stateBytes = new AtomicLong();
   private final ReentrantLock lock = new ReentrantLock();
+
   private volatile double targetRatio;
+  private volatile long neededBytes;
   private long windowStartMillis;
-  private long lastPrefaultMillis;
   private long previousPeakBytes;
   private long currentPeakBytes;
+  private long lastPrefaultMillis;
 
   private ResidentReserve() {}
 
@@ -64,8 +67,10 @@ public final class ResidentReserve {
     }
     try {
       long targetBytes = (long) (stateBytes.get() * targetRatio);
+      long peakBytes = updateRecentPeak(nowMillis);
+      neededBytes = Math.max(targetBytes, peakBytes + peakBytes / PEAK_BYTES_PER_GAP_BYTE);
       long residentBytes = allocator.getResidentBytes();
-      long excessBytes = residentBytes - Math.max(targetBytes, updateRecentPeak(nowMillis));
+      long excessBytes = residentBytes - neededBytes;
       long releaseCount = Math.min(excessBytes / PAGE_BYTES, MAX_RELEASED_PAGES_PER_CALL);
       while (releaseCount > 0 && allocator.releasePage()) {
         releaseCount--;
@@ -80,13 +85,22 @@ public final class ResidentReserve {
     }
   }
 
+  /**
+   * Returns the address from which owners should reallocate their chunks, or {@code
+   * Long.MAX_VALUE}. Chunks that were allocated during a peak would otherwise keep all of its
+   * pages.
+   */
+  public long getRelocationLimit() {
+    return allocator.getRelocationLimit(neededBytes);
+  }
+
   private long updateRecentPeak(long nowMillis) {
     if (Math.abs(nowMillis - windowStartMillis) >= PEAK_WINDOW_MILLIS) {
       windowStartMillis = nowMillis;
       previousPeakBytes = currentPeakBytes;
       currentPeakBytes = 0;
     }
-    currentPeakBytes = Math.max(currentPeakBytes, allocator.takePeakUsedBytes());
+    currentPeakBytes = Math.max(currentPeakBytes, allocator.takePeakAllocatedBytes());
     return Math.max(previousPeakBytes, currentPeakBytes);
   }
 }

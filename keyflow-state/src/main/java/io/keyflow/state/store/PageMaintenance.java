@@ -1,6 +1,5 @@
 package io.keyflow.state.store;
 
-import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.ResidentReserve;
 import io.keyflow.state.table.KeyGroup;
 
@@ -14,6 +13,9 @@ import io.keyflow.state.table.KeyGroup;
 final class PageMaintenance {
   private static final long STEP_INTERVAL_MILLIS = 20;
 
+  /** The pause after a round over all key groups that moved nothing. */
+  private static final long ROUND_INTERVAL_MILLIS = 2_000;
+
   /** The work waits this long after a rollback, because the replay needs the processor. */
   private static final long DELAY_AFTER_ROLLBACK_MILLIS = 5_000;
 
@@ -22,6 +24,8 @@ final class PageMaintenance {
   private long delayMillis;
   private long reportedStateBytes;
   private int nextKeyGroup;
+  private long lastRoundMillis;
+  private boolean hasRoundMoved;
 
   PageMaintenance(KeyGroupDirectory directory) {
     this.directory = directory;
@@ -37,7 +41,9 @@ final class PageMaintenance {
     delayMillis = Math.max(0, delayMillis - elapsedMillis);
     if (delayMillis == 0) {
       ResidentReserve.INSTANCE.adjustResidentSize(nowMillis);
-      relocateKeyGroups(Allocator.INSTANCE.getRelocationLimit());
+      if (Math.abs(nowMillis - lastRoundMillis) >= ROUND_INTERVAL_MILLIS) {
+        relocateKeyGroups(nowMillis, ResidentReserve.INSTANCE.getRelocationLimit());
+      }
     }
   }
 
@@ -50,15 +56,19 @@ final class PageMaintenance {
     reportedStateBytes = stateBytes;
   }
 
-  private void relocateKeyGroups(long relocationLimit) {
+  private void relocateKeyGroups(long nowMillis, long relocationLimit) {
     long costBytes = 0;
     while (relocationLimit != Long.MAX_VALUE && costBytes < Maintenance.STEP_BUDGET_BYTES) {
       KeyGroup group = directory.findNextGroup(nextKeyGroup);
       if (group == null) {
         nextKeyGroup = 0;
+        lastRoundMillis = hasRoundMoved ? lastRoundMillis : nowMillis;
+        hasRoundMoved = false;
         return;
       }
-      costBytes += Maintenance.VISIT_COST_BYTES + group.relocateMemory(relocationLimit);
+      long movedBytes = group.relocateMemory(relocationLimit);
+      hasRoundMoved |= movedBytes > 0;
+      costBytes += Maintenance.VISIT_COST_BYTES + movedBytes;
       nextKeyGroup = group.getId() + 1;
     }
   }

@@ -122,9 +122,7 @@ final class EntryArena {
       position = fullChunks.getEnd(0);
       limit = fullChunks.getLimit(0);
       fullChunks.removeFirst();
-      if (copiedBytes < MAX_RELOCATED_BYTES
-          && Allocator.needsRelocation(start, limit - start, relocationLimit)) {
-        relocateOpenChunk(listener);
+      if (copiedBytes < MAX_RELOCATED_BYTES && tryRelocateOpenChunk(relocationLimit, listener)) {
         copiedBytes += limit - start;
       }
       if (remaining > 1) {
@@ -180,9 +178,13 @@ final class EntryArena {
     return size;
   }
 
-  private void relocateOpenChunk(MoveListener listener) {
+  private boolean tryRelocateOpenChunk(long relocationLimit, MoveListener listener) {
     long size = limit - start;
-    long distance = Allocator.INSTANCE.allocateChunk(size) - start;
+    long newStart = Allocator.INSTANCE.allocateReplacement(start, size, relocationLimit);
+    if (newStart == Memory.NULL) {
+      return false;
+    }
+    long distance = newStart - start;
     Memory.copyBytes(start, start + distance, position - start);
     visitRange(
         start,
@@ -196,6 +198,7 @@ final class EntryArena {
     start += distance;
     position += distance;
     limit += distance;
+    return true;
   }
 
   private static void visitRange(long start, long end, LongConsumer consumer) {

@@ -105,6 +105,25 @@ class MemoryUseTest {
     }
   }
 
+  @Test
+  void returnsThePagesOfAnEarlierPeakThatStateShares() {
+    runIdleMaintenance(60_000);
+    long initialBytes = Allocator.INSTANCE.getResidentBytes();
+    try (var neighbor = new TestStore(1)) {
+      for (int index = 0; index < 20_000; index++) {
+        neighbor.addElement("key-" + index, TestStore.VALUE, "n".repeat(2_000));
+        test.addElement("key-" + index, TestStore.VALUE, "v".repeat(3_000));
+      }
+    }
+
+    runIdleMaintenance(120_000);
+
+    assertThat(Allocator.INSTANCE.getResidentBytes() - initialBytes)
+        .isLessThan(test.store.getStatistics().allocatedBytes() + 10_000_000);
+    assertThat(KeyModel.readFrom(test.beginTransaction("key-19999")).value())
+        .containsExactly("v".repeat(3_000));
+  }
+
   private void fillLists(int firstKey, int keyCount, int elementLength) {
     for (int index = 0; index < keyCount * TestStore.MAX_LIST_LENGTH; index++) {
       test.addElement(
