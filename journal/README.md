@@ -30,6 +30,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [simulation](simulation.md) | The deterministic simulation and the mutations that it detects |
 | Audits | [audit-assumptions](audit-assumptions.md) | The use of Kafka, S3, Ratis and Netty |
 | | [audit-promises](audit-promises.md) | An independent record of clients under faults, and the changes to fault tests |
+| | [audit-ingestion](audit-ingestion.md) | The Kafka reader compared with `KafkaConsumer`, the exchange and S3 timeouts |
 | | [audit-design](audit-design.md) | Duplicated logic, class responsibilities, dead code and names |
 | | [audit-queries](audit-queries.md) | Reply order, io_uring, slow views and the checks of the benchmarks |
 | | [audit-new-user](audit-new-user.md) | The README, the distribution, the tutorial and the dashboard, as a new user meets them |

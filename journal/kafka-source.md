@@ -70,5 +70,5 @@ splits' topic ID, and each fetch addresses the topic by that ID.
 ## A lag of 0 during an outage
 
 The first version returned the consumer's cached lag. A partition whose broker was unreachable then looked idle, so the watermark
-could pass its records. A lag of 0 now needs a confirmation from the last 3 s, and is otherwise unknown. The high watermark of
+could pass its records. A lag of 0 now needs a confirmation from the last 3 s plus two fetch waits, and is otherwise unknown. The high watermark of
 each fetch response is that confirmation, except for an empty response from a follower, which may have lost its leader.

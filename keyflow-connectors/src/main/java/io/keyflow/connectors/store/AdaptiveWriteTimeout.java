@@ -3,6 +3,8 @@ package io.keyflow.connectors.store;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 
@@ -13,6 +15,7 @@ import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
  * again as replies become faster. Thread-safe.
  */
 final class AdaptiveWriteTimeout {
+  private static final Logger LOG = LoggerFactory.getLogger(AdaptiveWriteTimeout.class);
   private static final int MAX_GROWTH_FACTOR = 16;
   private static final int TIMEOUT_PER_LATENCY = 4;
 
@@ -50,6 +53,9 @@ final class AdaptiveWriteTimeout {
             nanos -> Math.clamp(Math.max(targetNanos, nanos - nanos / 4), minNanos, maxNanos));
         return response;
       } catch (ApiCallTimeoutException e) {
+        // The retries can outlast checkpoint.timeout, and a cancelled upload reports no failure.
+        LOG.warn(
+            "An S3 write got no reply within {} ms", Duration.ofNanos(timeoutNanos).toMillis());
         if (timeoutNanos == maxNanos) {
           throw e;
         }
