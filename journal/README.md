@@ -16,6 +16,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [shuffle](shuffle.md) | Channels, credit, barrier alignment and copies |
 | | [keyed-state](keyed-state.md) | The off-heap store: time per event, readers and memory |
 | | [keyed-write-path](keyed-write-path.md) | Fewer instructions per event, compaction, and packing resident memory |
+| | [other-workloads](other-workloads.md) | Counters, large maps, timers, uneven traffic, churn and `keyflow produce` |
 | Checkpoints | [deltas-and-rollback](deltas-and-rollback.md) | Incremental snapshots and in-memory rollback |
 | | [checkpoint-format](checkpoint-format.md) | The layout and compression of checkpoint objects, and S3 timeouts |
 | | [savepoints](savepoints.md) | Savepoints and operator restores |

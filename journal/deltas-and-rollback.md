@@ -29,7 +29,7 @@ predicted barrier was rejected on paper: it would hold 200 MB exactly when a fai
 
 A barrier now only flips each key group's dirty mark, in 2-6 ms (up to 13 under load). Blocks are built in 2 MB steps between batches,
 and an entry is encoded early if an event reaches it first. The unit is a key group, so a map of 1M entries still stalls its task for
-about 70 ms per checkpoint. Queries are not blocked meanwhile.
+about 70 ms per checkpoint. Queries are not blocked meanwhile. ([other-workloads](other-workloads.md) later split such blocks into steps.)
 
 ## Rollback
 

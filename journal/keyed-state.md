@@ -22,7 +22,7 @@ copies 6.6-8.5 GB/s; first touch of huge pages 0.28 GB/s, but 12.7 GB/s just aft
 Creating 7.5M counters, index resizes and page faults included, took 0.77 µs each. Growing all parcels together took 1.5-2.2 µs per scan.
 
 **The parcel budget was missed.** The profile is flat: codecs and the user function 40%, lookup and commit with the undo log 32%,
-overlapped cache misses 22%. Map entries and timers are not prefetched, because only user code knows their keys.
+overlapped cache misses 22%. Map entries and timers were not prefetched then; see [other-workloads](other-workloads.md).
 
 | Change | Result | Kept |
 |---|---|---|
