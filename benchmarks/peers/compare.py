@@ -11,8 +11,8 @@ SOURCE_DIRECTORY = Path(__file__).resolve().parent
 # A configuration "keyflow-NAME" runs this checkout, and "baseline-NAME" runs --baseline-checkout.
 KEYFLOW_ARGUMENTS = {
     "drain": "--profile dense --drain --backlog 90000000",
-    "loss": "--profile dense --duration 20s --fault pause-worker",
-    "kill": "--profile dense --duration 20s --fault kill-worker",
+    "loss": "--profile dense --duration 30s --fault pause-worker",
+    "kill": "--profile dense --duration 30s --fault kill-worker",
 }
 FLINK_ARGUMENTS = (
     "flink-heap --parcel-count 3000000 --gc Parallel --heap-gib 9 --timeouts tuned --backlog-count 40000000"

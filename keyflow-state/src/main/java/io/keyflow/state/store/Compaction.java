@@ -8,7 +8,7 @@ import io.keyflow.state.table.KeyGroup;
  */
 final class Compaction {
   private static final int URGENT_DIVISOR = 4;
-  private static final int BACKGROUND_DIVISOR = 28;
+  private static final int BACKGROUND_DIVISOR = 40;
   private static final int MIN_URGENT_GARBAGE_BYTES = 2048;
 
   private Compaction() {}
