@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
@@ -30,9 +31,10 @@ public final class KafkaSource implements Source {
    * A reader with little traffic fetches 20 times a second, and the same wait bounds the delay of a
    * seek. See journal/kafka-source.md.
    */
+  private static final int DEFAULT_FETCH_MIN_BYTES = 32 << 10;
+
   private static final Map<String, String> DEFAULT_PROPERTIES =
       Map.of(
-          ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "32768",
           ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "50",
           ConsumerConfig.FETCH_MAX_BYTES_CONFIG, "4194304",
           ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "2048",
@@ -95,9 +97,20 @@ public final class KafkaSource implements Source {
   }
 
   private ConsumerConfig createConsumerConfig() {
+    Map<String, Object> properties = new HashMap<>(clientProperties);
+    properties.putIfAbsent(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, getDefaultFetchMinBytes());
     var unusedDeserializer = new ByteArrayDeserializer(); // The configuration requires one.
     return new ConsumerConfig(
         ConsumerConfig.appendDeserializerToConfig(
-            clientProperties, unusedDeserializer, unusedDeserializer));
+            properties, unusedDeserializer, unusedDeserializer));
+  }
+
+  /** A minimum that one partition cannot supply would delay every fetch, even with a backlog. */
+  private int getDefaultFetchMinBytes() {
+    String name = ConsumerConfig.MAX_PARTITION_FETCH_BYTES_CONFIG;
+    Object maxBytes =
+        clientProperties.getOrDefault(name, ConsumerConfig.DEFAULT_MAX_PARTITION_FETCH_BYTES);
+    return Math.min(
+        DEFAULT_FETCH_MIN_BYTES, (Integer) ConfigDef.parseType(name, maxBytes, ConfigDef.Type.INT));
   }
 }

@@ -9,6 +9,7 @@ import io.keyflow.api.connector.SplitPosition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,6 +55,7 @@ class KafkaSourceReaderTest implements RecordHandler {
   private volatile int leaderEpoch;
   private volatile long endOffset;
   private volatile boolean isFollowerAvailable;
+  private volatile int requestedMinBytes;
   private SourceReader reader;
 
   @AfterEach
@@ -142,19 +145,33 @@ class KafkaSourceReaderTest implements RecordHandler {
     throw new AssertionError(cause);
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "max.partition.fetch.bytes, 20000, 20000",
+    "max.partition.fetch.bytes, 65536, 32768",
+    "fetch.min.bytes, 2000000, 2000000"
+  })
+  void limitsOnlyTheDefaultMinimumFetchSizeToThePartitionFetchSize(
+      String name, String value, int expectedMinBytes) throws IOException {
+    openReader(Map.of(name, value));
+
+    appendAndReadRecord();
+
+    assertThat(requestedMinBytes).isEqualTo(expectedMinBytes);
+  }
+
   private void openReader(int fetchWaitMillis) throws IOException {
+    openReader(Map.of("fetch.max.wait.ms", Integer.toString(fetchWaitMillis)));
+  }
+
+  private void openReader(Map<String, String> settings) throws IOException {
     for (int brokerId : BROKER_IDS) {
       brokers.add(new FakeBroker(request -> handleRequest(brokerId, request)));
     }
     FakeBroker leader = brokers.get(LEADER_ID);
-    Map<String, String> properties =
-        Map.of(
-            "bootstrap.servers",
-            leader.getHost() + ":" + leader.getPort(),
-            "request.timeout.ms",
-            "60000",
-            "fetch.max.wait.ms",
-            Integer.toString(fetchWaitMillis));
+    Map<String, String> properties = new HashMap<>(settings);
+    properties.put("bootstrap.servers", leader.getHost() + ":" + leader.getPort());
+    properties.put("request.timeout.ms", "60000");
     reader = new KafkaSource(TOPIC_NAME, properties).createReader();
     reader.assignSplits(
         List.of(new SplitPosition(TOPIC_NAME + "-0", Uuid.ZERO_UUID.toString(), 0)));
@@ -192,6 +209,7 @@ class KafkaSourceReaderTest implements RecordHandler {
 
   private FetchResponseData.PartitionData readPartition(int brokerId, FetchRequest request) {
     var fetch = request.data().topics().getFirst().partitions().getFirst();
+    requestedMinBytes = request.minBytes();
     long highWatermark = endOffset;
     Errors error =
         fetch.currentLeaderEpoch() >= 0 && fetch.currentLeaderEpoch() < leaderEpoch
