@@ -58,9 +58,14 @@ addresses, and a few chunks kept each page.
 | Entry chunks in powers of two | 2,057 in a cluster. In the benchmark 2,139 to 2,038 |
 | Logs fill the gaps between chunks | In the benchmark 2,005 to 1,971 |
 | Chunks move below the address that the recent peak needs; `worker.resident-memory-ratio` 1.35 instead of 1.45 | 1,916-1,979 in a cluster |
+| Background compaction down to 1/40 of garbage instead of 1/28 (1/20 at `dc08642`) | About 15 less, by arithmetic |
 
 Relocation had once run without end. It now ends, because a chunk moves only if there is room below the limit.
 A chunk's bounds are now in an array: one heap object per chunk had been most of the old generation.
+
+Churn has a query p99.9 of 20-40 ms, and we suspected page faults inside write sections. Pre-faulting two pages ahead between sections, with
+`MADV_POPULATE_WRITE`, gave 26 and 59 ms against 22 and 38; with `-XX:+AlwaysPreTouch` too, 22 and 19 ms and 25 MB more per worker. Neither was kept.
+A safepoint log showed young collections of 6-80 ms during a new cluster's first 25 s, while the compiler took a fifth of the CPU time.
 
 The snapshot is the next 185 MB. Streaming it to the store would save most of that, but its pages are what a restore uses without page faults,
 which run at 0.29 GB/s on these guests. It was not built.

@@ -11,7 +11,8 @@ because that count omits libraries and free `malloc` memory. The aim of 250 MB r
 | Young generation | Collector's share of a drain | Remark |
 |---|---|---|
 | 256 MB | 0.6% | |
-| **96 MB** (chosen) | 0.7% | A later version, without a heap object per state chunk |
+| 96 MB | 0.7% | A later version, without a heap object per state chunk |
+| **80 MB** (chosen) | not measured | For the memory target |
 | 40 MB | 2.4% | Reaching each safepoint took up to 6 ms more on saturated cores |
 
 The guess that a young generation within the cache would be faster was not confirmed. Nearly all that is still allocated is the job's events.
@@ -24,6 +25,9 @@ With 32 MB and a small state, the last pauses of a run were still 1.1-1.7 ms.
 live. At about 0.25 MB/s of promotion, it would reach `-Xmx2g` in about two hours. A lower `-Xmx` would fail jobs that need the heap.
 So `OldGenerationLimiter` requests a full collection a minute after the garbage exceeds both 128 MB and the live size. At that rate this
 is one pause every 10 minutes. Its duration was not measured alone; a full collection for a heap histogram took 190 ms on overloaded cores.
+
+A later measurement under steady `dense` load found only 0.055 MB/s of promotion, mostly the handles of log segments, so one collection in about
+40 minutes. Four full collections, with 43 MB live, took 114-150 ms.
 
 `TrimNativeHeapInterval` returns freed `malloc` memory; one trim returned 20 MB. Not built: an AOT cache. It must be created for the
 exact JDK and class path after installation, and its pages are resident too.
