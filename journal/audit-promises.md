@@ -71,3 +71,39 @@ Reading the lease, attempt, alignment, replay buffer, rollback, elision, prefetc
 | 56da4ff, 9f51444, 86adcf8 | More simulated faults, settings and checks, which change what a seed does | Stricter; none was removed |
 | a7efeaa, 74879a3, d4f1822 | `RatisLogTest`, `StoreModelTest`, `ServerLimitsTest` | Stricter |
 | 78ed158 | `LocationTable` accepts fewer than 16,384 key groups, for the simulation | Accepted: gaps and overlaps are still refused, and a key group beyond the table throws instead of being misrouted |
+
+## After the rewrite for speed
+
+Another reviewer wrote a new recorder, with a two-stage job that has maps, replaced timers, undecoded events, a Kafka sink, and a fast, a slow
+and an alternating view. Each answer must equal the state after a prefix of each of three producers' committed events. Two of the producers
+abort 30% of their transactions. RESP and HTTP queries are pipelined, and a paused worker resumes with newer queries in its sockets. The recorder
+checks P1 to P6, atomic views, and that each timer, sink record and rejected record occurs exactly once. Its 20 steps kill, pause and drain
+workers, kill and pause the leader and the broker, add faults during recoveries, and kill all nodes.
+
+All runs shared 8 overloaded cores. None found a wrong answer.
+
+| Run | Build | Faults | Answers | Result |
+|---|---|---|---|---|
+| Recorder, seed 750828 | 6b98f0d | 16 steps | 322,795 | No violation, but it timed out before its final checks |
+| Recorder, seed 200057 | 6b98f0d | 20 steps | 370,100; 109,919 from slow-view threads | Passed |
+| Recorder, seed 480666: 20 kB fetches, 1 MiB replay buffer, warm successors, epoll | 6b98f0d | None | 0 | **Failed:** the job never caught up |
+| The same, with a longer overall timeout | 6f18e55 | 20 steps | 494,020; 369,592 | Passed |
+| Recorder, seed 16473 | 6f18e55 | 20 steps | 370,347; 138,432 | Passed |
+| `chaos --seed 224216381` | 6b98f0d | 13 | | **Failed:** a worker exited |
+| The same seed, to reproduce that | 6b98f0d | 130 | | Passed |
+| `chaos --seed 509502224`: 5 workers, two-hop, elision, a hot key | 6b98f0d | 50 | | Passed |
+| Simulation seeds 2,000 to 11,999 | 6b98f0d | 75,697 | 4,889,698 | Passed |
+
+Earlier runs of the two `chaos` seeds were stopped to free the cores, at faults 25 and 14, without a violation.
+
+The recorder can fail. A build whose slow-view threads skip the lease check, lower the version and ignore write conflicts gave 232 violations of P4,
+2,381 of P5 and 627 of P3. A build that reads some aborted transactions and drops some timer deletions failed on both.
+
+| Finding | Status |
+|---|---|
+| With `kafka.max.partition.fetch.bytes` below the default `fetch.min.bytes`, the broker delayed every fetch by 50 ms, even with a backlog | Fixed: that default is at most the partition's fetch size (`KafkaSourceReaderTest`) |
+| In the failed `chaos` run, a worker ran its shutdown hook, drained and exited without an error, although the schedule had not terminated it | **Unexplained.** No code path was found that does this without a signal. Another process on the shared machine may have sent one, but none was identified. The second run does not rule out a defect |
+| After a restart of all nodes, a shuffle connection was reset and the attempt was repeated, which cost 1.3 s | Not fixed. Probably a worker that enters an outdated attempt closes a connection that a peer has opened for the next one |
+| With two clusters on the 8 cores, four newly started workers were removed as silent or slow, and joined again | Not fixed. Probably CPU starvation |
+
+Not checked: S3, TLS, clock jumps on real processes, several brokers, savepoints, upgrades, TTL, windows and `lag_ms`.
