@@ -4,7 +4,8 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 
 | Area | Entry | Subject |
 |---|---|---|
-| Results | [final-measurements](final-measurements.md) | The final code and its peers on one machine |
+| Results | [roofline-measurements](roofline-measurements.md) | The current code, the baseline and the peers on one machine |
+| | [final-measurements](final-measurements.md) | Version 0.1.0, and the recovery of the peers |
 | | [fleet](fleet.md) | From 10 to 1,000 workers on separate machines |
 | | [baseline](baseline.md) | The figures with which later changes are compared |
 | | [recovery-time](recovery-time.md) | The phases of a recovery, and each fast path's own gain |

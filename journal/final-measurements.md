@@ -1,6 +1,6 @@
 # Final measurements on one machine
 
-The raw figures behind [docs/performance.md](../docs/performance.md). No run is omitted.
+The raw figures of version 0.1.0. No run is omitted. [roofline-measurements.md](roofline-measurements.md) has later ones.
 
 ## Series A: Keyflow and the peers
 

@@ -3,7 +3,29 @@
 ## Problem
 
 The targets for `keyflow bench --profile dense` are 3.6M scans/s and 450,000 scans per CPU-second with `--drain`, and a freshness p99 of
-50 ms under steady load. The baseline had 1.96M, 259,000 and 75 ms. **Freshness now meets its target. Throughput does not.**
+50 ms under steady load. The baseline had 1.96M, 259,000 and 75 ms. **Both now meet their targets** ([the runs](roofline-measurements.md)).
+
+## The current bottleneck
+
+Version 0.1.0 stopped at 2.8M scans/s, and we concluded that the profile was too flat to improve without a new job API. That was wrong: nearly every part could lose a third
+to a half. One profiled drain of 50M scans for each version, on a busy machine:
+
+| Part, ns per scan | `dc08642` | `26da57a` | Each change's own gain |
+|---|---|---|---|
+| State: cache misses of the prefetch | 310 | 280 | [keyed-write-path](keyed-write-path.md) |
+| State: lookup, update and undo log | 470 | 230 | The same |
+| Compaction and snapshot encoding | 210 | 130 | The same |
+| Event decoding and the job's function | 330 | 190 | [codecs](codecs.md) |
+| Kafka, JSON decoding, event encoding and checkpoint writing | 1,380 | 590 | [kafka-source](kafka-source.md), [codecs](codecs.md), [checkpoint-format](checkpoint-format.md) |
+| 60,000 queries/s | 380 | 210 | Unchanged per query; there are more scans per query |
+| Exchange | 220 | 200 | [shuffle](shuffle.md) |
+| Compilers and collector | 230 | 110 | [worker-jvm](worker-jvm.md) |
+| **All** | **3,600** | **2,000** | |
+
+The keyed tasks are now 45% of the time, and their largest part is waiting for about 13 cache lines per event. Java has no prefetch instruction: in C, four
+lines of an entry cost 28 ns with one and 50 ns with loads. Next come JSON decoding (200 ns), the kernel's TCP for queries, and the exchange, in which a record passes two routers.
+
+The rest of this entry describes the work up to version 0.1.0.
 
 ## How far the numbers can be trusted
 
