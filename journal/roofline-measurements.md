@@ -1,7 +1,7 @@
 # Measurements after the rewrite for speed
 
 The runs behind [docs/performance.md](../docs/performance.md). [final-measurements.md](final-measurements.md) has those of version 0.1.0 (`dc08642`),
-and the peers' faults. Each series on "machine A" had its own otherwise idle guest. Every Keyflow run on this page was valid, with all parcels equal to the oracle.
+and the peers' faults. Each series on "machine A" had its own otherwise idle guest. In every Keyflow run on this page, all parcels equalled the oracle. Runs are valid unless marked.
 
 ## Keyflow, the baseline and the peers
 
@@ -55,6 +55,18 @@ Three alternations each on machine A. Each version ran its own generator.
 | SIGKILL, s | 2.06, 2.08, 1.87 | 1.37, 1.34, 1.64 |
 | Query p99, ms | 2.34, 1.85, 2.05 | 1.74, 1.36, 1.42 |
 | Resident GB, before pages were packed | 10.8, 11.5, 11.7 | 9.42, 9.40, 9.55 |
+
+A last series compared `dc08642` with `568c19d`. The host withheld CPU time during its last three runs, and the two in brackets were invalid because the generator was late.
+
+| | `dc08642` | `568c19d` |
+|---|---|---|
+| Silent loss, s | 3.26, 3.42, [3.40] | 3.20, [2.89], 2.71 |
+| SIGKILL, s | 1.70, 2.01, [2.22] | 1.49, [1.85], 1.69 |
+| A second loss during the recovery, s | 5.24, 4.67, [4.88] | 4.20, [4.42], 4.24 |
+| Query p99, ms | 2.22, 1.86, [19.1] | 1.62, [1.98], 2.16 |
+| Resident GB | 10.4, 11.5, [10.4] | 8.81, [8.93], 8.80 |
+
+SIGKILL was slower than at `579d416`. That may be the host, or page faults in the restore now that less memory is resident; the two were not separated.
 
 **The 4.9M overstated the rate.** That drain lasted 10 s, so most of its changes were checkpointed after its end. The backlog is now 90M. The last changes of
 a drain still escape its checkpoints, so a rate that is sustained for minutes would be somewhat lower than 4.26M.
