@@ -42,7 +42,7 @@ spec:
           labelSelector: {matchLabels: {app: keyflow, role: coordinator}}
       containers:
         - name: keyflow
-          image: keyflow:0.1.0
+          image: keyflow:0.2.0
           args: [coordinator, --config, /etc/keyflow/keyflow.yaml]
           env:
             - {name: KEYFLOW_NODE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
@@ -87,7 +87,7 @@ spec:
           labelSelector: {matchLabels: {app: keyflow, role: worker}}
       containers:
         - name: keyflow
-          image: keyflow:0.1.0
+          image: keyflow:0.2.0
           args: [worker, --config, /etc/keyflow/keyflow.yaml]
           env:
             - {name: KEYFLOW_NODE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
