@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.keyflow.protocol.control.HotKey;
-import io.keyflow.worker.task.KeyedTask;
+import io.keyflow.worker.task.keyed.KeyedTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;

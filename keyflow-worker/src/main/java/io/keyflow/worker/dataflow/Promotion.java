@@ -4,7 +4,7 @@ import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.worker.backup.BackupService;
 import io.keyflow.worker.backup.PromotedCopies;
-import io.keyflow.worker.task.KeyedTask;
+import io.keyflow.worker.task.keyed.KeyedTask;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -4,10 +4,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.OwnershipEpoch;
-import io.keyflow.worker.task.KeyedTask;
-import io.keyflow.worker.task.KeyedTaskStatistics;
-import io.keyflow.worker.task.SourceStatus;
-import io.keyflow.worker.task.SourceTask;
+import io.keyflow.worker.task.keyed.KeyedTask;
+import io.keyflow.worker.task.keyed.KeyedTaskStatistics;
+import io.keyflow.worker.task.source.SourceStatus;
+import io.keyflow.worker.task.source.SourceTask;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;

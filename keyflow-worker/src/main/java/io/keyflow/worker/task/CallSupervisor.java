@@ -11,7 +11,7 @@ import java.util.List;
  * <p>Thread ownership: its own thread.
  */
 public final class CallSupervisor implements Tasklet {
-  static final Duration INTERVAL = Duration.ofMillis(200);
+  public static final Duration INTERVAL = Duration.ofMillis(200);
 
   private final List<MailboxTask> tasks;
   private final Clock clock;

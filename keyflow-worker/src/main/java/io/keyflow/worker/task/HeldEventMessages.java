@@ -7,12 +7,12 @@ import io.keyflow.protocol.control.HeldEventsRequest;
 import java.util.List;
 
 /** Applies an operator's requests to the held keys of a keyed task. */
-final class HeldEventMessages {
+public final class HeldEventMessages {
   private static final int MAX_VALUE_LENGTH = 4096;
 
   private HeldEventMessages() {}
 
-  static List<HeldEvent> handleRequest(HeldEvents heldEvents, HeldEventsRequest request) {
+  public static List<HeldEvent> handleRequest(HeldEvents heldEvents, HeldEventsRequest request) {
     switch (request.getAction()) {
       case ACTION_LIST -> {
         return heldEvents.listFailedItems(request.getAfterId(), request.getLimit()).stream()
@@ -29,7 +29,7 @@ final class HeldEventMessages {
     return List.of();
   }
 
-  static HeldEvent.Builder setValue(HeldEvent.Builder message, String value) {
+  public static HeldEvent.Builder setValue(HeldEvent.Builder message, String value) {
     return message
         .setValue(value.substring(0, Math.min(value.length(), MAX_VALUE_LENGTH)))
         .setTruncated(value.length() > MAX_VALUE_LENGTH);

@@ -86,43 +86,43 @@ public abstract class MailboxTask implements Tasklet {
   }
 
   /** Does a bounded amount of work, and returns the result of {@link #runStep}. */
-  abstract long processInput();
+  protected abstract long processInput();
 
   /** Returns how long a healthy step may block in a call to an unavailable system. */
-  long getMaxBlockingNanos() {
+  protected long getMaxBlockingNanos() {
     return 0;
   }
 
   /** Makes a library call that is waiting for input return. Called on the posting thread. */
-  void interruptWait() {}
+  protected void interruptWait() {}
 
-  final void postCommand(Runnable command) {
+  protected final void postCommand(Runnable command) {
     commands.add(command);
     wakeUp();
     interruptWait();
   }
 
   /** Counts the rest of this step in {@link #getStallNanos}. */
-  final void markBusy(long nowNanos) {
+  public final void markBusy(long nowNanos) {
     busySinceNanos = nowNanos;
   }
 
   /** Returns the guard for the calls of the task's present thread. */
-  final CallGuard getCallGuard() {
+  public final CallGuard getCallGuard() {
     return callGuard;
   }
 
-  final boolean isStopped() {
+  protected final boolean isStopped() {
     return isStopped;
   }
 
   /** Returns whether a call is in progress whose duration must not count against the worker. */
-  boolean isInputSuspected(Duration callTimeout) {
+  protected boolean isInputSuspected(Duration callTimeout) {
     return callGuard.isInputSuspected(callTimeout);
   }
 
   /** Replaces the task's thread if its call is abandoned. Called by the {@link CallSupervisor}. */
-  synchronized void superviseCalls(long nowNanos, Duration callTimeout) {
+  public synchronized void superviseCalls(long nowNanos, Duration callTimeout) {
     if (isInputSuspected(callTimeout)) {
       inputSuspectedNanos = nowNanos;
     }
@@ -140,7 +140,7 @@ public abstract class MailboxTask implements Tasklet {
    * Completes the abandoned call as a failed one, on the new thread and before any command. It must
    * replace every object that the call can still modify.
    */
-  void recoverFromAbandonedCall(CallTimeoutException failure) {
+  protected void recoverFromAbandonedCall(CallTimeoutException failure) {
     throw new IllegalStateException("The task makes no guarded calls", failure);
   }
 

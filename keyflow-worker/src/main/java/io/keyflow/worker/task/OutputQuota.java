@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class OutputQuota {
   /** How often a paused task looks at the quota again. */
-  static final long RETRY_NANOS = 20_000_000;
+  public static final long RETRY_NANOS = 20_000_000;
 
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();

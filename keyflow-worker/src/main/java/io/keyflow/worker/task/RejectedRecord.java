@@ -8,15 +8,15 @@ import io.keyflow.protocol.manifest.SplitId;
 import org.jspecify.annotations.Nullable;
 
 /** A rejected record with its origin and cause, to which the caller adds the content. */
-final class RejectedRecord {
+public final class RejectedRecord {
   private final RejectedRecordJson json = new RejectedRecordJson();
 
-  RejectedRecord(SplitCatalog splits, int splitNumber, long offset, String cause) {
+  public RejectedRecord(SplitCatalog splits, int splitNumber, long offset, String cause) {
     this(splits.findSplit(splitNumber).orElse(null), offset, cause);
   }
 
   /** {@code split} is null for a record that derives from a timer. */
-  RejectedRecord(@Nullable SplitId split, long offset, String cause) {
+  public RejectedRecord(@Nullable SplitId split, long offset, String cause) {
     if (split != null) {
       json.addText("source", split.getSource())
           .addText("partition", split.getSplit())
@@ -25,16 +25,16 @@ final class RejectedRecord {
     json.addCause(cause);
   }
 
-  RejectedRecordJson getJson() {
+  public RejectedRecordJson getJson() {
     return json;
   }
 
-  RejectedRecord addText(String name, String text) {
+  public RejectedRecord addText(String name, String text) {
     json.addText(name, text);
     return this;
   }
 
-  RejectedRecord addContent(byte[] content) {
+  public RejectedRecord addContent(byte[] content) {
     json.addBytes("value", content);
     return this;
   }
@@ -42,7 +42,7 @@ final class RejectedRecord {
   /**
    * Adds what a source delivered with the value. {@code timestampMillis} is negative if unknown.
    */
-  RejectedRecord addSourceMetadata(long timestampMillis, RecordAttributes attributes) {
+  public RejectedRecord addSourceMetadata(long timestampMillis, RecordAttributes attributes) {
     if (timestampMillis >= 0) {
       json.addNumber("timestamp", timestampMillis);
     }
@@ -51,7 +51,7 @@ final class RejectedRecord {
   }
 
   /** Adds an event of a keyed stage, with all that a replay into that stage needs. */
-  RejectedRecord addEvent(String key, byte[] eventJson, RecordMetadata metadata) {
+  public RejectedRecord addEvent(String key, byte[] eventJson, RecordMetadata metadata) {
     json.addText("key", key)
         .addNumber("input", metadata.getInputIndex())
         .addNumber("timestamp", metadata.getTimestamp());

@@ -20,31 +20,31 @@ public final class SplitCatalog {
   }
 
   /** Numbers depend on the set of splits only, not on their assignment. */
-  boolean hasSameNumbers(SplitCatalog other) {
+  public boolean hasSameNumbers(SplitCatalog other) {
     return splits.equals(other.splits);
   }
 
-  int getSplitCount() {
+  public int getSplitCount() {
     return splits.size();
   }
 
-  int getNumber(SplitId split) {
+  public int getNumber(SplitId split) {
     return splits.indexOf(split);
   }
 
   /** Returns the splits with that name, in any source. */
-  List<SplitId> listSplitsNamed(String splitName) {
+  public List<SplitId> listSplitsNamed(String splitName) {
     return splits.stream().filter(split -> split.getSplit().equals(splitName)).toList();
   }
 
   /** Returns no split for a record that a timer emitted. */
-  Optional<SplitId> findSplit(int splitNumber) {
+  public Optional<SplitId> findSplit(int splitNumber) {
     return splitNumber == RecordLayout.NO_SPLIT
         ? Optional.empty()
         : Optional.of(splits.get(splitNumber));
   }
 
-  String describeOrigin(int splitNumber, long offset) {
+  public String describeOrigin(int splitNumber, long offset) {
     return findSplit(splitNumber)
         .map(
             split ->

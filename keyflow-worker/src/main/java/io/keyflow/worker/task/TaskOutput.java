@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  *
  * <p>Thread ownership: the task's thread.
  */
-final class TaskOutput<T> {
+public final class TaskOutput<T> {
   private final List<Edge<T, ?>> edges;
   private final Map<Integer, ChannelWriter> channelsByStage;
   private final List<Consumer<T>> edgeWriters = new ArrayList<>();
@@ -41,7 +41,7 @@ final class TaskOutput<T> {
   private int provisionalRejectionCount;
   private RecordMetadata metadata = new RecordMetadata();
 
-  TaskOutput(
+  public TaskOutput(
       List<Edge<T, ?>> edges, Map<Integer, ChannelWriter> channelsByStage, OutputQuota quota) {
     this.edges = edges;
     this.channelsByStage = new TreeMap<>(channelsByStage);
@@ -86,7 +86,7 @@ final class TaskOutput<T> {
    * {@link #createSuccessor} does not share.
    */
   @SuppressWarnings("ReferenceEquality")
-  void beginProvisionalOutput() {
+  public void beginProvisionalOutput() {
     for (int i = 0; i < channels.length; i++) {
       ByteWriter batch = channels[i].getBuffer();
       if (openBatches[i] != batch) {
@@ -98,7 +98,7 @@ final class TaskOutput<T> {
   }
 
   /** Like {@link #emitEvent}, as part of the provisional output. */
-  void emitProvisionally(T event, RecordMetadata eventMetadata) {
+  public void emitProvisionally(T event, RecordMetadata eventMetadata) {
     metadata = eventMetadata;
     for (int i = 0; i < channels.length; i++) {
       batchPositions[i] = openBatches[i].getPosition();
@@ -116,7 +116,7 @@ final class TaskOutput<T> {
     }
   }
 
-  void rejectProvisionally(RejectedRecord record) {
+  public void rejectProvisionally(RejectedRecord record) {
     ByteWriter json = record.finishJson();
     rejectedRecords.markRecords();
     try {
@@ -128,7 +128,7 @@ final class TaskOutput<T> {
     provisionalRejectionCount++;
   }
 
-  boolean hasProvisionalRecords() {
+  public boolean hasProvisionalRecords() {
     for (int i = 0; i < channels.length; i++) {
       if (openBatches[i].getPosition() > committedPositions[i]) {
         return true;
@@ -137,7 +137,7 @@ final class TaskOutput<T> {
     return Arrays.stream(sinks).anyMatch(SinkBuffer::hasUncommittedRecords);
   }
 
-  void commitProvisionalOutput() {
+  public void commitProvisionalOutput() {
     hasProvisionalOutput = false;
     for (ChannelWriter channel : channels) {
       channel.flushIfFull();
@@ -151,7 +151,7 @@ final class TaskOutput<T> {
     }
   }
 
-  void discardProvisionalOutput() {
+  public void discardProvisionalOutput() {
     hasProvisionalOutput = false;
     for (int i = 0; i < channels.length; i++) {
       channels[i].replaceBuffer(committedPositions[i]); // Frees a buffer that the call enlarged.
@@ -167,7 +167,7 @@ final class TaskOutput<T> {
    * Returns an output that continues after the committed records, for the thread that takes over
    * from an abandoned call. That call must check its guard after {@link #beginProvisionalOutput}.
    */
-  TaskOutput<T> createSuccessor() {
+  public TaskOutput<T> createSuccessor() {
     boolean wasProvisional = hasProvisionalOutput;
     for (int i = 0; i < channels.length; i++) {
       channels[i].replaceBuffer(
@@ -184,7 +184,7 @@ final class TaskOutput<T> {
   /**
    * Returns an output with the same edges, which holds its records until they are appended here.
    */
-  TaskOutput<T> createStagedOutput() {
+  public TaskOutput<T> createStagedOutput() {
     Map<Integer, ChannelWriter> stagedChannels = new TreeMap<>();
     channelsByStage.forEach(
         (stageIndex, channel) -> stagedChannels.put(stageIndex, channel.createStagedWriter()));
@@ -192,7 +192,7 @@ final class TaskOutput<T> {
   }
 
   /** Releases the quota of a staged output that will not be appended. */
-  void discardStagedOutput() {
+  public void discardStagedOutput() {
     List<OutputBlock> blocks = new ArrayList<>();
     rejectedRecords.drainBlocksTo(blocks);
     for (SinkBuffer sink : sinks) {
@@ -201,7 +201,7 @@ final class TaskOutput<T> {
     blocks.forEach(quota::releaseBlock);
   }
 
-  void appendStagedOutput(TaskOutput<T> staged) {
+  public void appendStagedOutput(TaskOutput<T> staged) {
     for (int i = 0; i < channels.length; i++) {
       channels[i].appendStagedRecords(staged.channels[i]);
     }
@@ -212,7 +212,7 @@ final class TaskOutput<T> {
   }
 
   /** Returns whether a record has gone to a sink, or has been rejected, since the last barrier. */
-  boolean hasSinkRecords() {
+  public boolean hasSinkRecords() {
     for (SinkBuffer sink : sinks) {
       if (!sink.isEmpty()) {
         return true;
@@ -221,13 +221,13 @@ final class TaskOutput<T> {
     return !rejectedRecords.isEmpty();
   }
 
-  void rejectRecord(RejectedRecord record) {
+  public void rejectRecord(RejectedRecord record) {
     rejectProvisionally(record);
     commitProvisionalOutput();
   }
 
   /** Returns whether every channel has credit. If not, new credit wakes up the task. */
-  boolean hasCredit() {
+  public boolean hasCredit() {
     for (ChannelWriter channel : channels) {
       if (!channel.hasCredit()) {
         return false;
@@ -237,7 +237,7 @@ final class TaskOutput<T> {
   }
 
   /** Returns whether this worker or any worker downstream has exhausted its {@link OutputQuota}. */
-  boolean isQuotaExhausted() {
+  public boolean isQuotaExhausted() {
     for (ChannelWriter channel : channels) {
       if (channel.isSourcePauseRequested()) {
         return true;
@@ -246,20 +246,20 @@ final class TaskOutput<T> {
     return quota.isExhausted();
   }
 
-  void flush() {
+  public void flush() {
     for (ChannelWriter channel : channels) {
       channel.flush();
     }
   }
 
-  void writeProgress(Progress progress) {
+  public void writeProgress(Progress progress) {
     for (ChannelWriter channel : channels) {
       channel.writeProgress(progress);
     }
   }
 
   /** Sends a barrier on every channel, and returns the sink records since the previous one. */
-  List<OutputBlock> writeBarrier(Barrier barrier) {
+  public List<OutputBlock> writeBarrier(Barrier barrier) {
     for (ChannelWriter channel : channels) {
       channel.writeBarrier(barrier);
     }

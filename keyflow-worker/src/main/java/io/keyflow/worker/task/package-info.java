@@ -1,6 +1,6 @@
 /**
- * The duty cycles that run a job's code: source tasks and keyed tasks. Their threads outlive
- * attempts.
+ * What all tasks share: the mailbox, the epoch, output and snapshots. A task is a duty cycle that
+ * runs a part of the job, and its thread outlives attempts.
  */
 @NullMarked
 package io.keyflow.worker.task;

@@ -1,0 +1,92 @@
+package io.keyflow.worker.task.keyed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.keyflow.operators.KeyedOperator;
+import io.keyflow.state.SnapshotMode;
+import io.keyflow.state.SnapshotRequest;
+import io.keyflow.state.StateSnapshot;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.task.BackupFeed;
+import java.util.BitSet;
+import java.util.function.Consumer;
+
+/**
+ * Decides what a keyed task captures for its backups at each barrier. It seeds them at a pace that
+ * leaves the processor to events and queries.
+ *
+ * <p>Thread ownership: the keyed task's thread.
+ */
+final class BackupCapture {
+  /** A request to the store, and what passes the resulting changes on. */
+  record Capture(SnapshotRequest request, Consumer<StateSnapshot> changesReceiver) {}
+
+  /** The two limits are for all tasks of a stage together. */
+  private static final double MIN_SEED_BYTES_PER_SECOND = 2 << 20;
+
+  private static final double MAX_SEED_BYTES_PER_SECOND = 64 << 20;
+
+  /** Small workers share a machine, so the rate follows the size of the state. */
+  private static final double SEED_STATE_SHARE_PER_SECOND = 0.1;
+
+  private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
+
+  private final KeyedTask.Definition<?> definition;
+  private final KeyedOperator operator;
+  private BitSet adoptedKeyGroups = new BitSet();
+  private long previousBarrierNanos;
+
+  BackupCapture(KeyedTask.Definition<?> definition, KeyedOperator operator) {
+    this.definition = definition;
+    this.operator = operator;
+  }
+
+  /** A backup of an earlier ownership of these key groups lacks the changes since. */
+  void recordHandoff(BitSet previousKeyGroups, BitSet keyGroups) {
+    adoptedKeyGroups.or(keyGroups);
+    adoptedKeyGroups.andNot(previousKeyGroups);
+  }
+
+  Capture planCapture(Barrier barrier, BackupFeed feed, BitSet keyGroups) {
+    boolean needsChanges = feed.hasBackups();
+    BitSet interruptedKeyGroups = needsChanges ? adoptedKeyGroups : keyGroups;
+    adoptedKeyGroups = new BitSet();
+    int stageIndex = definition.stageIndex();
+    return new Capture(
+        new SnapshotRequest(
+            barrier.checkpointId().value(),
+            barrier.baseCheckpointId().value(),
+            barrier.isStored() ? SnapshotMode.INCREMENTAL : SnapshotMode.NONE,
+            needsChanges,
+            selectSeeds(feed.getUnseededKeyGroups(stageIndex), keyGroups)),
+        changes ->
+            feed.sendChanges(
+                new BackupFeed.TaskChanges(
+                    barrier.checkpointId(), stageIndex, interruptedKeyGroups, changes)));
+  }
+
+  /** Returns at least one of the owned key groups that are unseeded, if there is any. */
+  private BitSet selectSeeds(BitSet unseeded, BitSet owned) {
+    long nowNanos = definition.clock().getElapsedNanos();
+    long intervalNanos = Math.clamp(nowNanos - previousBarrierNanos, 0, MAX_INTERVAL_NANOS);
+    previousBarrierNanos = nowNanos;
+    double budgetBytes = unseeded.isEmpty() ? 0 : computeSeedBytesPerSecond() * intervalNanos / 1e9;
+    var seeds = new BitSet();
+    for (int keyGroup = unseeded.nextSetBit(0);
+        keyGroup >= 0 && budgetBytes >= 0;
+        keyGroup = unseeded.nextSetBit(keyGroup + 1)) {
+      if (owned.get(keyGroup)) {
+        seeds.set(keyGroup);
+        budgetBytes -= (double) operator.getStateBytes(keyGroup);
+      }
+    }
+    return seeds;
+  }
+
+  private double computeSeedBytesPerSecond() {
+    return Math.clamp(
+        operator.getStatistics().stateBytes() * SEED_STATE_SHARE_PER_SECOND,
+        MIN_SEED_BYTES_PER_SECOND / definition.taskCount(),
+        MAX_SEED_BYTES_PER_SECOND / definition.taskCount());
+  }
+}

@@ -1,0 +1,88 @@
+package io.keyflow.worker.task.keyed;
+
+import io.keyflow.operators.HeldEvents;
+import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.Tasklet;
+import io.keyflow.worker.shuffle.Progress;
+
+/**
+ * Gives a keyed task's held events their share of each step.
+ *
+ * <p>Thread ownership: the keyed task's thread.
+ */
+final class HeldEventDriver {
+  private static final long STEP_NANOS = 5_000_000;
+  private static final int MAX_ITEMS_PER_STEP = 4096;
+
+  /** Automatic retries that fail take at most a tenth of the task's time. */
+  private static final int IDLE_TIME_PER_FAILED_TIME = 9;
+
+  private final HeldEvents heldEvents;
+  private final Clock clock;
+  private boolean hasAbandonedThreads;
+  private long lastLimitMillis = Long.MAX_VALUE;
+  private long limitNanos;
+
+  HeldEventDriver(HeldEvents heldEvents, Clock clock) {
+    this.heldEvents = heldEvents;
+    this.clock = clock;
+    heldEvents.setReadUpToMillis(0);
+  }
+
+  /** Sets the {@link Progress#readUpToNanos} of the task's input. */
+  void setReadUpToNanos(long readUpToNanos) {
+    heldEvents.setReadUpToMillis(
+        readUpToNanos == Progress.UNKNOWN_TIME
+            ? 0
+            : clock.getWallMillis()
+                - Progress.computeLagMillis(readUpToNanos, clock.getElapsedNanos()));
+  }
+
+  /** Returns the time for the next stage, which lacks the output of held events (Q3). */
+  long limitReadUpToNanos(long readUpToNanos) {
+    long limitMillis = heldEvents.getReadUpToLimitMillis();
+    if (limitMillis == Long.MAX_VALUE) {
+      lastLimitMillis = limitMillis;
+      return readUpToNanos;
+    }
+    if (limitMillis != lastLimitMillis) {
+      // Converted once, so that a later change of the wall clock has no effect.
+      lastLimitMillis = limitMillis;
+      limitNanos = clock.convertToElapsedNanos(limitMillis);
+    }
+    // An unknown time stands for that of the restored checkpoint, which follows its held events.
+    return readUpToNanos == Progress.UNKNOWN_TIME
+        ? limitNanos
+        : Math.min(readUpToNanos, limitNanos);
+  }
+
+  /** Applies or retries what is due, for one step or until the output is full. */
+  void applyDueItems(int abandonedThreadCount) {
+    if (hasAbandonedThreads && abandonedThreadCount == 0) {
+      heldEvents.scheduleAbandonedItems();
+    }
+    hasAbandonedThreads = abandonedThreadCount > 0;
+    long nowNanos = clock.getElapsedNanos();
+    long endNanos = nowNanos + STEP_NANOS;
+    long failedNanos = 0;
+    for (int count = 0; count < MAX_ITEMS_PER_STEP && nowNanos < endNanos; count++) {
+      heldEvents.advanceTime(nowNanos);
+      HeldEvents.Outcome outcome = heldEvents.applyNextItem();
+      if (outcome == HeldEvents.Outcome.IDLE) {
+        break;
+      }
+      long startNanos = nowNanos;
+      nowNanos = clock.getElapsedNanos();
+      failedNanos += outcome == HeldEvents.Outcome.FAILURE ? nowNanos - startNanos : 0;
+    }
+    heldEvents.deferRetries(nowNanos + IDLE_TIME_PER_FAILED_TIME * failedNanos);
+  }
+
+  /** Returns the longest wait before the next {@link #applyDueItems}. */
+  long computeWaitNanos() {
+    long dueNanos = heldEvents.getNextDueNanos();
+    return dueNanos == Long.MAX_VALUE
+        ? Tasklet.WAIT_FOR_WAKE_UP
+        : Math.max(Tasklet.RUN_AGAIN, dueNanos - clock.getElapsedNanos());
+  }
+}

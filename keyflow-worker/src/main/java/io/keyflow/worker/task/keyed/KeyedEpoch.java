@@ -1,0 +1,286 @@
+package io.keyflow.worker.task.keyed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.keyflow.operators.HeldEvents;
+import io.keyflow.operators.KeyedOperator;
+import io.keyflow.operators.RecordLayout;
+import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.Tasklet;
+import io.keyflow.worker.memory.MemoryQuota;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.shuffle.ChannelReader;
+import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.shuffle.RecordBatch;
+import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.task.OutputQuota;
+import io.keyflow.worker.task.TaskEpoch;
+import io.keyflow.worker.task.TaskOutput;
+import io.keyflow.worker.task.TaskSnapshot;
+
+/**
+ * One ownership epoch of a keyed task that has its key groups: it feeds the aligned input to the
+ * operator, and forwards output, barriers and progress.
+ *
+ * <p>Invariant: a watermark is forwarded only after the output of every timer at or below it, and
+ * of every event that was held while it was lower.
+ *
+ * <p>Thread ownership: the keyed task's thread.
+ */
+final class KeyedEpoch<O> {
+  /**
+   * The expected duration of the records of one step, so that slow functions do not delay commands.
+   */
+  private static final double STEP_NANOS = 5e6;
+
+  private static final int MAX_STEP_BYTES = 128 << 10;
+
+  /** The wall clock can jump, so a wait for a processing-time timer is limited. */
+  private static final long MAX_TIMER_WAIT_MILLIS = 1000;
+
+  private final KeyedTask<O> task;
+  private final KeyedTask.Definition<O> definition;
+  private final Clock clock;
+  private final KeyedOperator operator;
+  private final KeyedTaskStatistics statistics;
+  private final TaskEpoch epoch;
+  private final ChannelReader input;
+  private final HeldEvents heldEvents;
+  private final HeldEventDriver heldEventDriver;
+  private final StageWatermark.Builder clocks;
+  private final MemoryQuota.Account memoryAccount;
+  private final WatermarkGate watermarkGate = new WatermarkGate();
+  private long readUpToNanos = Progress.UNKNOWN_TIME;
+  private boolean isProgressPending = true;
+  private boolean isInputCaughtUp;
+  private boolean isCaughtUp;
+  private boolean hasOverrunMemory;
+  private long forwardedWatermarkMillis = Long.MIN_VALUE;
+  private TaskOutput<O> output;
+
+  KeyedEpoch(KeyedTask<O> task, KeyedOperator operator, TaskOutput<O> output, KeyedTaskPlan plan) {
+    this.task = task;
+    this.definition = task.getDefinition();
+    this.clock = definition.clock();
+    this.operator = operator;
+    this.statistics = task.getStatistics();
+    this.epoch = plan.epoch();
+    this.input = plan.input();
+    this.output = output;
+    heldEvents = operator.getHeldEvents();
+    heldEventDriver = new HeldEventDriver(heldEvents, clock);
+    this.clocks = plan.clocks().toBuilder();
+    statistics.setStateStatistics(operator.getStatistics());
+    this.memoryAccount = epoch.memoryQuota().openAccount(statistics.getStateStatistics());
+    operator.advanceWatermark(clocks.getEventTimeMillis());
+    operator.advanceSourceTime(clocks.getSourceTimeMillis());
+  }
+
+  /** Fires due timers or handles one element, and returns the result of {@link Tasklet#runStep}. */
+  long processInput() {
+    input.setWindow(
+        definition
+            .shuffle()
+            .computeWindowBytes(
+                epoch
+                    .memoryQuota()
+                    .limitRate(
+                        statistics.getBytesPerNano() * definition.taskCount(),
+                        definition.shuffle().bufferTime()),
+                definition.taskCount()));
+    long waitNanos = runOperator();
+    output.flush();
+    return waitNanos;
+  }
+
+  /**
+   * Skips the record of an abandoned call, which ends at {@code batchPosition} unless that is -1.
+   */
+  void continueAfterAbandonedCall(TaskOutput<O> newOutput, int batchPosition) {
+    output = newOutput;
+    if (batchPosition >= 0) {
+      input.consumeUpTo(batchPosition);
+    }
+  }
+
+  private boolean isFull() {
+    return !output.hasCredit();
+  }
+
+  private long runOperator() {
+    long wallMillis = clock.getWallMillis();
+    operator.advanceProcessingTime(wallMillis);
+    long nowNanos = clock.getElapsedNanos();
+    operator.advanceJobTime(epoch.jobClock().convertToJobMillis(nowNanos));
+    heldEvents.advanceTime(nowNanos);
+    boolean isMemoryFull = checkMemory();
+    if (hasOverrunMemory) {
+      return Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    boolean areTimersPaused = output.isQuotaExhausted();
+    // A recovery must regain its input before it serves, so the limit does not apply until then.
+    boolean isAtHeldLimit = isCaughtUp && task.isAtHeldLimit(heldEvents.getSizeBytes());
+    input.setSourcePauseRequested(isAtHeldLimit || isMemoryFull || areTimersPaused);
+    if (!areTimersPaused) {
+      heldEventDriver.applyDueItems(task.getAbandonedThreadCount());
+      if (!operator.fireTimers()) {
+        return isFull() ? Tasklet.WAIT_FOR_WAKE_UP : Tasklet.RUN_AGAIN;
+      }
+      forwardProgress(getOutputWatermarkMillis());
+    } else {
+      // The catch-up marker must pass a paused stage, but no watermark before its timers.
+      forwardProgress(forwardedWatermarkMillis);
+    }
+    switch (input.peekElement()) {
+      case null -> {
+        return areTimersPaused || isMemoryFull
+            ? OutputQuota.RETRY_NANOS
+            : Math.min(
+                computeTimerWaitNanos(wallMillis),
+                isFull() ? Tasklet.WAIT_FOR_WAKE_UP : heldEventDriver.computeWaitNanos());
+      }
+      case RecordBatch _ when isFull() -> {
+        return Tasklet.WAIT_FOR_WAKE_UP;
+      }
+      case RecordBatch _ -> processBatches();
+      case Barrier barrier -> takeSnapshot(barrier);
+      case Progress progress -> applyProgress(progress);
+    }
+    return Tasklet.RUN_AGAIN;
+  }
+
+  /** Updates this task's part of the memory quota, and returns whether the quota is exhausted. */
+  private boolean checkMemory() {
+    if (memoryAccount.isMeasurementDue()) {
+      statistics.setStateStatistics(operator.getStatistics());
+    }
+    memoryAccount.setStatistics(statistics.getStateStatistics());
+    if (!hasOverrunMemory && memoryAccount.isOverrun()) {
+      hasOverrunMemory = true;
+      epoch
+          .listener()
+          .onFailure(
+              AttemptFailure.newBuilder()
+                  .setKind(AttemptFailure.Kind.KIND_OUT_OF_MEMORY)
+                  .setMessage(
+                      "The records in flight add more state than fits in memory. The next attempt keeps fewer in flight")
+                  .build());
+    }
+    return epoch.memoryQuota().isExhausted(!isInputCaughtUp);
+  }
+
+  private long computeTimerWaitNanos(long wallMillis) {
+    long timerMillis = operator.getNextProcessingTimerMillis();
+    return timerMillis == Long.MAX_VALUE
+        ? Tasklet.WAIT_FOR_WAKE_UP
+        : MILLISECONDS.toNanos(Math.clamp(timerMillis - wallMillis, 1, MAX_TIMER_WAIT_MILLIS));
+  }
+
+  /**
+   * Processes several small batches in one step. With one each, they would queue up while the
+   * maintenance between steps is writing a snapshot.
+   */
+  private void processBatches() {
+    double remainingBytes = Math.min(MAX_STEP_BYTES, statistics.getBytesPerNano() * STEP_NANOS);
+    while (remainingBytes > 0 && !isFull() && input.peekElement() instanceof RecordBatch batch) {
+      remainingBytes -= processRecords(batch, remainingBytes);
+    }
+  }
+
+  /** Processes records until {@code stepBytes} is exceeded, and returns their size. */
+  private int processRecords(RecordBatch batch, double stepBytes) {
+    byte[] records = batch.getArray();
+    int start = input.getPosition();
+    int end = batch.getSizeBytes();
+
+    if (end - start > stepBytes) {
+      end = start;
+      while (end - start <= stepBytes) {
+        end += RecordLayout.getRecordSize(records, end);
+      }
+    }
+    long startNanos = clock.getElapsedNanos();
+    int processedEnd = operator.processBatch(records, start, end);
+    memoryAccount.addInputBytes(processedEnd - start);
+    statistics.addRecords(records, start, processedEnd, clock.getElapsedNanos() - startNanos);
+    input.consumeUpTo(processedEnd);
+    return processedEnd - start;
+  }
+
+  private void takeSnapshot(Barrier barrier) {
+
+    input.consumeElement();
+    long startNanos = clock.getElapsedNanos();
+    clocks.setJobTimeMillis(epoch.jobClock().convertToJobMillis(startNanos));
+    Barrier forwarded = barrier.limitSourceTime(clocks.getJobTimeMillis());
+    clocks.setSourceTimeMillis(
+        Math.max(clocks.getSourceTimeMillis(), forwarded.sourceTimeMillis()));
+    var outputs = output.writeBarrier(forwarded);
+    StageWatermark barrierClocks = clocks.build();
+    BackupCapture.Capture capture = task.prepareSnapshot(barrier);
+    operator.startSnapshot(
+        capture.request(),
+        snapshot -> {
+          capture.changesReceiver().accept(snapshot.changes());
+          long durationNanos = clock.getElapsedNanos() - startNanos;
+          epoch
+              .listener()
+              .onSnapshot(
+                  new TaskSnapshot.OfStage(
+                      barrier,
+                      outputs,
+                      definition.stageIndex(),
+                      snapshot.stored(),
+                      barrierClocks,
+                      durationNanos));
+        });
+    operator.advanceSourceTime(clocks.getSourceTimeMillis());
+    task.afterSnapshot(barrier.checkpointId(), barrierClocks);
+  }
+
+  private void applyProgress(Progress progress) {
+
+    input.consumeElement();
+    isInputCaughtUp = progress.isCaughtUp();
+    readUpToNanos = progress.readUpToNanos();
+    statistics.advanceReadUpTo(readUpToNanos);
+    heldEventDriver.setReadUpToNanos(readUpToNanos);
+    isProgressPending = true;
+    long watermarkMillis =
+        watermarkGate.admitWatermark(progress.eventTime(), clock.getElapsedNanos());
+    if (watermarkMillis > clocks.getEventTimeMillis()) {
+      clocks.setEventTimeMillis(watermarkMillis);
+      operator.advanceWatermark(watermarkMillis);
+    }
+  }
+
+  private void forwardProgress(long watermarkMillis) {
+    if (!isProgressPending && watermarkMillis == forwardedWatermarkMillis) {
+      return;
+    }
+    forwardedWatermarkMillis = watermarkMillis;
+    isProgressPending = false;
+    // A stage with event time is never idle. Its tasks resume one by one, and the first would
+    // otherwise advance the next stage past the timer output of the others.
+    output.writeProgress(
+        new Progress(
+            new Watermark(watermarkMillis, !definition.hasEventTime()),
+            isInputCaughtUp,
+            heldEventDriver.limitReadUpToNanos(readUpToNanos)));
+    if (isInputCaughtUp && !isCaughtUp) {
+      isCaughtUp = true;
+      epoch.listener().onCaughtUp();
+    }
+  }
+
+  /**
+   * Output of held events must not be late for the next stage, whose event time therefore waits.
+   */
+  private long getOutputWatermarkMillis() {
+    return Math.max(
+        forwardedWatermarkMillis,
+        Math.min(clocks.getEventTimeMillis(), heldEvents.getWatermarkLimit()));
+  }
+}

@@ -1,0 +1,104 @@
+package io.keyflow.worker.task.keyed;
+
+import io.keyflow.operators.KeyedOperator;
+import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.transfer.Transfers;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * One keyed task's part in a handoff: it exports the key groups that leave, retires them at the
+ * barrier, and adopts those that arrive.
+ *
+ * <p>Invariant (H1): the task reads nothing from the next epoch's channel until it has passed the
+ * barrier and has every key group of that epoch.
+ *
+ * <p>Thread ownership: the keyed task's thread.
+ */
+final class KeyedHandoff {
+  private final KeyedOperator operator;
+  private final KeyedTaskPlan nextPlan;
+  private final LongSupplier barrierCheckpointId;
+  private final KeyGroupExporter exporter;
+  private final BitSet missingKeyGroups;
+  private final List<DetachedKeyGroup> arrivedKeyGroups = new ArrayList<>();
+  private StageWatermark clocks;
+  private boolean hasPassedBarrier;
+
+  /** {@code barrierCheckpointId} is 0 until the barrier can arrive. */
+  KeyedHandoff(
+      KeyedOperator operator,
+      int stageIndex,
+      BitSet ownedKeyGroups,
+      KeyedTaskPlan nextPlan,
+      Transfers transfers,
+      LongSupplier barrierCheckpointId) {
+    this.operator = operator;
+    this.nextPlan = nextPlan;
+    this.barrierCheckpointId = barrierCheckpointId;
+    var outgoingKeyGroups = (BitSet) ownedKeyGroups.clone();
+    outgoingKeyGroups.andNot(nextPlan.keyGroups());
+    exporter = new KeyGroupExporter(operator, stageIndex, outgoingKeyGroups, transfers);
+    missingKeyGroups = (BitSet) nextPlan.keyGroups().clone();
+    missingKeyGroups.andNot(ownedKeyGroups);
+    clocks = nextPlan.clocks();
+  }
+
+  KeyGroupExporter getExporter() {
+    return exporter;
+  }
+
+  boolean isBarrier(CheckpointId checkpointId) {
+    return checkpointId.value() == barrierCheckpointId.getAsLong();
+  }
+
+  /** Directly follows the start of the barrier's snapshot. */
+  void passBarrier(StageWatermark barrierClocks) {
+    exporter.finishExport(barrierClocks);
+    exporter.getKeyGroups().stream()
+        .forEach(keyGroup -> operator.retireKeyGroup(keyGroup, barrierCheckpointId.getAsLong()));
+    mergeClocks(barrierClocks);
+    hasPassedBarrier = true;
+  }
+
+  /** Stands for the barrier on a worker that joins, and so has neither state nor input. */
+  void skipBarrier() {
+    var _ = operator.rollBack(barrierCheckpointId.getAsLong(), barrierCheckpointId.getAsLong());
+    hasPassedBarrier = true;
+  }
+
+  void addKeyGroups(List<DetachedKeyGroup> keyGroups, StageWatermark senderClocks) {
+    keyGroups.forEach(keyGroup -> missingKeyGroups.clear(keyGroup.getKeyGroup()));
+    arrivedKeyGroups.addAll(keyGroups);
+    mergeClocks(senderClocks);
+  }
+
+  boolean isReady() {
+    return hasPassedBarrier && missingKeyGroups.isEmpty();
+  }
+
+  /** Adopts the key groups, and returns the task's plan for the next epoch. */
+  KeyedTaskPlan adoptKeyGroups() {
+    arrivedKeyGroups.forEach(
+        keyGroup -> operator.adoptCopy(keyGroup, barrierCheckpointId.getAsLong()));
+    return nextPlan.withClocks(clocks);
+  }
+
+  /** Frees the key groups that have not been adopted. */
+  void close() {
+    arrivedKeyGroups.forEach(DetachedKeyGroup::close);
+  }
+
+  private void mergeClocks(StageWatermark other) {
+    clocks =
+        clocks.toBuilder()
+            .setEventTimeMillis(Math.max(clocks.getEventTimeMillis(), other.getEventTimeMillis()))
+            .setSourceTimeMillis(
+                Math.max(clocks.getSourceTimeMillis(), other.getSourceTimeMillis()))
+            .build();
+  }
+}

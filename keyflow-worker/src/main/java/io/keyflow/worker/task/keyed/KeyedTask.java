@@ -1,0 +1,347 @@
+package io.keyflow.worker.task.keyed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.operators.CallTimeoutException;
+import io.keyflow.operators.HeldEvents;
+import io.keyflow.operators.KeyedOperator;
+import io.keyflow.operators.KeyedOperatorFactory;
+import io.keyflow.operators.ViewReader;
+import io.keyflow.protocol.control.HeldEvent;
+import io.keyflow.protocol.control.HeldEventsRequest;
+import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.runtime.Clock;
+import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.shuffle.ShuffleConfig;
+import io.keyflow.worker.task.FailureSettings;
+import io.keyflow.worker.task.HeldEventHandler;
+import io.keyflow.worker.task.HeldEventMessages;
+import io.keyflow.worker.task.MailboxTask;
+import io.keyflow.worker.task.TaskOutput;
+import io.keyflow.worker.transfer.Transfers;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Owns the operator of one stage for some key groups. Its thread and its state outlive attempts.
+ *
+ * <p>Invariant (R1): no input of an attempt is processed until every key group of the task holds
+ * that attempt's restore checkpoint.
+ */
+public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler {
+  /**
+   * What the tasks of one stage share.
+   *
+   * @param hasEventTime whether any source upstream of the stage declares event time
+   */
+  public record Definition<O>(
+      StageNode<O> stage,
+      int stageIndex,
+      boolean hasEventTime,
+      KeyedOperatorFactory<O> operators,
+      int taskCount,
+      ShuffleConfig shuffle,
+      FailureSettings failures,
+      Clock clock) {}
+
+  /** Each may occupy a core until the process ends. */
+  public static final int MAX_ABANDONED_THREAD_COUNT = 4;
+
+  private static final long MAINTENANCE_INTERVAL_NANOS = 2_000_000_000;
+
+  private final Definition<O> definition;
+  private final KeyedOperator operator;
+  private final BackupCapture backupCapture;
+  private final KeyedTaskStatistics statistics = new KeyedTaskStatistics();
+  private final BitSet missingKeyGroups = new BitSet();
+
+  /** All that the operator may have, also after a handoff that has not ended. */
+  private final BitSet possibleKeyGroups = new BitSet();
+
+  private @Nullable KeyedHandoff handoff;
+  private StageOutput<O> output;
+  private @Nullable KeyedTaskPlan plan;
+  private @Nullable KeyedEpoch<O> current;
+
+  public KeyedTask(Definition<O> definition) {
+    this.definition = definition;
+    output =
+        new StageOutput<>(
+            definition.stage().name(), definition.clock(), successor -> output = successor);
+    operator =
+        definition
+            .operators()
+            .createOperator(output, getCallGuard(), definition.failures().jobFingerprint());
+    backupCapture = new BackupCapture(definition, operator);
+  }
+
+  public Definition<O> getDefinition() {
+    return definition;
+  }
+
+  public KeyedTaskStatistics getStatistics() {
+    return statistics;
+  }
+
+  /** Returns whether the task holds so much that input must pause. Any thread may call this. */
+  public boolean isAtHeldLimit(long heldBytes) {
+    return heldBytes >= definition.failures().maxHeldBytes()
+        || getAbandonedThreadCount() >= MAX_ABANDONED_THREAD_COUNT;
+  }
+
+  /** Creates a reader for one query thread. Any thread may call this. */
+  public ViewReader createViewReader() {
+    return operator.createViewReader();
+  }
+
+  /** Abandons the current attempt and rolls back. */
+  public void startAttempt(KeyedTaskPlan newPlan) {
+    postCommand(() -> rollBack(newPlan));
+  }
+
+  /** Abandons the current attempt and frees all state. */
+  public void stopAttempt() {
+    postCommand(
+        () -> {
+          operator.freeRetiredKeyGroups();
+          retainKeyGroups(new BitSet());
+          current = null;
+          plan = null;
+          statistics.resetReadUpTo();
+          discardHandoff();
+        });
+  }
+
+  /** Hands over key groups that the latest attempt lacks. */
+  public void adoptKeyGroups(List<DetachedKeyGroup> keyGroups) {
+    postCommand(() -> keyGroups.forEach(keyGroup -> adoptKeyGroup(keyGroup, false)));
+  }
+
+  /** Like {@link #adoptKeyGroups}, for key groups that this worker has held as a backup. */
+  public void adoptBackups(List<DetachedKeyGroup> keyGroups) {
+    postCommand(() -> keyGroups.forEach(keyGroup -> adoptKeyGroup(keyGroup, true)));
+  }
+
+  /**
+   * Starts to export the key groups that {@code nextPlan} lacks.
+   *
+   * @param barrierCheckpointId returns 0 until the handoff's barrier can arrive
+   */
+  public void prepareHandoff(
+      KeyedTaskPlan nextPlan, Transfers transfers, LongSupplier barrierCheckpointId) {
+    postCommand(
+        () ->
+            handoff =
+                new KeyedHandoff(
+                    operator,
+                    definition.stageIndex(),
+                    plan == null ? new BitSet() : plan.keyGroups(),
+                    nextPlan,
+                    transfers,
+                    barrierCheckpointId));
+  }
+
+  /** Replaces the handoff's barrier on a worker that joins. */
+  public void skipHandoffBarrier() {
+    postCommand(
+        () -> {
+          requireNonNull(handoff).skipBarrier();
+          continueIfHandedOver();
+        });
+  }
+
+  /** Hands over incoming key groups, as of the handoff's barrier. */
+  public void receiveKeyGroups(List<DetachedKeyGroup> keyGroups, StageWatermark clocks) {
+    postCommand(
+        () -> {
+          requireNonNull(handoff).addKeyGroups(keyGroups, clocks);
+          continueIfHandedOver();
+        });
+  }
+
+  /** Cancels a handoff before its barrier, or frees the retired key groups after its checkpoint. */
+  public void endHandoff() {
+    postCommand(
+        () -> {
+          discardHandoff();
+          operator.freeRetiredKeyGroups();
+        });
+  }
+
+  public void completeCheckpoint(CheckpointId checkpointId) {
+    postCommand(() -> operator.commit(checkpointId.value()));
+  }
+
+  /**
+   * Makes the task update {@link KeyedTaskStatistics#getStateStatistics} and {@link
+   * KeyedTaskStatistics#getHeldSummary}.
+   */
+  public void refreshStatistics() {
+    postCommand(
+        () -> {
+          statistics.setStateStatistics(operator.getStatistics());
+          statistics.setHeldSummary(
+              current == null ? HeldEvents.Summary.NONE : operator.getHeldEvents().getSummary());
+        });
+  }
+
+  /** Measures each key group since the previous call. Empty unless the task is running. */
+  public CompletableFuture<Optional<List<KeyGroupLoad>>> sampleLoad() {
+    var result = new CompletableFuture<Optional<List<KeyGroupLoad>>>();
+    postCommand(() -> result.complete(Optional.ofNullable(current).map(_ -> measureKeyGroups())));
+    return result;
+  }
+
+  private List<KeyGroupLoad> measureKeyGroups() {
+    return requireNonNull(plan).keyGroups().stream()
+        .mapToObj(
+            keyGroup ->
+                new KeyGroupLoad(
+                    keyGroup,
+                    statistics.takeRecordCount(keyGroup),
+                    operator.getStateBytes(keyGroup)))
+        .toList();
+  }
+
+  @Override
+  protected long processInput() {
+    if (current == null) {
+      // Between two epochs, the snapshot of the barrier is still being encoded.
+      return operator.isSnapshotInProgress() && operator.runMaintenance()
+          ? RUN_AGAIN
+          : WAIT_FOR_WAKE_UP;
+    }
+    markBusy(definition.clock().getElapsedNanos());
+    long waitNanos = current.processInput();
+    boolean hasMaintenance = operator.runMaintenance();
+    if (handoff != null && current != null) {
+      waitNanos =
+          Math.min(waitNanos, handoff.getExporter().runStep(definition.clock().getElapsedNanos()));
+    }
+    return hasMaintenance ? RUN_AGAIN : Math.min(waitNanos, MAINTENANCE_INTERVAL_NANOS);
+  }
+
+  BackupCapture.Capture prepareSnapshot(Barrier barrier) {
+    if (handoff != null) {
+      handoff.getExporter().exportAllChanges();
+    }
+    KeyedTaskPlan currentPlan = requireNonNull(plan);
+    return backupCapture.planCapture(
+        barrier, currentPlan.epoch().backups(), currentPlan.keyGroups());
+  }
+
+  void afterSnapshot(CheckpointId checkpointId, StageWatermark clocks) {
+    if (handoff != null && handoff.isBarrier(checkpointId)) {
+      current = null;
+      statistics.setReadUpToFrozen(!handoff.getExporter().getKeyGroups().isEmpty());
+      handoff.passBarrier(clocks);
+      continueIfHandedOver();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Optional<List<HeldEvent>>> submitHeldEventsRequest(
+      HeldEventsRequest request) {
+    var result = new CompletableFuture<Optional<List<HeldEvent>>>();
+    postCommand(
+        () ->
+            result.complete(
+                current == null
+                    ? Optional.empty()
+                    : Optional.of(
+                        HeldEventMessages.handleRequest(operator.getHeldEvents(), request))));
+    return result;
+  }
+
+  @Override
+  protected void recoverFromAbandonedCall(CallTimeoutException failure) {
+    int batchPosition = operator.recoverFromAbandonedCall(failure, getCallGuard());
+    requireNonNull(current).continueAfterAbandonedCall(output.getEdges(), batchPosition);
+  }
+
+  @Override
+  public void onStop() {
+    discardHandoff();
+    operator.close();
+  }
+
+  private void rollBack(KeyedTaskPlan newPlan) {
+    statistics.resetReadUpTo();
+    discardHandoff();
+    operator.rollBack(newPlan.restoreCheckpointId().value(), newPlan.durableCheckpointId().value());
+    retainKeyGroups(newPlan.keyGroups());
+    current = null;
+    plan = newPlan;
+    possibleKeyGroups.or(newPlan.keyGroups());
+    missingKeyGroups.clear();
+    newPlan.keyGroups().stream()
+        .filter(keyGroup -> !operator.hasKeyGroup(keyGroup))
+        .forEach(missingKeyGroups::set);
+    newPlan
+        .epoch()
+        .listener()
+        .onRolledBack(definition.stageIndex(), (BitSet) missingKeyGroups.clone());
+    startIfRestored(newPlan);
+  }
+
+  private void retainKeyGroups(BitSet retained) {
+    possibleKeyGroups.stream()
+        .filter(keyGroup -> !retained.get(keyGroup))
+        .forEach(operator::dropKeyGroup);
+    possibleKeyGroups.and(retained);
+  }
+
+  private void continueIfHandedOver() {
+    if (handoff != null && handoff.isReady()) {
+      BitSet previousKeyGroups = plan == null ? new BitSet() : plan.keyGroups();
+      plan = handoff.adoptKeyGroups();
+      backupCapture.recordHandoff(previousKeyGroups, plan.keyGroups());
+      handoff = null;
+      possibleKeyGroups.or(plan.keyGroups());
+      missingKeyGroups.clear();
+      startIfRestored(plan);
+    }
+  }
+
+  private void discardHandoff() {
+    if (handoff != null) {
+      handoff.close();
+      handoff = null;
+    }
+  }
+
+  private void adoptKeyGroup(DetachedKeyGroup keyGroup, boolean isBackup) {
+    if (plan == null || !missingKeyGroups.get(keyGroup.getKeyGroup())) {
+      throw new IllegalStateException(
+          "Stage '%s' did not ask for key group %d"
+              .formatted(definition.stage().name(), keyGroup.getKeyGroup()));
+    }
+    missingKeyGroups.clear(keyGroup.getKeyGroup());
+    if (isBackup) {
+      operator.adoptCopy(keyGroup, plan.restoreCheckpointId().value());
+    } else {
+      operator.adoptKeyGroup(keyGroup);
+    }
+    startIfRestored(plan);
+  }
+
+  private void startIfRestored(KeyedTaskPlan currentPlan) {
+    if (missingKeyGroups.isEmpty()) {
+      output.connectEdges(
+          new TaskOutput<>(
+              definition.stage().outputs(),
+              currentPlan.channelsByStage(),
+              currentPlan.epoch().outputQuota()),
+          currentPlan.epoch().splits());
+      current = new KeyedEpoch<>(this, operator, output.getEdges(), currentPlan);
+      currentPlan.epoch().listener().onRestored();
+    }
+  }
+}

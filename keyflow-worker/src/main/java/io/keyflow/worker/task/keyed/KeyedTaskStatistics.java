@@ -1,0 +1,144 @@
+package io.keyflow.worker.task.keyed;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.keyflow.operators.HeldEvents;
+import io.keyflow.operators.RecordLayout;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.state.StateStatistics;
+import io.keyflow.worker.shuffle.Progress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jctools.queues.SpscArrayQueue;
+
+/**
+ * The throughput, the lag, the state size and a sample of the keys of one keyed task.
+ *
+ * <p>Thread ownership: the task's thread writes. Any thread may read, and one may drain the
+ * samples.
+ */
+public final class KeyedTaskStatistics {
+  private static final int KEY_SAMPLE_CAPACITY = 512;
+
+  /** A prime, so that keys that arrive in a cycle are sampled evenly. */
+  private static final int KEY_SAMPLE_STRIDE = 7;
+
+  private static final int MAX_SAMPLED_KEY_BYTES = 256;
+
+  /** The capacity is averaged over about this much processing time. */
+  private static final double CAPACITY_WINDOW_NANOS = 100e6;
+
+  private final AtomicLong recordCount = new AtomicLong();
+  private final AtomicLong processingNanos = new AtomicLong();
+  private final SpscArrayQueue<String> keySamples = new SpscArrayQueue<>(KEY_SAMPLE_CAPACITY);
+  private final int[] recordCountByKeyGroup = new int[KeyGroups.COUNT];
+  private int recordsUntilSample;
+
+  // An unmeasured task counts as slow: 1 MB/s.
+  private double recentBytes = 1e4;
+  private double recentNanos = 1e7;
+  private volatile double bytesPerNano = recentBytes / recentNanos;
+  private volatile StateStatistics stateStatistics = new StateStatistics(0, 0, 0, 0, 0, 0, 0);
+
+  private volatile long readUpToNanos = Progress.UNKNOWN_TIME;
+  private volatile boolean isReadUpToFrozen;
+
+  /** Returns the {@link Progress#readUpToNanos} that the task's state reflects. */
+  public long getReadUpToNanos() {
+    return readUpToNanos;
+  }
+
+  private volatile HeldEvents.Summary heldSummary = HeldEvents.Summary.NONE;
+
+  /** Returns the number of records processed since the process started. */
+  public long getRecordCount() {
+    return recordCount.get();
+  }
+
+  /** Returns the elapsed time spent on those records. */
+  public long getProcessingNanos() {
+    return processingNanos.get();
+  }
+
+  /** Returns the rate at which the task consumes input while it is processing. */
+  public double getBytesPerNano() {
+    return bytesPerNano;
+  }
+
+  public StateStatistics getStateStatistics() {
+    return stateStatistics;
+  }
+
+  /** Returns keys sampled evenly from the first records since the previous call. */
+  public List<String> drainKeySamples() {
+    List<String> keys = new ArrayList<>();
+    keySamples.drain(keys::add, KEY_SAMPLE_CAPACITY);
+    return keys;
+  }
+
+  /**
+   * Stops or resumes the advance of {@link #getReadUpToNanos}. It stops while the task still
+   * answers for key groups that it has retired. Any thread may call this.
+   */
+  public void setReadUpToFrozen(boolean isFrozen) {
+    isReadUpToFrozen = isFrozen;
+  }
+
+  void advanceReadUpTo(long timeNanos) {
+    if (!isReadUpToFrozen) {
+      // A job without splits can get one in a handoff.
+      readUpToNanos =
+          readUpToNanos == Progress.NO_INPUT ? timeNanos : Math.max(readUpToNanos, timeNanos);
+    }
+  }
+
+  void resetReadUpTo() {
+    isReadUpToFrozen = false;
+    readUpToNanos = Progress.UNKNOWN_TIME;
+  }
+
+  public HeldEvents.Summary getHeldSummary() {
+    return heldSummary;
+  }
+
+  void setHeldSummary(HeldEvents.Summary summary) {
+    heldSummary = summary;
+  }
+
+  void setStateStatistics(StateStatistics statistics) {
+    stateStatistics = statistics;
+  }
+
+  /** Returns the number of the key group's records since the previous call. */
+  long takeRecordCount(int keyGroup) {
+    int count = recordCountByKeyGroup[keyGroup];
+    recordCountByKeyGroup[keyGroup] = 0;
+    return Integer.toUnsignedLong(count);
+  }
+
+  /** Accounts for the processed records in {@code batch[start, end)}. */
+  void addRecords(byte[] batch, int start, int end, long elapsedNanos) {
+    boolean isSampling = keySamples.size() < KEY_SAMPLE_CAPACITY;
+    int count = 0;
+    for (int position = start;
+        position < end;
+        position += RecordLayout.getRecordSize(batch, position)) {
+      count++;
+      recordCountByKeyGroup[RecordLayout.getKeyGroup(batch, position)]++;
+      if (isSampling && --recordsUntilSample <= 0) {
+        recordsUntilSample = KEY_SAMPLE_STRIDE;
+        int keyLength = Math.min(RecordLayout.getKeyLength(batch, position), MAX_SAMPLED_KEY_BYTES);
+        isSampling =
+            keySamples.offer(
+                new String(batch, position + RecordLayout.HEADER_BYTES, keyLength, UTF_8));
+      }
+    }
+    recordCount.addAndGet(count);
+    processingNanos.addAndGet(elapsedNanos);
+    double decay = Math.min(1, CAPACITY_WINDOW_NANOS / recentNanos);
+    recentBytes = recentBytes * decay + (end - start);
+    recentNanos = recentNanos * decay + (double) elapsedNanos;
+    bytesPerNano = recentBytes / recentNanos;
+  }
+}

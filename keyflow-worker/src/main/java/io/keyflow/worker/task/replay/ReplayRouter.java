@@ -1,0 +1,321 @@
+package io.keyflow.worker.task.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.JsonReader;
+import io.keyflow.api.connector.RecordAttributes;
+import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.api.graph.KeyedEdge;
+import io.keyflow.api.graph.PartialRejection;
+import io.keyflow.api.graph.SinkEdge;
+import io.keyflow.api.graph.SinkNode;
+import io.keyflow.api.graph.SourceNode;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.Transform;
+import io.keyflow.checkpoint.RejectedRecordJson;
+import io.keyflow.operators.CallGuard;
+import io.keyflow.operators.CallTimeoutException;
+import io.keyflow.operators.RecordMetadata;
+import io.keyflow.operators.SourceRecordProcessor;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.runtime.Clock;
+import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.task.RejectedRecord;
+import io.keyflow.worker.task.TaskEpoch;
+import io.keyflow.worker.task.TaskOutput;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends each replayed record to where it was rejected: the decoder of its source, one input of its
+ * stage, or its sink. So no other stage or sink sees it twice. A record that fails is rejected
+ * again.
+ *
+ * <p>Thread ownership: the replay task's thread.
+ */
+final class ReplayRouter {
+  private record SourceId(String name) {}
+
+  private record StageInputId(int stageIndex, int inputIndex) {}
+
+  /** Only the edges of {@code target} accept {@code value}. */
+  private record Delivery(Object target, Object value) {}
+
+  private record KeyedEvent(String key, ByteWriter payload) {}
+
+  private final ReplayTask.Definition definition;
+  private final TaskEpoch epoch;
+  private final TaskOutput<Delivery> output;
+  private final Map<String, SourceRecordProcessor<?>> processorsBySource = new HashMap<>();
+  private final RecordMetadata metadata = new RecordMetadata();
+
+  ReplayRouter(
+      ReplayTask.Definition definition,
+      TaskEpoch epoch,
+      Map<Integer, ChannelWriter> channelsByStage) {
+    this(
+        definition,
+        epoch,
+        new TaskOutput<>(createEdges(definition.graph()), channelsByStage, epoch.outputQuota()));
+  }
+
+  private ReplayRouter(
+      ReplayTask.Definition definition, TaskEpoch epoch, TaskOutput<Delivery> output) {
+    this.definition = definition;
+    this.epoch = epoch;
+    this.output = output;
+  }
+
+  TaskOutput<?> getOutput() {
+    return output;
+  }
+
+  void routeRecord(ReplayRecord record, CallGuard guard) {
+    Clock clock = definition.clock();
+    metadata.set(
+        record.hasTimestampMillis() ? record.getTimestampMillis() : clock.getWallMillis(),
+        epoch.jobClock().convertToJobMillis(clock.getElapsedNanos()),
+        epoch.splits().getNumber(getSplit(record)),
+        record.getOffset());
+    String cause = null;
+    Throwable failure = null;
+    output.beginProvisionalOutput();
+    guard.beginCall();
+    try {
+      cause =
+          !record.getSink().isEmpty()
+              ? sendToSink(record)
+              : !record.getStage().isEmpty() ? sendToStage(record) : sendToSource(record);
+    } catch (Throwable e) {
+      failure = e;
+    }
+    failure = guard.endCall(failure);
+    if (failure != null) {
+      output.discardProvisionalOutput();
+      rejectRecord(record, "The replay failed: " + failure);
+    } else {
+      output.commitProvisionalOutput();
+      if (cause != null) {
+        rejectRecord(record, cause);
+      }
+    }
+  }
+
+  /**
+   * Returns the router for the thread that takes over from the abandoned call for {@code record}.
+   */
+  ReplayRouter createSuccessor(ReplayRecord record, CallTimeoutException failure) {
+    var successor = new ReplayRouter(definition, epoch, output.createSuccessor());
+    successor.rejectRecord(record, "The replay failed: " + failure);
+    return successor;
+  }
+
+  private void rejectRecord(ReplayRecord record, String cause) {
+    output.rejectRecord(
+        createRejection(record, record.getSource().isEmpty() ? null : getSplit(record), cause));
+  }
+
+  private static SplitId getSplit(ReplayRecord record) {
+    return SplitId.newBuilder()
+        .setSource(record.getSource())
+        .setSplit(record.getPartition())
+        .build();
+  }
+
+  private @Nullable String sendToSource(ReplayRecord record) {
+    String sourceName = findPresentSource(record);
+    for (SourceNode<?> source : definition.graph().sources()) {
+      if (source.name().equals(sourceName)) {
+        byte[] value = record.hasValue() ? record.getValue().toByteArray() : null;
+        return processorsBySource
+            .computeIfAbsent(source.name(), _ -> createProcessor(source))
+            .processRecord(value, 0, record.getValue().size(), metadata);
+      }
+    }
+    return "The job has no source '%s'".formatted(record.getSource());
+  }
+
+  /**
+   * A record follows its split to a renamed or rebound source, as the split's position does (R3).
+   */
+  private String findPresentSource(ReplayRecord record) {
+    List<SplitId> namesakes = epoch.splits().listSplitsNamed(record.getPartition());
+    return namesakes.size() == 1 && isNamedAfterItsData(namesakes.getFirst())
+        ? namesakes.getFirst().getSource()
+        : record.getSource();
+  }
+
+  /** A Kafka partition is, but files of unrelated sources can have one name. */
+  private boolean isNamedAfterItsData(SplitId split) {
+    return requireNonNull(definition.sources().get(split.getSource()))
+        .identifyData(split.getSplit(), "")
+        .equals(Optional.of(split.getSplit()));
+  }
+
+  private @Nullable String sendToStage(ReplayRecord record) {
+    int stageIndex =
+        definition.graph().stages().stream()
+            .map(StageNode::name)
+            .toList()
+            .indexOf(record.getStage());
+    if (stageIndex < 0) {
+      return "The job has no stage '%s'".formatted(record.getStage());
+    }
+    StageNode<?> stage = definition.graph().stages().get(stageIndex);
+    if (stage.timerFunction() instanceof PartialRejection function
+        && function.mayApplyRejectedEvents()) {
+      return "The event is not replayed, because sliding windows that were open have counted it";
+    }
+    if (!record.hasTimestampMillis() && definition.hasEventTimeByStage().get(stageIndex)) {
+      return "The event is not replayed, because version 0.1.0 did not record its event time";
+    }
+    if (!record.hasInputIndex() && stage.inputs().size() > 1) {
+      return "The event is not replayed, because version 0.1.0 did not record its input";
+    }
+    ByteWriter payload =
+        encodePayload(
+            stage.inputs().get(record.getInputIndex()).codec(), record.getValue().toByteArray());
+    output.emitProvisionally(
+        new Delivery(
+            new StageInputId(stageIndex, record.getInputIndex()),
+            new KeyedEvent(record.getKey().toStringUtf8(), payload)),
+        metadata);
+    return null;
+  }
+
+  private @Nullable String sendToSink(ReplayRecord record) {
+    for (SinkNode sink : definition.graph().sinks()) {
+      if (sink.name().equals(record.getSink())) {
+        output.emitProvisionally(new Delivery(sink, record), metadata);
+        return null;
+      }
+    }
+    return "The job has no sink '%s'".formatted(record.getSink());
+  }
+
+  private <T> SourceRecordProcessor<T> createProcessor(SourceNode<T> source) {
+    return new SourceRecordProcessor<>(
+        source,
+        definition.config().maxRecordSize().toIntBytes(),
+        (event, eventMetadata) ->
+            output.emitProvisionally(
+                new Delivery(new SourceId(source.name()), event), eventMetadata));
+  }
+
+  private static <I> ByteWriter encodePayload(Codec<I> codec, byte[] json) {
+    var payload = new ByteWriter();
+    codec.encode(new JsonReader().readDocument(codec, json, 0, json.length), payload);
+    return payload;
+  }
+
+  private static RejectedRecord createRejection(
+      ReplayRecord record, @Nullable SplitId split, String cause) {
+    var rejection = new RejectedRecord(split, record.getOffset(), cause);
+    if (!record.getStage().isEmpty()) {
+      rejection.addText("stage", record.getStage());
+    }
+    if (!record.getSink().isEmpty()) {
+      rejection.addText("sink", record.getSink());
+    }
+    RejectedRecordJson json = rejection.getJson();
+    if (record.hasInputIndex()) {
+      json.addNumber("input", record.getInputIndex());
+    }
+    if (record.hasTimestampMillis()) {
+      json.addNumber("timestamp", record.getTimestampMillis());
+    }
+    json.addAttributes(visitor -> visitAttributes(record, visitor))
+        .addBytes("value", record.hasValue() ? record.getValue().toByteArray() : null);
+    return rejection;
+  }
+
+  private static void visitAttributes(ReplayRecord record, RecordAttributes.Visitor visitor) {
+    if (record.hasKey()) {
+      visitor.onKey(record.getKey().toByteArray(), 0, record.getKey().size());
+    }
+    for (ReplayRecord.Header header : record.getHeadersList()) {
+      visitor.onHeader(
+          header.getName().toByteArray(),
+          0,
+          header.getName().size(),
+          header.hasValue() ? header.getValue().toByteArray() : null,
+          0,
+          header.getValue().size());
+    }
+  }
+
+  /** Returns the edges of all sources, and a direct edge to each stage input and each sink. */
+  private static List<Edge<Delivery, ?>> createEdges(JobGraph graph) {
+    List<Edge<Delivery, ?>> edges = new ArrayList<>();
+    for (SourceNode<?> source : graph.sources()) {
+      source.outputs().forEach(edge -> edges.add(restrictEdge(edge, new SourceId(source.name()))));
+    }
+    for (int stageIndex = 0; stageIndex < graph.stages().size(); stageIndex++) {
+      for (int inputIndex = 0;
+          inputIndex < graph.stages().get(stageIndex).inputs().size();
+          inputIndex++) {
+        edges.add(
+            restrictEdge(
+                new KeyedEdge<KeyedEvent, KeyedEvent>(
+                    downstream -> downstream,
+                    KeyedEvent::key,
+                    (event, batch) ->
+                        batch.writeBytes(
+                            event.payload().getArray(), 0, event.payload().getPosition()),
+                    stageIndex,
+                    inputIndex),
+                new StageInputId(stageIndex, inputIndex)));
+      }
+    }
+    for (int sinkIndex = 0; sinkIndex < graph.sinks().size(); sinkIndex++) {
+      edges.add(
+          restrictEdge(
+              new SinkEdge<ReplayRecord, ReplayRecord>(
+                  downstream -> downstream, ReplayRouter::encodeOutput, sinkIndex),
+              graph.sinks().get(sinkIndex)));
+    }
+    return edges;
+  }
+
+  private static void encodeOutput(ReplayRecord record, ByteWriter key, ByteWriter value) {
+    if (record.hasKey()) {
+      key.writeBytes(record.getKey().toByteArray());
+    }
+    if (record.hasValue()) {
+      value.writeBytes(record.getValue().toByteArray());
+    }
+  }
+
+  @SuppressWarnings(
+      "unchecked") // The value of a delivery has the type that its target's edges take.
+  private static <I, T> Edge<Delivery, T> restrictEdge(Edge<I, T> edge, Object target) {
+    Transform<Delivery, T> transform =
+        downstream -> {
+          Consumer<I> upstream = edge.transform().bind(downstream);
+          return delivery -> {
+            if (delivery.target().equals(target)) {
+              upstream.accept((I) delivery.value());
+            }
+          };
+        };
+    return switch (edge) {
+      case KeyedEdge<I, T> keyed ->
+          new KeyedEdge<>(
+              transform,
+              keyed.keySelector(),
+              keyed.payloadEncoder(),
+              keyed.stageIndex(),
+              keyed.inputIndex());
+      case SinkEdge<I, T> sink -> new SinkEdge<>(transform, sink.format(), sink.sinkIndex());
+    };
+  }
+}

@@ -1,0 +1,298 @@
+package io.keyflow.worker.task.replay;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.checkpoint.BlockEntry;
+import io.keyflow.checkpoint.CheckpointObjectReader;
+import io.keyflow.checkpoint.Replays;
+import io.keyflow.operators.CallGuard;
+import io.keyflow.operators.CallTimeoutException;
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.Failures;
+import io.keyflow.runtime.NodeEnvironment;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.task.MailboxTask;
+import io.keyflow.worker.task.OutputQuota;
+import io.keyflow.worker.task.SourceConfig;
+import io.keyflow.worker.task.TaskEpoch;
+import io.keyflow.worker.task.TaskOutput;
+import io.keyflow.worker.task.TaskSnapshot;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Feeds the job the rejected records that an operator replays. It is a producer of every stage, and
+ * holds back neither watermarks nor a recovery. It runs on the attempt's first worker only.
+ *
+ * <p>Invariant: at a barrier, exactly the blocks before the task's position are in its output.
+ */
+public final class ReplayTask extends MailboxTask {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplayTask.class);
+  private static final long RETRY_DELAY_NANOS = 1_000_000_000;
+  private static final int READ_SIZE_BYTES = 1 << 20;
+
+  /** What the task needs in every attempt. */
+  public record Definition(
+      JobGraph graph,
+      Map<String, Source> sources,
+      List<Boolean> hasEventTimeByStage,
+      SourceConfig config,
+      NodeEnvironment environment) {
+    Clock clock() {
+      return environment.getClock();
+    }
+  }
+
+  private record Block(List<ReplayRecord> records, boolean isLast) {}
+
+  private final Definition definition;
+  private @Nullable Attempt current;
+  private volatile boolean isCheckpointRequested;
+  private volatile @Nullable String readFailure;
+
+  public ReplayTask(Definition definition) {
+    this.definition = definition;
+  }
+
+  /** Continues at {@code position}. The previous attempt must have been stopped. */
+  public void startAttempt(
+      TaskEpoch epoch, ReplayPosition position, Map<Integer, ChannelWriter> channelsByStage) {
+    postCommand(() -> current = new Attempt(epoch, position, channelsByStage));
+  }
+
+  public void stopAttempt() {
+    postCommand(
+        () -> {
+          current = null;
+          isCheckpointRequested = false;
+          readFailure = null;
+        });
+  }
+
+  /** Supplies the replays that the latest checkpoint does not reflect entirely, oldest first. */
+  public void updateReplays(List<Replay> replays, CheckpointStore store) {
+    postCommand(
+        () -> {
+          if (current != null) {
+            current.startReading(replays, store);
+          }
+        });
+  }
+
+  public void triggerCheckpoint(CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+    postCommand(
+        () -> {
+          if (current != null) {
+            current.takeSnapshot(new Barrier(checkpointId, baseCheckpointId, Barrier.NO_INPUT));
+          }
+        });
+  }
+
+  /** Sends a handoff's barrier, and reads no more until the next {@link #startAttempt}. */
+  public void finishEpoch(CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+    postCommand(
+        () -> {
+          if (current != null) {
+            current.takeSnapshot(new Barrier(checkpointId, baseCheckpointId, Barrier.NO_INPUT));
+            current = null;
+            readFailure = null;
+          }
+        });
+  }
+
+  /** Returns whether a replay has ended since the last barrier. */
+  public boolean isCheckpointRequested() {
+    return isCheckpointRequested;
+  }
+
+  public Optional<WaitCondition> getWaitCondition() {
+    return Optional.ofNullable(readFailure)
+        .map(
+            message ->
+                WaitCondition.newBuilder()
+                    .setKind(WaitCondition.Kind.KIND_REPLAY_UNREADABLE)
+                    .setMessage(message)
+                    .build());
+  }
+
+  @Override
+  protected long processInput() {
+    return current == null ? WAIT_FOR_WAKE_UP : current.replayBlock();
+  }
+
+  @Override
+  protected void recoverFromAbandonedCall(CallTimeoutException failure) {
+    requireNonNull(current).recoverFromAbandonedCall(failure);
+  }
+
+  /** Blocks, and returns at least the block {@code firstIndex}. */
+  private static List<Block> readBlocks(CheckpointObjectReader reader, int firstIndex)
+      throws IOException {
+    List<BlockEntry> entries = reader.readIndex();
+    int endIndex = firstIndex;
+    for (long sizeBytes = 0; endIndex < entries.size() && sizeBytes < READ_SIZE_BYTES; endIndex++) {
+      sizeBytes += entries.get(endIndex).rawSizeBytes();
+    }
+    List<Block> blocks = new ArrayList<>();
+    reader.readBlocks(
+        entries.subList(firstIndex, endIndex),
+        (_, entry, content) ->
+            blocks.add(
+                new Block(
+                    Replays.decodeBlock(content, entry.rawSizeBytes()),
+                    entry.equals(entries.getLast()))));
+    return blocks;
+  }
+
+  private final class Attempt {
+    private final TaskEpoch epoch;
+
+    private final Deque<Block> blocks = new ArrayDeque<>();
+    private ReplayRouter router;
+    private TaskOutput<?> output;
+    private int nextRecordIndex;
+    private ReplayPosition position;
+    private List<Replay> replays = List.of();
+    private @Nullable CheckpointStore store;
+    private @Nullable CheckpointObjectReader reader;
+    private long readSequence;
+    private boolean isReading;
+    private long retryTimeNanos = Long.MIN_VALUE;
+
+    Attempt(TaskEpoch epoch, ReplayPosition position, Map<Integer, ChannelWriter> channelsByStage) {
+      this.epoch = epoch;
+      this.position = position;
+      this.router = new ReplayRouter(definition, epoch, channelsByStage);
+      this.output = router.getOutput();
+      output.writeProgress(new Progress(Watermark.NONE, true, Progress.NO_INPUT));
+    }
+
+    void startReading(List<Replay> pendingReplays, CheckpointStore replayStore) {
+      replays = pendingReplays;
+      store = replayStore;
+    }
+
+    void takeSnapshot(Barrier barrier) {
+      isCheckpointRequested = false;
+      epoch
+          .listener()
+          .onSnapshot(new TaskSnapshot.OfReplay(barrier, output.writeBarrier(barrier), position));
+    }
+
+    /** Returns the result of {@link #runStep}. */
+    long replayBlock() {
+      ReplayPosition start = position;
+      if (isReading || !output.hasCredit()) {
+        return WAIT_FOR_WAKE_UP;
+      }
+      if (blocks.isEmpty()) {
+        return requestBlocks(start);
+      }
+      if (output.isQuotaExhausted()) {
+        return OutputQuota.RETRY_NANOS;
+      }
+      finishBlock();
+      return RUN_AGAIN;
+    }
+
+    /** Finishes the block too, because a barrier can be the next command. */
+    void recoverFromAbandonedCall(CallTimeoutException failure) {
+      router =
+          router.createSuccessor(blocks.getFirst().records().get(nextRecordIndex - 1), failure);
+      output = router.getOutput();
+      finishBlock();
+    }
+
+    private void finishBlock() {
+      ReplayPosition start = position;
+      Block block = blocks.getFirst();
+      CallGuard guard = getCallGuard();
+      while (nextRecordIndex < block.records().size()) {
+        ReplayRecord record = block.records().get(nextRecordIndex++);
+        if (!Replays.isSuperseded(start, record.getCheckpointId())) {
+          router.routeRecord(record, guard);
+        }
+      }
+      blocks.removeFirst();
+      nextRecordIndex = 0;
+      output.flush();
+      position =
+          start.toBuilder()
+              .setSequence(block.isLast() ? readSequence + 1 : readSequence)
+              .setBlockIndex(block.isLast() ? 0 : start.getBlockIndex() + 1)
+              .build();
+      if (block.isLast()) {
+        isCheckpointRequested = true;
+      }
+    }
+
+    private long requestBlocks(ReplayPosition start) {
+      List<Replay> pending = Replays.listPending(replays, start);
+      if (pending.isEmpty()) {
+        return WAIT_FOR_WAKE_UP;
+      }
+      long nowNanos = definition.clock().getElapsedNanos();
+      if (nowNanos < retryTimeNanos) {
+        return retryTimeNanos - nowNanos;
+      }
+      Replay replay = pending.getFirst();
+      if (reader == null || readSequence != replay.getSequence()) {
+        reader = Replays.openReplay(requireNonNull(store), replay);
+        readSequence = replay.getSequence();
+      }
+      if (start.getSequence() != readSequence) {
+        // The position of a restored checkpoint can be inside a replay that has expired.
+        position = start.toBuilder().setSequence(readSequence).clearBlockIndex().build();
+        return RUN_AGAIN;
+      }
+      CheckpointObjectReader openReader = reader;
+      isReading = true;
+      definition
+          .environment()
+          .callBlocking(
+              () -> readBlocks(openReader, start.getBlockIndex()),
+              ReplayTask.this::postCommand,
+              result -> finishRead(result, null),
+              failure ->
+                  finishRead(
+                      List.of(),
+                      "Cannot read the replay %s, and will retry: %s"
+                          .formatted(replay.getObjectName(), Failures.describeFailure(failure))));
+      return WAIT_FOR_WAKE_UP;
+    }
+
+    private void finishRead(List<Block> result, @Nullable String failure) {
+      if (!equals(current)) {
+        return;
+      }
+      isReading = false;
+      blocks.addAll(result);
+      if (failure != null) {
+        retryTimeNanos = definition.clock().getElapsedNanos() + RETRY_DELAY_NANOS;
+        if (readFailure == null) {
+          LOG.warn("{}", failure);
+        }
+      }
+      readFailure = failure;
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.keyflow.worker.task.source;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.runtime.Clock;
+import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.task.source.SourceLag.BlockingSplit;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Follows how far the splits of one source task and attempt are behind their input (Q3), and
+ * whether they have regained the logged positions (R2). It never waits for the source.
+ *
+ * <p>Invariant: in a recovery, a split counts as more than {@code source.catch-up-lag} behind, on
+ * every worker's clock, until the task has passed an end that was observed in this attempt. So a
+ * recovery that ends for its small lag has all input from before the attempt.
+ *
+ * <p>Thread ownership: the source task's thread.
+ */
+final class CatchUpTracker {
+
+  private static final class TrackedSplit {
+    final SplitState state;
+    final SplitLag lag;
+    final long regainOffset;
+    long endOffset = -1;
+
+    TrackedSplit(SplitState state, SplitLag lag, long regainOffset) {
+      this.state = state;
+      this.lag = lag;
+      this.regainOffset = regainOffset;
+    }
+
+    /** A split that now ends before its logged position has nothing more to regain. */
+    boolean hasRegainedPosition() {
+      return state.getNextOffset() >= regainOffset || lag.isConfirmed();
+    }
+  }
+
+  private final List<TrackedSplit> splits = new ArrayList<>();
+  private final Clock clock;
+  private long lagRecordCount;
+  private long lagRecordCountNanos;
+
+  /** {@code positions} are the restored positions of {@code states}, in the same order. */
+  CatchUpTracker(
+      List<SplitPosition> positions,
+      List<SplitState> states,
+      Clock clock,
+      Duration unconfirmedLag) {
+    this.clock = clock;
+    long startNanos = clock.getElapsedNanos();
+    for (int index = 0; index < states.size(); index++) {
+      SplitPosition position = positions.get(index);
+      long initialNanos = startNanos - unconfirmedLag.toNanos();
+      if (position.hasReadUpToMillis()) {
+        initialNanos =
+            Math.min(initialNanos, clock.convertToElapsedNanos(position.getReadUpToMillis()));
+      } else if (position.hasUnreadSinceMillis()) {
+        initialNanos =
+            Math.min(initialNanos, clock.convertToElapsedNanos(position.getUnreadSinceMillis()));
+      }
+      splits.add(
+          new TrackedSplit(
+              states.get(index),
+              new SplitLag(startNanos, initialNanos, position.hasReadUpToMillis()),
+              position.hasRegainOffset() ? position.getRegainOffset() : Long.MIN_VALUE));
+    }
+    splits.forEach(this::addRecordTime);
+    lagRecordCountNanos = splits.isEmpty() ? Progress.NO_INPUT : Progress.UNKNOWN_TIME;
+  }
+
+  boolean hasRegainedPositions() {
+    return splits.stream().allMatch(TrackedSplit::hasRegainedPosition);
+  }
+
+  /** Returns whether the task has passed an end of each split that it observed in this epoch. */
+  boolean isConfirmed() {
+    for (int index = 0; index < splits.size(); index++) {
+      if (!splits.get(index).lag.isConfirmed()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Records what the reader knows after a poll. */
+  void sampleReader(SourceReader reader, boolean wasPollEmpty, long nowNanos) {
+    lagRecordCount = 0;
+    lagRecordCountNanos = Progress.NO_INPUT;
+    for (int index = 0; index < splits.size(); index++) {
+      TrackedSplit split = splits.get(index);
+      long recordCount = reader.estimateLagRecords(index);
+      long ageNanos = reader.getLagAgeNanos(index);
+      long nextOffset = split.state.getNextOffset();
+      boolean isAtEnd = recordCount == 0 && reader.getPosition(index) == nextOffset;
+      split.endOffset = reader.getKnownEndOffset(index);
+      addRecordTime(split);
+      split.lag.addSample(nextOffset, isAtEnd, split.endOffset, nowNanos - ageNanos, nowNanos);
+      split.state.addSample(
+          split.lag.isConfirmed() ? split.lag.getReadUpToNanos() : Long.MIN_VALUE,
+          wasPollEmpty
+              && recordCount < 0
+              && ageNanos == 0
+              && reader.getPosition(index) == nextOffset,
+          nowNanos);
+      lagRecordCount += Math.max(0, recordCount) + split.state.getBlockedRecords().getRecordCount();
+      lagRecordCountNanos =
+          Math.min(
+              lagRecordCountNanos, recordCount < 0 ? Progress.UNKNOWN_TIME : nowNanos - ageNanos);
+    }
+  }
+
+  SourceLag measureLag() {
+    long readUpToNanos = Progress.NO_INPUT;
+    BlockingSplit blockingSplit = null;
+    for (TrackedSplit split : splits) {
+      long offset = split.state.getNextOffset();
+      long targetOffset = split.hasRegainedPosition() ? split.endOffset : split.regainOffset;
+      if (offset < targetOffset
+          && (blockingSplit == null || split.lag.getReadUpToNanos() < readUpToNanos)) {
+        blockingSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
+      }
+      readUpToNanos = Math.min(readUpToNanos, split.lag.getReadUpToNanos());
+    }
+    return new SourceLag(lagRecordCount, lagRecordCountNanos, readUpToNanos, blockingSplit);
+  }
+
+  /** Returns the splits' positions, with what a later attempt needs to know of their lag. */
+  List<SplitPosition> createPositions() {
+    long wallMillis = clock.getWallMillis();
+    long nowNanos = clock.getElapsedNanos();
+    List<SplitPosition> positions = new ArrayList<>();
+    for (TrackedSplit split : splits) {
+      SplitPosition.Builder position = split.state.createPosition().toBuilder();
+      long boundMillis = wallMillis - NANOSECONDS.toMillis(nowNanos - split.lag.getReadUpToNanos());
+      if (split.lag.isKnown()) {
+        position.setReadUpToMillis(boundMillis).clearUnreadSinceMillis();
+      } else {
+        position.setUnreadSinceMillis(boundMillis);
+      }
+      if (split.hasRegainedPosition()) {
+        position.clearRegainOffset();
+      }
+      positions.add(position.build());
+    }
+    return positions;
+  }
+
+  private void addRecordTime(TrackedSplit split) {
+    if (!split.lag.isKnown() && split.state.getRecordTimeMillis() != Long.MIN_VALUE) {
+      split.lag.setRecordTime(clock.convertToElapsedNanos(split.state.getRecordTimeMillis()));
+    }
+  }
+}

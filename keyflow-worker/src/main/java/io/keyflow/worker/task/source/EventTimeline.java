@@ -1,0 +1,103 @@
+package io.keyflow.worker.task.source;
+
+/**
+ * Follows the event timestamps of one split, and separates those that it trusts from jumps. A
+ * timestamp more than {@code maxStepMillis} after its predecessors is a jump: the end of a gap in
+ * the input, or a wrong clock. A later timestamp that returns to the time before the jump cancels
+ * it. A jump that lasts for {@code jumpDelayNanos} is trusted, with all that followed it.
+ *
+ * <p>Invariants: the trusted time never decreases; {@code origins} ascends, and its first element
+ * is the trusted time.
+ *
+ * <p>Thread ownership: the source task's thread.
+ */
+final class EventTimeline {
+  static final long NONE = Long.MIN_VALUE;
+
+  /** Jumps that are closer together than this fraction of the delay share an entry. */
+  private static final int ENTRIES_PER_DELAY = 16;
+
+  private final long maxDisorderMillis;
+  private final long maxStepMillis;
+  private final long jumpDelayNanos;
+
+  /** For each pending jump, the time that it left and the reading time at which it did. */
+  private final long[] origins = new long[ENTRIES_PER_DELAY + 2];
+
+  private final long[] jumpNanos = new long[origins.length];
+  private int jumpCount;
+  private long headMillis = NONE;
+  private long readingNanos;
+
+  EventTimeline(long maxDisorderMillis, long maxStepMillis, long jumpDelayNanos) {
+    this.maxDisorderMillis = maxDisorderMillis;
+    this.maxStepMillis = maxStepMillis;
+    this.jumpDelayNanos = jumpDelayNanos;
+  }
+
+  /** Returns the greatest trusted timestamp, or {@link #NONE}. */
+  long getTrustedMillis() {
+    return jumpCount == 0 ? headMillis : origins[0];
+  }
+
+  /** Returns the time that will be trusted unless a timestamp contradicts it, or {@link #NONE}. */
+  long getHeadMillis() {
+    return headMillis;
+  }
+
+  /** Adds a timestamp, which may exceed the usual step by {@code extraStepMillis}. */
+  void addTimestamp(long timestamp, long extraStepMillis) {
+    if (timestamp > headMillis) {
+      if (timestamp > headMillis + maxStepMillis + extraStepMillis) {
+        addJump();
+      }
+      headMillis = timestamp;
+    } else if (jumpCount > 0 && timestamp + maxDisorderMillis >= origins[0]) {
+      // An older timestamp is late whatever becomes of the jumps, so it is no evidence.
+      cancelJumpsAfter(timestamp);
+    }
+  }
+
+  /** Cancels all jumps, and raises the trusted time to {@code timestamp}. */
+  void trustTimestamp(long timestamp) {
+    headMillis = Math.max(getTrustedMillis(), timestamp);
+    jumpCount = 0;
+  }
+
+  /** Adds time in which a contradicting record would have been read. */
+  void addReadingTime(long durationNanos) {
+    readingNanos += durationNanos;
+    while (jumpCount > 0 && readingNanos - jumpNanos[0] >= jumpDelayNanos) {
+      jumpCount--;
+      System.arraycopy(origins, 1, origins, 0, jumpCount);
+      System.arraycopy(jumpNanos, 1, jumpNanos, 0, jumpCount);
+    }
+  }
+
+  /** Continues from stored values. The delay of a pending jump starts again. */
+  void restoreTimes(long trustedMillis, long newHeadMillis) {
+    trustTimestamp(trustedMillis);
+    if (newHeadMillis > headMillis) {
+      addJump();
+      headMillis = newHeadMillis;
+    }
+  }
+
+  private void addJump() {
+    if (jumpCount == 0
+        || readingNanos - jumpNanos[jumpCount - 1] > jumpDelayNanos / ENTRIES_PER_DELAY) {
+      origins[jumpCount] = headMillis;
+      jumpNanos[jumpCount++] = readingNanos;
+    }
+  }
+
+  private void cancelJumpsAfter(long timestamp) {
+    while (jumpCount > 0 && timestamp + maxDisorderMillis < headMillis) {
+      long origin = origins[jumpCount - 1];
+      if (timestamp <= origin + maxStepMillis) {
+        jumpCount--;
+      }
+      headMillis = Math.max(origin, timestamp);
+    }
+  }
+}

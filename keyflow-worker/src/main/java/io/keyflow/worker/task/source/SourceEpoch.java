@@ -1,0 +1,318 @@
+package io.keyflow.worker.task.source;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.connector.ResumePosition;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.time.EventTime;
+import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.Tasklet;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.task.OutputQuota;
+import io.keyflow.worker.task.TaskEpoch;
+import io.keyflow.worker.task.TaskOutput;
+import io.keyflow.worker.task.TaskSnapshot;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One ownership epoch of a source task: it polls while it has credit, and sends barriers,
+ * watermarks and the catch-up marker. Without credit the backlog stays in the source (B3).
+ *
+ * <p>Thread ownership: the source task's thread.
+ */
+final class SourceEpoch<T> {
+  private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final long LAG_SAMPLE_INTERVAL_NANOS = 20_000_000;
+
+  /** Keeps a reader that returns early without records from occupying a core. */
+  private static final long MIN_EMPTY_POLL_INTERVAL_NANOS = 10_000_000;
+
+  /** A task whose splits are all blocked polls only to find records for probes. */
+  private static final long BLOCKED_POLL_INTERVAL_NANOS = 50_000_000;
+
+  private final SourceTask<T> task;
+  private final SourceTask.Definition<T> definition;
+  private final Clock clock;
+  private final SourceStatus status;
+  private final TaskEpoch epoch;
+  private final List<SplitState> splits = new ArrayList<>();
+  private final FailedRecords<T> failures;
+  private final Map<SplitId, SplitState> splitsById = new HashMap<>();
+  private final Map<Integer, ChannelWriter> channelsByStage;
+  private final RetainedBatches retainedBatches;
+  private final CatchUpTracker catchUp;
+  private final SplitFailures splitFailures;
+  private Watermark eventTime;
+  private TaskOutput<T> output;
+  private SourcePoller<T> poller;
+  private @Nullable Runnable deferredSnapshot;
+  private boolean isPositioned;
+  private boolean needsSeek;
+  private boolean isCaughtUp;
+  private boolean wasLastPollEmpty;
+  private long nextLagSampleNanos;
+  private long nextWatermarkNanos;
+
+  SourceEpoch(
+      SourceTask<T> task,
+      TaskEpoch epoch,
+      List<SplitPosition> positions,
+      Map<Integer, ChannelWriter> channelsByStage) {
+    this.task = task;
+    this.definition = task.getDefinition();
+    this.clock = definition.clock();
+    this.status = task.getStatus();
+    this.epoch = epoch;
+    long startNanos = clock.getElapsedNanos();
+    EventTime<T> declaration = definition.node().eventTime();
+    for (SplitPosition position : positions) {
+      SplitWatermark watermark =
+          declaration == null
+              ? null
+              : new SplitWatermark(declaration, definition.config().timeJumpDelay(), startNanos);
+      splits.add(new SplitState(position, epoch.splits().getNumber(position.getId()), watermark));
+    }
+    output = new TaskOutput<>(definition.node().outputs(), channelsByStage, epoch.outputQuota());
+    var caller = new SourceCaller<>(definition, output, task.getCallGuard());
+    poller = new SourcePoller<>(task, epoch, splits, caller);
+    failures = new FailedRecords<>(task, epoch, splits, caller);
+    splitFailures = new SplitFailures(definition.node().name(), splits.size());
+    splits.forEach(split -> splitsById.put(split.getId(), split));
+    this.channelsByStage = channelsByStage;
+    retainedBatches = task.getReplayBuffer();
+    retainedBatches.startAttempt(positions, epoch.splits());
+    channelsByStage.forEach(
+        (stageIndex, channel) ->
+            channel.setBatchObserver(batch -> retainedBatches.recordBatch(stageIndex, batch)));
+    catchUp =
+        new CatchUpTracker(
+            positions,
+            splits,
+            clock,
+            epoch.isRecovery()
+                ? definition.config().catchUpLag().plusNanos(SplitLag.END_VALIDITY_NANOS)
+                : Duration.ZERO);
+    eventTime = computeEventTime();
+    // Before the reader is used, so that an unreachable source cannot delay the catch-up marker.
+    writeProgress();
+  }
+
+  /** Reads one batch, and returns the result of {@link Tasklet#runStep}. */
+  long readRecords(SourceReader reader) throws IOException {
+    if (poller.commitFinishedJobs() && !catchUp.isConfirmed()) {
+      // The next poll can wait for records.
+      catchUp.sampleReader(reader, false, clock.getElapsedNanos());
+      writeProgress();
+    }
+    if (deferredSnapshot != null) {
+      deferredSnapshot.run();
+      if (deferredSnapshot == null) {
+        return Tasklet.RUN_AGAIN; // The barrier may have ended this epoch.
+      }
+    }
+    if (!isPositioned) {
+      reader.resumeSplits(listReaderPositions());
+      status.setReadFailure(null);
+      isPositioned = true;
+      epoch.listener().onPositioned();
+    }
+
+    flushOutput();
+    retainedBatches.limitSize(epoch.memoryQuota().getMaxReplayBytes());
+    retainedBatches.offerSegmentEnd(this::listPositions);
+    if (retainedBatches.hasPendingReplay()) {
+      if (output.isQuotaExhausted()) {
+        return OutputQuota.RETRY_NANOS;
+      }
+      return output.hasCredit() ? replaySegment() : Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    if (splits.isEmpty() || !output.hasCredit() || !poller.canPoll()) {
+      return Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    if (output.isQuotaExhausted() && deferredSnapshot == null) {
+      return OutputQuota.RETRY_NANOS;
+    }
+    needsSeek |= poller.needsSeek();
+    boolean isRetryDue = failures.isRetryDue(clock.getElapsedNanos());
+    if ((needsSeek || isRetryDue) && poller.hasRunningJobs()) {
+      return Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    if (isRetryDue) {
+      task.markBusy(clock.getElapsedNanos());
+      failures.retryDueRecords();
+      return Tasklet.RUN_AGAIN;
+    }
+    if (needsSeek) {
+      reader.resumeSplits(listReaderPositions());
+      poller.onSeek();
+      needsSeek = false;
+    }
+    return pollReader(reader);
+  }
+
+  SourceWarmUp<T> createWarmUp(SplitPosition start, Duration duration) {
+    return new SourceWarmUp<>(task, epoch, channelsByStage, start, duration);
+  }
+
+  boolean hasSplits() {
+    return !splits.isEmpty();
+  }
+
+  SourceProgress getProgress() {
+    Map<SplitId, Long> offsets = new LinkedHashMap<>();
+    splits.forEach(split -> offsets.put(split.getId(), split.getReaderOffset()));
+    return new SourceProgress(status.getRecordCount(), offsets);
+  }
+
+  FailedRecords<T> getFailedRecords() {
+    return failures;
+  }
+
+  /** Continues on a new thread, and returns whether the previous one was inside the reader. */
+  boolean recoverFromAbandonedCall(Throwable failure) {
+    retainedBatches.stopRecording();
+    output = output.createSuccessor();
+    var caller = new SourceCaller<>(definition, output, task.getCallGuard());
+    boolean wasPolling = poller.recoverFromAbandonedCall(failure);
+    poller = new SourcePoller<>(task, epoch, splits, caller);
+    failures.recoverFromAbandonedCall(caller, failure);
+    needsSeek |= wasPolling;
+    return wasPolling;
+  }
+
+  /**
+   * Records the positions and sends the barrier. It needs neither credit nor a reachable source,
+   * but waits for the {@link Redelivery} after an abandoned call. {@code onSent} follows the
+   * barrier.
+   */
+  void takeSnapshot(CheckpointId checkpointId, CheckpointId baseCheckpointId, Runnable onSent) {
+    deferredSnapshot = null;
+    if (splits.stream().anyMatch(split -> split.getRedelivery().hasProcessedRecords())) {
+      deferredSnapshot = () -> takeSnapshot(checkpointId, baseCheckpointId, onSent);
+      return;
+    }
+    List<SplitPosition> positions = listPositions();
+    long sourceTime = Barrier.NO_INPUT;
+    for (SplitState split : splits) {
+      sourceTime = Math.min(sourceTime, split.getSourceTimeMillis(epoch.jobClock()));
+    }
+    eventTime = computeEventTime();
+    writeProgress();
+    flushOutput();
+    var barrier = new Barrier(checkpointId, baseCheckpointId, sourceTime);
+    epoch
+        .listener()
+        .onSnapshot(new TaskSnapshot.OfSource(barrier, output.writeBarrier(barrier), positions));
+    retainedBatches.startInterval(checkpointId, positions);
+    onSent.run();
+  }
+
+  /** Lets the next attempt replay all output of this one. */
+  void endRecording() {
+    flushOutput();
+    retainedBatches.endSegment(listPositions());
+  }
+
+  private void flushOutput() {
+    output.flush();
+    if (output.hasSinkRecords()) {
+      retainedBatches.stopRecording(); // It holds keyed records only.
+    }
+  }
+
+  private List<SplitPosition> listPositions() {
+    return catchUp.createPositions();
+  }
+
+  /** The reader starts where the replay from memory ends. */
+  private List<ResumePosition> listReaderPositions() {
+    Map<SplitId, SplitPosition> replayEnds = new HashMap<>();
+    retainedBatches.getReplayEndPositions().forEach(end -> replayEnds.put(end.getId(), end));
+    return splits.stream()
+        .map(split -> replayEnds.getOrDefault(split.getId(), split.prepareSeek()))
+        .map(SplitState::toResumePosition)
+        .toList();
+  }
+
+  private long replaySegment() {
+    for (SplitPosition end :
+        retainedBatches.replaySegment(
+            stageIndex -> requireNonNull(channelsByStage.get(stageIndex)))) {
+      requireNonNull(splitsById.get(end.getId())).advanceTo(end);
+    }
+    return Tasklet.RUN_AGAIN;
+  }
+
+  private long pollReader(SourceReader reader) throws IOException {
+    long pollStartNanos = clock.getElapsedNanos();
+    int recordCount = splitFailures.pollRecords(poller, reader, POLL_TIMEOUT);
+    status.addRecords(recordCount);
+    status.setReadFailure(splitFailures.getFailure());
+    long nowNanos = clock.getElapsedNanos();
+    // A recovery ends with the sample that confirms the last split.
+    boolean isLagSampleDue = nowNanos >= nextLagSampleNanos || !catchUp.isConfirmed();
+    boolean isWatermarkDue =
+        definition.node().eventTime() != null && nowNanos >= nextWatermarkNanos;
+    if (isLagSampleDue) {
+      catchUp.sampleReader(reader, recordCount == 0, nowNanos);
+      nextLagSampleNanos = nowNanos + LAG_SAMPLE_INTERVAL_NANOS;
+    }
+    if (isWatermarkDue) {
+      eventTime = computeEventTime();
+      nextWatermarkNanos = nowNanos + definition.config().watermarkInterval().toNanos();
+    }
+    if (isLagSampleDue || isWatermarkDue) {
+      writeProgress();
+    }
+    output.flush();
+    if (areAllSplitsDropping()) {
+      return BLOCKED_POLL_INTERVAL_NANOS;
+    }
+    boolean isRepeatedlyEmpty = wasLastPollEmpty && recordCount == 0;
+    wasLastPollEmpty = recordCount == 0;
+    return isRepeatedlyEmpty
+        ? Math.max(0, pollStartNanos + MIN_EMPTY_POLL_INTERVAL_NANOS - nowNanos)
+        : Tasklet.RUN_AGAIN;
+  }
+
+  private boolean areAllSplitsDropping() {
+    for (int index = 0; index < splits.size(); index++) {
+      if (!splits.get(index).getBlockedRecords().isDropping()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void writeProgress() {
+    SourceLag lag = catchUp.measureLag();
+    status.setLag(lag);
+    boolean wasCaughtUp = isCaughtUp;
+    isCaughtUp |= catchUp.hasRegainedPositions();
+    output.writeProgress(new Progress(eventTime, isCaughtUp, lag.readUpToNanos()));
+    if (isCaughtUp && !wasCaughtUp) {
+      epoch.listener().onCaughtUp();
+    }
+  }
+
+  private Watermark computeEventTime() {
+    Watermark watermark = Watermark.NONE;
+    for (SplitState split : splits) {
+      watermark = watermark.mergeWith(split.getWatermark());
+    }
+    return watermark;
+  }
+}

@@ -1,0 +1,97 @@
+package io.keyflow.worker.task.source;
+
+import io.keyflow.api.connector.SourceReader;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Bounds the time up to which one split has been read (Q3), from the ends that its reader observes.
+ * Producers' timestamps count only for a split without any other evidence.
+ *
+ * <p>Thread ownership: the source task's thread. All times are on the monotonic clock.
+ */
+public final class SplitLag {
+  /**
+   * How long a split that was read to its end is assumed to stay empty. A reader's request waits
+   * this long for a record, so this is also the resolution of {@code lag_ms}.
+   */
+  static final long END_VALIDITY_NANOS = 500_000_000;
+
+  /** Spaces the samples by their age, so that their count grows with the lag's logarithm. */
+  private static final int AGE_PER_SAMPLE_INTERVAL = 32;
+
+  private record End(long offset, long observedNanos) {}
+
+  private final Deque<End> unreachedEnds = new ArrayDeque<>();
+  private final long startNanos;
+  private final long initialNanos;
+  private final boolean isInitialTimeKnown;
+  private long readUpToNanos;
+  private boolean isConfirmed;
+
+  /**
+   * Creates the lag of a split whose reading starts at {@code startNanos}.
+   *
+   * @param initialNanos the bound until the reader has confirmed a later one
+   * @param isInitialTimeKnown false if older records may precede {@code initialNanos}
+   */
+  SplitLag(long startNanos, long initialNanos, boolean isInitialTimeKnown) {
+    this.startNanos = startNanos;
+    this.initialNanos = initialNanos;
+    this.isInitialTimeKnown = isInitialTimeKnown;
+    this.readUpToNanos = initialNanos;
+  }
+
+  /** Returns a time at which the split had no record beyond those that have been read. */
+  long getReadUpToNanos() {
+    return readUpToNanos;
+  }
+
+  /** Returns whether the task has passed an end of the split that was observed after the start. */
+  boolean isConfirmed() {
+    return isConfirmed;
+  }
+
+  /** Returns false while the bound rests on {@link #setRecordTime} alone. */
+  boolean isKnown() {
+    return isConfirmed || isInitialTimeKnown;
+  }
+
+  /** Estimates the bound from the timestamp of the latest record. Requires that it is not known. */
+  void setRecordTime(long recordNanos) {
+    readUpToNanos = Math.min(initialNanos, recordNanos);
+  }
+
+  /**
+   * Records the reader's state after a poll.
+   *
+   * @param nextOffset the offset of the first record that is not in the task's output
+   * @param endOffset see {@link SourceReader#getKnownEndOffset}
+   * @param observedNanos when the source confirmed {@code isAtEnd} and {@code endOffset}
+   */
+  void addSample(
+      long nextOffset, boolean isAtEnd, long endOffset, long observedNanos, long nowNanos) {
+    if (observedNanos >= startNanos) {
+      if (isAtEnd) {
+        unreachedEnds.clear();
+        confirmTime(Math.min(nowNanos, observedNanos + END_VALIDITY_NANOS));
+      } else if (endOffset >= 0 && isSampleDue(observedNanos)) {
+        unreachedEnds.addLast(new End(endOffset, observedNanos));
+      }
+    }
+    while (!unreachedEnds.isEmpty() && unreachedEnds.getFirst().offset() <= nextOffset) {
+      confirmTime(unreachedEnds.removeFirst().observedNanos());
+    }
+  }
+
+  private boolean isSampleDue(long observedNanos) {
+    return unreachedEnds.isEmpty()
+        || observedNanos - unreachedEnds.getLast().observedNanos()
+            > (observedNanos - unreachedEnds.getFirst().observedNanos()) / AGE_PER_SAMPLE_INTERVAL;
+  }
+
+  private void confirmTime(long timeNanos) {
+    isConfirmed = true;
+    readUpToNanos = Math.max(readUpToNanos, timeNanos);
+  }
+}
