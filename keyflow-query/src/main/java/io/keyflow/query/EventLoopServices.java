@@ -42,9 +42,7 @@ final class EventLoopServices implements AutoCloseable {
     this.scheduler =
         new ConnectionScheduler(
             eventLoop::executeAfterIo, shared.executorFactory(), shared.readPool());
-    if (eventLoop.canReplaceThread()) {
-      shared.watchdog().addEventLoop(scheduler, eventLoop::startThread);
-    }
+    shared.watchdog().addEventLoop(scheduler, eventLoop::startThread);
     this.respService =
         new RespService(scheduler, shared.locations(), shared.security()::authenticate, eventLoop);
     this.bufferBudget =

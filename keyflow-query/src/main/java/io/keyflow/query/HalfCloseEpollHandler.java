@@ -2,6 +2,7 @@ package io.keyflow.query;
 
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
@@ -17,9 +18,11 @@ import io.netty.util.concurrent.ThreadAwareExecutor;
  * submits {@code EPOLLET} alone instead of the empty set: the descriptor stays registered, and a
  * hang-up wakes the loop only once. Remove it when {@code RespServerTest} passes without it.
  */
-final class HalfCloseEpollHandler extends ForwardingIoHandler {
+final class HalfCloseEpollHandler implements IoHandler {
+  private final IoHandler delegate;
+
   private HalfCloseEpollHandler(IoHandler delegate) {
-    super(delegate);
+    this.delegate = delegate;
   }
 
   static IoHandlerFactory createFactory() {
@@ -39,7 +42,37 @@ final class HalfCloseEpollHandler extends ForwardingIoHandler {
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    return new Registration(super.register(handle));
+    return new Registration(delegate.register(handle));
+  }
+
+  @Override
+  public void initialize() {
+    delegate.initialize();
+  }
+
+  @Override
+  public int run(IoHandlerContext context) {
+    return delegate.run(context);
+  }
+
+  @Override
+  public void prepareToDestroy() {
+    delegate.prepareToDestroy();
+  }
+
+  @Override
+  public void destroy() {
+    delegate.destroy();
+  }
+
+  @Override
+  public void wakeup() {
+    delegate.wakeup();
+  }
+
+  @Override
+  public boolean isCompatible(Class<? extends IoHandle> handleType) {
+    return delegate.isCompatible(handleType);
   }
 
   private record Registration(IoRegistration delegate) implements IoRegistration {

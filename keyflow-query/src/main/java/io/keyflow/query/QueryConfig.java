@@ -19,7 +19,7 @@ public record QueryConfig(
     @Setting(
             defaultValue = "epoll",
             description =
-                "Socket interface: `io-uring`, `epoll` or `nio`. If one is unavailable, the next is used. `io-uring` is experimental.")
+                "Socket interface: `epoll` or `nio`. A platform without epoll uses `nio`.")
         SocketApi socketApi,
     @Setting(
             defaultValue = "true",

@@ -26,7 +26,6 @@ final class ReplaceableEventLoop extends SingleThreadIoEventLoop {
   private static final DefaultThreadFactory THREAD_FACTORY =
       new DefaultThreadFactory("query", true);
 
-  private final boolean canReplaceThread;
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
   private volatile @Nullable Thread currentThread;
   private @Nullable Runnable taskAfterIo;
@@ -34,11 +33,6 @@ final class ReplaceableEventLoop extends SingleThreadIoEventLoop {
 
   ReplaceableEventLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory handlers) {
     super(parent, executor, handlers);
-    canReplaceThread = handlers.isChangingThreadSupported();
-  }
-
-  boolean canReplaceThread() {
-    return canReplaceThread;
   }
 
   /** Runs {@code task} after the current or next I/O phase. At most one task may be pending. */

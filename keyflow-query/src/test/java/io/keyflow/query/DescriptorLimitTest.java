@@ -16,8 +16,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class DescriptorLimitTest {
   private static final int MAX_DESCRIPTOR_COUNT = 400;
@@ -30,11 +28,9 @@ class DescriptorLimitTest {
     private NodeProcess() {}
 
     public static void main(String[] arguments) throws IOException {
-      try (var node =
-          new FakeNode(
-              Map.of("socket-api", arguments[0], "thread-count", "1"), NodeSecurity.DISABLED)) {
+      try (var node = new FakeNode(Map.of("thread-count", "1"), NodeSecurity.DISABLED)) {
         List<InputStream> files = new ArrayList<>();
-        while (files.size() < Integer.parseInt(arguments[1])) {
+        while (files.size() < Integer.parseInt(arguments[0])) {
           files.add(Files.newInputStream(Path.of("/dev/null")));
         }
         System.out.println(node.getAddress().port());
@@ -46,13 +42,11 @@ class DescriptorLimitTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"epoll", "io-uring"})
-  void pausesAcceptingWhileNoDescriptorIsFree(String socketApi, @TempDir Path directory)
-      throws Exception {
+  @Test
+  void pausesAcceptingWhileNoDescriptorIsFree(@TempDir Path directory) throws Exception {
     Path logFile = directory.resolve("node.log");
     long startNanos = System.nanoTime();
-    Process process = startNodeProcess(socketApi, MAX_DESCRIPTOR_COUNT / 2, logFile);
+    Process process = startNodeProcess(MAX_DESCRIPTOR_COUNT / 2, logFile);
     List<RawConnection> connections = new ArrayList<>();
     try {
       var address =
@@ -85,7 +79,7 @@ class DescriptorLimitTest {
 
   @Test
   void answersProbeWhenClientsOutnumberDescriptors(@TempDir Path directory) throws Exception {
-    Process process = startNodeProcess("epoll", 0, directory.resolve("node.log"));
+    Process process = startNodeProcess(0, directory.resolve("node.log"));
     List<RawConnection> connections = new ArrayList<>();
     try {
       int port = Integer.parseInt(process.inputReader(UTF_8).readLine());
@@ -103,8 +97,7 @@ class DescriptorLimitTest {
     }
   }
 
-  private static Process startNodeProcess(String socketApi, int openFileCount, Path logFile)
-      throws IOException {
+  private static Process startNodeProcess(int openFileCount, Path logFile) throws IOException {
     return new ProcessBuilder(
             "sh",
             "-c",
@@ -114,7 +107,6 @@ class DescriptorLimitTest {
             "-cp",
             System.getProperty("java.class.path"),
             NodeProcess.class.getName(),
-            socketApi,
             Integer.toString(openFileCount))
         .redirectError(logFile.toFile())
         .start();

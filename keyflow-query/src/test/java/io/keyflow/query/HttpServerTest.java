@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @ParameterizedClass
-@ValueSource(strings = {"nio", "epoll", "io-uring"})
+@ValueSource(strings = {"nio", "epoll"})
 class HttpServerTest {
   private static final String ALLOWED_ORIGIN = "https://app.example";
 

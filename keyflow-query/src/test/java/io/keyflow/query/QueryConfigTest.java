@@ -1,6 +1,7 @@
 package io.keyflow.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.runtime.config.Settings;
 import java.util.Map;
@@ -10,6 +11,12 @@ class QueryConfigTest {
   @Test
   void usesEpollByDefault() {
     assertThat(Settings.bind(QueryConfig.class, Map.of()).socketApi()).isEqualTo(SocketApi.EPOLL);
+  }
+
+  @Test
+  void namesRemainingSocketApisForIoUring() {
+    assertThatThrownBy(() -> Settings.bind(QueryConfig.class, Map.of("socket-api", "io-uring")))
+        .hasMessageContainingAll("socket-api", "io-uring", "epoll", "nio");
   }
 
   @Test

@@ -17,7 +17,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The key {@code bar} is in slot 5061, which {@code node} owns; {@code foo} is in slot 12182. */
 @ParameterizedClass
-@ValueSource(strings = {"nio", "epoll", "io-uring"})
+@ValueSource(strings = {"nio", "epoll"})
 class RespServerTest {
   @AutoClose private final FakeNode node;
   @AutoClose private final FakeNode otherNode = new FakeNode();

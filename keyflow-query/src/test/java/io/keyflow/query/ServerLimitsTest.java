@@ -34,7 +34,7 @@ class ServerLimitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"nio", "epoll", "io-uring"})
+  @ValueSource(strings = {"nio", "epoll"})
   void stopsExecutingForClientThatDoesNotRead(String socketApi) throws IOException {
     try (var node =
             new FakeNode(
@@ -74,7 +74,7 @@ class ServerLimitsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"nio", "epoll", "io-uring"})
+  @ValueSource(strings = {"nio", "epoll"})
   void closesConnectionsWithUnreadRepliesOnShutdown(String socketApi) throws IOException {
     for (int iteration = 0; iteration < 30; iteration++) {
       var node =
