@@ -24,9 +24,4 @@ public final class StateMemory {
   public static void setMaxPrefaultedBytes(long maxBytes) {
     ResidentReserve.INSTANCE.setMaxPrefaultedBytes(maxBytes);
   }
-
-  /** Makes free memory resident for the undo log of a replay. Blocks on page faults. */
-  public static void prefaultForReplay() {
-    ResidentReserve.INSTANCE.prefaultForReplay();
-  }
 }

@@ -21,8 +21,7 @@ public record WorkerConfig(
         int sourceTaskCount,
     @Setting(
             defaultValue = "0",
-            description =
-                "Concurrent reads of a restore or preload. 0: the available cores, from 4 to 16.")
+            description = "Concurrent reads of a restore. 0: the available cores, from 4 to 16.")
         int restoreParallelism,
     @Setting(
             description =

@@ -79,7 +79,6 @@ public final class ReportSummary {
                     timeline,
                     "attempt",
                     "detection_ms",
-                    "prefetch_ms",
                     "commit_ms",
                     "rollback_ms",
                     "restore_ms",

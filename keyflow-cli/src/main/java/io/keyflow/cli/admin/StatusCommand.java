@@ -79,7 +79,6 @@ public final class StatusCommand extends ReportCommand {
                       "attempt",
                       "restored_checkpoint_kind",
                       "detection_ms",
-                      "prefetch_ms",
                       "commit_ms",
                       "rollback_ms",
                       "restore_ms",

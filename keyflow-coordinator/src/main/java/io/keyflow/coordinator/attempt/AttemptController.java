@@ -26,7 +26,6 @@ public final class AttemptController implements LeaderComponent {
   private final Membership membership;
   private final List<SplitDiscovery> discoveries;
   private final BooleanSupplier isImporting;
-  private final PreloadController preload;
   private final AttemptLauncher launcher;
   private final FailureRecovery recovery;
   private final Rebalancer rebalancer;
@@ -50,8 +49,7 @@ public final class AttemptController implements LeaderComponent {
     this.membership = membership;
     this.discoveries = discoveries;
     this.isImporting = isImporting;
-    this.preload = new PreloadController(context, membership);
-    this.launcher = new AttemptLauncher(context, membership, sourceAccess, load, preload, tracker);
+    this.launcher = new AttemptLauncher(context, membership, sourceAccess, load, tracker);
     this.recovery =
         new FailureRecovery(
             context,
@@ -98,20 +96,15 @@ public final class AttemptController implements LeaderComponent {
       }
       case Decision.HandOver(Assignment target, String cause) -> {
         waitReason = Optional.empty();
-        preload.preloadAssignment(Assignment.getDefaultInstance());
         handoffs.proposeHandoff(target, cause);
       }
-      case Decision.Prepare(Assignment target, Optional<WaitReason> reason) -> {
-        waitReason = reason;
-        preload.preloadAssignment(target);
-      }
+      case Decision.Wait(Optional<WaitReason> reason) -> waitReason = reason;
     }
   }
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
     waitReason.ifPresent(reasons::add);
-    preload.collectWaitReasons(reasons);
   }
 
   private Decision decideNextStep() {
@@ -129,11 +122,11 @@ public final class AttemptController implements LeaderComponent {
       return new Decision.ChangeSplits(
           context.getMetadata().getJob(), SplitChanges.newBuilder().addAllMoves(moves).build());
     }
-    Optional<Decision> recoveryStep = recovery.decideRecovery(preload);
+    Optional<Decision> recoveryStep = recovery.decideRecovery();
     if (recoveryStep.isPresent()) {
 
       return recoveryStep.get();
     }
-    return rebalancer.decideMove(preload);
+    return rebalancer.decideMove();
   }
 }

@@ -55,7 +55,6 @@ final class AttemptLauncher {
   private final Membership membership;
   private final SourceAccess sourceAccess;
   private final LoadMonitor load;
-  private final PreloadController preload;
   private final RecoveryTracker tracker;
   private final CommandWriter writer;
   private @Nullable Plan feasiblePlan;
@@ -67,13 +66,11 @@ final class AttemptLauncher {
       Membership membership,
       SourceAccess sourceAccess,
       LoadMonitor load,
-      PreloadController preload,
       RecoveryTracker tracker) {
     this.context = context;
     this.membership = membership;
     this.sourceAccess = sourceAccess;
     this.load = load;
-    this.preload = preload;
     this.tracker = tracker;
     this.writer = new CommandWriter(context);
   }
@@ -90,10 +87,7 @@ final class AttemptLauncher {
         .toList();
   }
 
-  /**
-   * Returns the same assignment while the workers and splits are the same, so that a preload stays
-   * useful.
-   */
+  /** Returns the same assignment while the workers and splits are the same. */
   Optional<Assignment> planAssignment(List<WorkerSession> workers, JobDescriptor job) {
     PlanInput input = createPlanInput(workers, job);
     if (feasiblePlan != null
@@ -221,7 +215,7 @@ final class AttemptLauncher {
     if (!job.equals(context.getMetadata().getJob())) {
       command.setJob(job);
     }
-    tracker.recordProposal(cause, preload.getCompletionNanos());
+    tracker.recordProposal(cause);
     writer.proposeCommand(MetadataCommand.newBuilder().setStartAttempt(command));
   }
 

@@ -9,7 +9,7 @@ import java.util.Optional;
 /** What to do about the next attempt in one step. */
 sealed interface Decision {
   /** The current attempt continues and no other is planned. */
-  Decision NONE = new Prepare(Assignment.getDefaultInstance(), Optional.empty());
+  Decision NONE = new Wait(Optional.empty());
 
   /** Commit the next attempt now. */
   record Start(Assignment target, JobDescriptor job, AttemptCause cause) implements Decision {}
@@ -20,10 +20,10 @@ sealed interface Decision {
   /** Change the ownership within the current attempt. */
   record HandOver(Assignment target, String cause) implements Decision {}
 
-  /** Commit nothing yet, and preload for {@code target} unless it is empty. */
-  record Prepare(Assignment target, Optional<WaitReason> waitReason) implements Decision {}
+  /** Commit nothing yet. */
+  record Wait(Optional<WaitReason> waitReason) implements Decision {}
 
   static Decision waitFor(WaitReason reason) {
-    return new Prepare(Assignment.getDefaultInstance(), Optional.of(reason));
+    return new Wait(Optional.of(reason));
   }
 }

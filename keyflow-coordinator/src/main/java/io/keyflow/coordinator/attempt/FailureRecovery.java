@@ -50,7 +50,7 @@ final class FailureRecovery {
   }
 
   /** Returns empty if the current attempt needs no recovery. */
-  Optional<Decision> decideRecovery(PreloadController preload) {
+  Optional<Decision> decideRecovery() {
     Optional<RestartPolicy.Failure> failure = restartPolicy.detectFailure();
     Optional<Symptom> symptom = health.getRemovalCause().filter(Symptom::blocksCheckpoints);
     if (failure.isEmpty()
@@ -67,13 +67,11 @@ final class FailureRecovery {
     return Optional.of(
         membership.getMembers().isEmpty()
             ? decideJobStart(new AttemptCause("job start", context.getNowNanos()))
-            : decideNextAttempt(failure, symptom, preload));
+            : decideNextAttempt(failure, symptom));
   }
 
   private Decision decideNextAttempt(
-      Optional<RestartPolicy.Failure> failure,
-      Optional<Symptom> symptom,
-      PreloadController preload) {
+      Optional<RestartPolicy.Failure> failure, Optional<Symptom> symptom) {
     boolean isEvictionDue = evictionPolicy.isEvictionDue();
     if (evictionPolicy.isMajoritySilent() && !isEvictionDue) {
       if (!evictionPolicy.isMajoritySilenceLasting()) {
@@ -122,14 +120,12 @@ final class FailureRecovery {
     if (membership.getSuspects().isEmpty()) {
       Optional<AttemptCause> cause =
           symptom.isPresent()
-              ? symptom
-                  .filter(_ -> promotions.isPresent() || preload.ensurePreloaded(target.get()))
-                  .map(
-                      unhealthy ->
-                          new AttemptCause(
-                              unhealthy.getMessage(),
-                              Math.min(unhealthy.sinceNanos(), detectionNanos),
-                              detectionNanos))
+              ? symptom.map(
+                  unhealthy ->
+                      new AttemptCause(
+                          unhealthy.getMessage(),
+                          Math.min(unhealthy.sinceNanos(), detectionNanos),
+                          detectionNanos))
               : failure
                   .filter(restartPolicy::isRestartDue)
                   .map(
@@ -142,8 +138,7 @@ final class FailureRecovery {
       }
     }
     // The loss of a worker fails its peers' channels, which is no fault of theirs or of the job.
-    return new Decision.Prepare(
-        promotions.isPresent() ? Assignment.getDefaultInstance() : target.get(),
+    return new Decision.Wait(
         failure
             .filter(failed -> failed.delay().isPositive() && membership.getSuspects().isEmpty())
             .map(FailureRecovery::describeBackoff));

@@ -64,7 +64,7 @@ final class Rebalancer {
     this.launcher = launcher;
   }
 
-  Decision decideMove(PreloadController preload) {
+  Decision decideMove() {
     JobDescriptor job = context.getMetadata().getJob();
     Optional<Symptom> straggler = health.getRemovalCause();
     List<WorkerSession> draining = listOwners().stream().filter(membership::isDraining).toList();
@@ -98,9 +98,6 @@ final class Rebalancer {
               && !target.get().equals(context.getAssignment())
           ? new Decision.HandOver(target.get(), description)
           : Decision.NONE;
-    }
-    if (promotions.isEmpty() && !preload.ensurePreloaded(target.get())) {
-      return new Decision.Prepare(target.get(), Optional.empty());
     }
     var cause = new AttemptCause(description, moveStartNanos.getAsLong());
     moveStartNanos = OptionalLong.empty();

@@ -19,7 +19,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryTracker implements LeaderComponent {
   private static final int MAX_TIMELINE_COUNT = 20;
 
-  private record Proposal(AttemptCause cause, OptionalLong preloadNanos) {}
-
   private final LeaderContext context;
   private final Membership membership;
   private final LeaseMonitor leases;
   private final Deque<RecoveryTimeline> timelines = new ArrayDeque<>();
   private ClusterMetadata observed;
-  private @Nullable Proposal proposal;
+  private @Nullable AttemptCause proposedCause;
   private long originNanos;
   private boolean isServing;
 
@@ -77,8 +74,8 @@ public final class RecoveryTracker implements LeaderComponent {
     observed = metadata;
   }
 
-  void recordProposal(AttemptCause cause, OptionalLong preloadNanos) {
-    proposal = new Proposal(cause, preloadNanos);
+  void recordProposal(AttemptCause cause) {
+    proposedCause = cause;
   }
 
   private void recordStart(Attempt attempt) {
@@ -98,15 +95,11 @@ public final class RecoveryTracker implements LeaderComponent {
             attempt.getCause(),
             "workers",
             membership.getMembers().stream().map(WorkerSession::getName).toList()));
-    if (proposal == null || membership.getMembers().isEmpty()) {
+    if (proposedCause == null || membership.getMembers().isEmpty()) {
       return;
     }
-    originNanos = proposal.cause().originNanos();
+    originNanos = proposedCause.originNanos();
     long commitMillis = context.getMillisSince(originNanos);
-    Long preloadMillis =
-        proposal.preloadNanos().isPresent()
-            ? TimeUnit.NANOSECONDS.toMillis(proposal.preloadNanos().getAsLong() - originNanos)
-            : null;
     timelines.addLast(
         new RecoveryTimeline(
             attempt.getNumber(),
@@ -114,8 +107,8 @@ public final class RecoveryTracker implements LeaderComponent {
             checkpointId.value(),
             CheckpointKind.getRestoredKind(attempt),
             context.getWallMillis() - commitMillis,
-            TimeUnit.NANOSECONDS.toMillis(proposal.cause().detectionNanos() - originNanos),
-            preloadMillis,
+            TimeUnit.NANOSECONDS.toMillis(proposedCause.detectionNanos() - originNanos),
+            null,
             commitMillis,
             null,
             null,

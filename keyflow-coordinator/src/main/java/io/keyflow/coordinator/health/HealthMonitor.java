@@ -116,19 +116,13 @@ public final class HealthMonitor implements LeaderComponent {
         sustainedSymptom
             .filter(symptom -> symptom.blocksCheckpoints() || membership.isOwner(symptom.worker()))
             .flatMap(this::planRemoval);
-    for (Symptom symptom : storeAccess.findFailingStandbys(nowNanos)) {
-      if (isSustained(symptom) && !isQuarantined(symptom.worker())) {
-        recordSymptom(symptom);
-        quarantine.recordUnhealthy(symptom.worker());
-      }
-    }
   }
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
     String consequence =
         plannedRemoval.isPresent()
-            ? "It is removed as soon as other workers have loaded its key groups."
+            ? "It is removed as soon as other workers can take its key groups."
             : "The symptom followed the data of a removed worker, so look for the cause in the job or its input.";
     sustainedSymptom.ifPresent(
         symptom ->

@@ -2,11 +2,6 @@ package io.keyflow.coordinator.health;
 
 import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.membership.Membership;
-import io.keyflow.coordinator.membership.WorkerSession;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -16,7 +11,6 @@ import java.util.Optional;
 final class StoreAccessDetector {
   private final Membership membership;
   private final CheckpointController checkpoints;
-  private final Map<WorkerSession, Symptom> preloadFailures = new LinkedHashMap<>();
   private Optional<Symptom> checkpointFailure = Optional.empty();
 
   StoreAccessDetector(Membership membership, CheckpointController checkpoints) {
@@ -41,29 +35,5 @@ final class StoreAccessDetector {
                                 "is the only worker that does not acknowledge checkpoints",
                                 nowNanos)));
     return checkpointFailure;
-  }
-
-  /**
-   * Returns the standbys whose preload is failing. Each of them delays every planned move that
-   * includes it.
-   */
-  List<Symptom> findFailingStandbys(long nowNanos) {
-    List<WorkerSession> failing =
-        membership.getStandbys().stream()
-            .filter(worker -> !worker.getAttemptReport().getPreload().getError().isEmpty())
-            .toList();
-    preloadFailures.keySet().retainAll(new HashSet<>(failing));
-    return failing.stream()
-        .map(
-            worker ->
-                preloadFailures.computeIfAbsent(
-                    worker,
-                    _ ->
-                        new Symptom(
-                            worker,
-                            Symptom.Kind.STORE_ACCESS,
-                            "cannot preload: " + worker.getAttemptReport().getPreload().getError(),
-                            nowNanos)))
-        .toList();
   }
 }

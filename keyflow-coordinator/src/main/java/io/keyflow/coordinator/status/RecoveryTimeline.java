@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param originTimeMs epoch time of the lost worker's last heartbeat, the failure report or the
  *     start of the move
+ * @param prefetchMs always null; the status JSON of release 0.1.0 has this field
  * @param servingMs when every key group was registered in an activated attempt
  */
 public record RecoveryTimeline(

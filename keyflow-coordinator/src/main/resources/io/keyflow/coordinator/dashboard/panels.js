@@ -3,7 +3,7 @@ import { createElement, formatBytes, formatCount, formatMillis, formatTime, setC
 
 const MAX_ROW_COUNT = 100;
 const HEALTHY_STATES = new Set(["RUNNING", "SERVING", "COMPLETED"]);
-const RECOVERY_PHASES = ["Detection", "Preload", "Commit", "Rollback", "Restore", "Seek", "Replay", "Activation", "Serving"];
+const RECOVERY_PHASES = ["Detection", "Commit", "Rollback", "Restore", "Seek", "Replay", "Activation", "Serving"];
 
 export function createStateLabel(state) {
   return createElement("span", { className: HEALTHY_STATES.has(state) ? "healthy" : "warning" }, state);

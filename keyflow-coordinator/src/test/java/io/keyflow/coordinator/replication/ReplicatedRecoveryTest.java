@@ -9,7 +9,6 @@ import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
-import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.StartAttempt;
@@ -31,7 +30,7 @@ class ReplicatedRecoveryTest {
   }
 
   @Test
-  void promotesBackupsWithoutAPreload() {
+  void promotesBackupsAfterTheLossOfAMachine() {
     long replicatedId = leader.getReplicatedId();
 
     lost.process.loseMachine();
@@ -51,12 +50,6 @@ class ReplicatedRecoveryTest {
             plans.stream()
                 .flatMap(plan -> plan.getReplicatedRestore().getOutputOriginsList().stream()))
         .containsExactly(lost.descriptor.getIncarnation());
-    assertThat(survivors)
-        .allMatch(
-            worker ->
-                worker
-                    .listReceived(CoordinatorMessage::hasPreload, CoordinatorMessage::getPreload)
-                    .isEmpty());
     assertThat(leader.getStatus().restoredCheckpointId()).isEqualTo(replicatedId);
     assertThat(leader.getStatus().recoveries().getLast().restoredCheckpointKind())
         .isEqualTo(CheckpointKind.REPLICATED);
@@ -64,7 +57,7 @@ class ReplicatedRecoveryTest {
   }
 
   @Test
-  void preloadsAndRestoresTheDurableCheckpointAfterTheLossOfBothCopies() {
+  void restoresTheDurableCheckpointAfterTheLossOfBothCopies() {
     var cluster = new LeaderFixture(5, Map.of());
     ScriptedWorker survivor = cluster.workers.getLast();
     cluster.waitUntil(() -> cluster.getReplicatedId() > 2);
@@ -77,9 +70,6 @@ class ReplicatedRecoveryTest {
     assertThat(survivor.getLatestPlan().getInput().getSplitsList())
         .isNotEmpty()
         .allMatch(split -> split.getNextOffset() == 0 && split.getRegainOffset() == replicatedId);
-    assertThat(
-            survivor.listReceived(CoordinatorMessage::hasPreload, CoordinatorMessage::getPreload))
-        .isNotEmpty();
   }
 
   @Test

@@ -18,7 +18,6 @@ public final class ResidentReserve {
   private static final long PEAK_WINDOW_MILLIS = 12_000;
   private static final int PEAK_BYTES_PER_GAP_BYTE = 100;
   private static final long PREFAULT_INTERVAL_MILLIS = 50;
-  private static final int STATE_BYTES_PER_REPLAY_BYTE = 8;
   private static final int MAX_RELEASED_PAGES_PER_CALL = 16;
 
   private final Allocator allocator = Allocator.INSTANCE;
@@ -48,23 +47,6 @@ public final class ResidentReserve {
   /** Records a change in the live bytes of one store. */
   public void addStateBytes(long deltaBytes) {
     stateBytes.addAndGet(deltaBytes);
-  }
-
-  /**
-   * Makes free memory resident for the undo log of a replay that is about to start. The pages count
-   * as a recent peak, so they are returned if no replay uses them. Blocks on page faults.
-   */
-  public void prefaultForReplay() {
-    long sizeBytes = targetRatio > 0 ? stateBytes.get() / STATE_BYTES_PER_REPLAY_BYTE : 0;
-    long spareBytes = Math.max(0, maxPrefaultedBytes - allocator.getAllocatedBytes());
-    long[] pages = new long[(int) (Math.min(sizeBytes, spareBytes) / PAGE_BYTES)];
-    for (int index = 0; index < pages.length; index++) {
-      pages[index] = allocator.allocateChunk(PAGE_BYTES);
-      Allocator.touchPage(pages[index]);
-    }
-    for (long page : pages) {
-      allocator.freeChunk(page, PAGE_BYTES);
-    }
   }
 
   /** Moves the resident size one bounded step towards its target. */

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class RecoveryScenarioTest extends SimulationScenario {
   @Test
-  void evictsAllWorkersOfLostMachineInOneAttemptAndPreloadsFirst() {
+  void evictsAllWorkersOfLostMachineInOneAttempt() {
     startCluster(
         12,
         4,
@@ -40,7 +40,6 @@ class RecoveryScenarioTest extends SimulationScenario {
     assertThat(
             List.of(
                 timeline.detectionMs(),
-                timeline.prefetchMs(),
                 timeline.commitMs(),
                 timeline.replayMs(),
                 timeline.activationMs(),

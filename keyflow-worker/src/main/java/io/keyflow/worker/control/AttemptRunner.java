@@ -1,13 +1,10 @@
 package io.keyflow.worker.control;
 
-import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.control.Heartbeat;
-import io.keyflow.protocol.control.Preload;
-import io.keyflow.protocol.control.PreloadStatus;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.id.CheckpointId;
@@ -41,7 +38,6 @@ final class AttemptRunner {
   private final StandbyWarmUp warmUp;
   private final PeerDeathMonitor deathMonitor;
   private final CatchUpGate catchUpGate;
-  private long preloadId;
   private List<SplitPosition> warmUpSplits = List.of();
 
   AttemptRunner(
@@ -84,7 +80,6 @@ final class AttemptRunner {
             plan.getInput()));
     warmUp.onAttemptStarted(progress, plan.getInput());
     warmUpSplits = plan.getWarmUpSplitsList();
-    preloadId = 0;
     if (plan.hasReplicatedRestore()) {
       loader.assumeKeyGroups(progress.ownedKeyGroups);
     }
@@ -114,12 +109,6 @@ final class AttemptRunner {
         warmUp.startIfNeeded(lifecycle.getProgress(), heartbeats::requestHeartbeat);
       }
     }
-  }
-
-  void startPreload(Preload preload) {
-    preloadId = preload.getPreloadId();
-
-    loader.preloadKeyGroups(preload.getCheckpoint(), KeyGroupSets.decode(preload.getKeyGroups()));
   }
 
   void onRolledBack(List<BitSet> missingKeyGroups) {
@@ -169,13 +158,6 @@ final class AttemptRunner {
     if (progress.phase == WorkerPhase.WORKER_PHASE_RESTORING && !loader.getError().isEmpty()) {
       heartbeat.addWaitConditions(
           WaitCondition.newBuilder().setKind(loader.getErrorKind()).setMessage(loader.getError()));
-    }
-    if (preloadId != 0) {
-      heartbeat.setPreload(
-          PreloadStatus.newBuilder()
-              .setPreloadId(preloadId)
-              .setCompleted(loader.isPreloadComplete())
-              .setError(loader.getError()));
     }
   }
 

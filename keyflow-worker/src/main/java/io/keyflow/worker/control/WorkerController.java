@@ -224,7 +224,6 @@ public final class WorkerController {
                       WorkerMessage.newBuilder().setHeldEventsResponse(response).build()));
       case HANDOFF_PLAN -> ownership.startHandoff(message.getHandoffPlan());
       case OWNERSHIP_UPDATE -> ownership.applyOwnership(message.getOwnershipUpdate());
-      case PRELOAD -> attempts.startPreload(message.getPreload());
       case PROBE_SOURCES -> sourceProbes.requestProbes();
       case BACKUP_PLAN -> dataflow.getBackups().applyPlan(message.getBackupPlan());
       case HEARTBEAT_RECEIPT, BODY_NOT_SET -> {}

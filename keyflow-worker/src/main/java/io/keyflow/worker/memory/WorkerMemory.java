@@ -5,7 +5,8 @@ public interface WorkerMemory {
   MemoryLimits getLimits();
 
   /**
-   * Returns the memory of state, backups, undo logs, snapshots, preloaded state and replay buffers.
+   * Returns the memory of state, backups, undo logs, snapshots, state being restored and replay
+   * buffers.
    */
   long getAllocatedBytes();
 

@@ -13,7 +13,6 @@ import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.state.DetachedKeyGroup;
-import io.keyflow.state.StateMemory;
 import io.keyflow.worker.dataflow.Dataflow;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -26,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads key groups from the checkpoint store in parallel: first those that the current attempt is
- * missing, which it hands to the dataflow, then those that the leader asked it to preload.
+ * Loads the key groups that the current attempt is missing from the checkpoint store, in parallel,
+ * and hands them to the dataflow.
  *
  * <p>Thread ownership: the control thread. Reads run on the blocking executor.
  *
@@ -53,11 +52,8 @@ public final class KeyGroupLoader {
   private @Nullable CheckpointReader reader;
   private boolean isOpeningCheckpoint;
   private AttemptId attempt = AttemptId.NONE;
-  private boolean isAwaitingRollback;
   private BitSet owned = new BitSet();
   private BitSet expected = new BitSet();
-  private BitSet preloaded = new BitSet();
-  private boolean wasPreloadComplete;
   private int runningBatchCount;
   private String error = "";
   private boolean isDataError;
@@ -80,15 +76,12 @@ public final class KeyGroupLoader {
     this.parallelism = parallelism;
   }
 
-  /** Sets the callback for a change of {@link #isPreloadComplete} or {@link #getError}. */
+  /** Sets the callback for a change of {@link #getError}. */
   public void setStatusListener(Runnable listener) {
     statusListener = listener;
   }
 
-  /**
-   * Replaces the preload by the key groups that the attempt is certain to need, which load during
-   * the rollback.
-   */
+  /** Starts to load the key groups that the attempt is certain to need, during the rollback. */
   public void startAttempt(
       AttemptId newAttempt, CheckpointReference restoreCheckpoint, BitSet ownedKeyGroups) {
     attempt = newAttempt;
@@ -98,8 +91,6 @@ public final class KeyGroupLoader {
     owned = (BitSet) ownedKeyGroups.clone();
     expected = (BitSet) ownedKeyGroups.clone();
     expected.andNot(heldByTasks);
-    isAwaitingRollback = !owned.isEmpty();
-    preloaded = new BitSet();
     stages.forEach(stage -> stage.required.clear());
     selectCheckpoint(restoreCheckpoint);
     advanceLoading();
@@ -114,7 +105,6 @@ public final class KeyGroupLoader {
 
   /** Hands the current attempt's missing key groups to the dataflow as they become available. */
   public void restoreKeyGroups(List<BitSet> missingKeyGroupsByStage) {
-    isAwaitingRollback = false;
     expected = new BitSet();
     for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
       stages.get(stageIndex).required.or(missingKeyGroupsByStage.get(stageIndex));
@@ -122,24 +112,9 @@ public final class KeyGroupLoader {
     advanceLoading();
   }
 
-  /** Replaces the previous preload. Key groups that are in both are advanced, not read again. */
-  public void preloadKeyGroups(CheckpointReference preloadCheckpoint, BitSet keyGroups) {
-    // No checkpoint completes during a restore, so a request for another one is out of date.
-    if (!keyGroups.isEmpty() && !isRestoring()) {
-      selectCheckpoint(preloadCheckpoint);
-    }
-    preloaded = keyGroups;
-    wasPreloadComplete = false;
-    advanceLoading();
-  }
-
   /** Frees everything that is loaded and starts no further read. */
   public void cancelLoading() {
     startAttempt(attempt, checkpoint, new BitSet());
-  }
-
-  public boolean isPreloadComplete() {
-    return isLoaded(preloaded);
   }
 
   /** Returns the latest error of the unfinished loads, or an empty string. */
@@ -155,11 +130,7 @@ public final class KeyGroupLoader {
   }
 
   private boolean isLoaded(BitSet keyGroups) {
-    return stages.stream().allMatch(stage -> stage.isUpToDate(keyGroups));
-  }
-
-  private boolean isRestoring() {
-    return isAwaitingRollback || hasRequiredKeyGroups();
+    return stages.stream().allMatch(stage -> stage.isLoaded(keyGroups));
   }
 
   private boolean hasRequiredKeyGroups() {
@@ -170,21 +141,13 @@ public final class KeyGroupLoader {
     if (!selected.equals(checkpoint)) {
       checkpoint = selected;
       reader = null;
-      stages.forEach(StageLoad::markOutdated);
+      stages.forEach(stage -> freeKeyGroups(stage.takeAll()));
     }
   }
 
   private void advanceLoading() {
     releaseKeyGroups();
-    boolean isPreloadComplete = isPreloadComplete();
-    if (isPreloadComplete && !wasPreloadComplete) {
-      statusListener.run();
-      if (!preloaded.isEmpty()) {
-        environment.getBlockingExecutor().execute(StateMemory::prefaultForReplay);
-      }
-    }
-    wasPreloadComplete = isPreloadComplete;
-    if (isPreloadComplete && isLoaded(expected) && !hasRequiredKeyGroups()) {
+    if (isLoaded(expected) && !hasRequiredKeyGroups()) {
       error = "";
       reader = null;
       retryCount = 0;
@@ -199,20 +162,18 @@ public final class KeyGroupLoader {
 
   /** Passes finished key groups to the dataflow, and frees those that nothing needs. */
   private void releaseKeyGroups() {
-    var retained = (BitSet) preloaded.clone();
-    retained.or(expected);
     for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
-      List<LoadedKeyGroup> ready = stages.get(stageIndex).takeRequired();
+      List<DetachedKeyGroup> ready = stages.get(stageIndex).takeRequired();
       if (!ready.isEmpty()) {
-        dataflow.adoptKeyGroups(
-            attempt, stageIndex, ready.stream().map(LoadedKeyGroup::state).toList());
+        dataflow.adoptKeyGroups(attempt, stageIndex, ready);
       }
-      List<LoadedKeyGroup> unneeded = stages.get(stageIndex).takeUnneeded(retained);
-      if (!unneeded.isEmpty()) {
-        environment
-            .getBlockingExecutor()
-            .execute(() -> unneeded.forEach(loaded -> loaded.state().close()));
-      }
+      freeKeyGroups(stages.get(stageIndex).takeUnneeded(expected));
+    }
+  }
+
+  private void freeKeyGroups(List<DetachedKeyGroup> keyGroups) {
+    if (!keyGroups.isEmpty()) {
+      environment.getBlockingExecutor().execute(() -> keyGroups.forEach(DetachedKeyGroup::close));
     }
   }
 
@@ -243,9 +204,6 @@ public final class KeyGroupLoader {
       startStageBatches(source, stageIndex, stages.get(stageIndex).required);
       startStageBatches(source, stageIndex, expected);
     }
-    for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
-      startStageBatches(source, stageIndex, preloaded);
-    }
   }
 
   private void startStageBatches(CheckpointReader source, int stageIndex, BitSet candidates) {
@@ -256,10 +214,8 @@ public final class KeyGroupLoader {
         return;
       }
       runningBatchCount++;
-      var batch =
-          new LoadBatch(
-              source, stageNames.get(stageIndex), keyGroups, stage.takeKeyGroups(keyGroups));
-      CompletableFuture<List<LoadedKeyGroup>> result =
+      var batch = new LoadBatch(source, stageNames.get(stageIndex), keyGroups);
+      CompletableFuture<List<DetachedKeyGroup>> result =
           batch.loadKeyGroups(
               environment.getBlockingExecutor(), () -> createKeyGroupFactory(source, stageIndex));
       var _ =
@@ -287,8 +243,8 @@ public final class KeyGroupLoader {
       CheckpointReader source,
       StageLoad stage,
       BitSet keyGroups,
-      CompletableFuture<List<LoadedKeyGroup>> result) {
-    List<LoadedKeyGroup> results = List.of();
+      CompletableFuture<List<DetachedKeyGroup>> result) {
+    List<DetachedKeyGroup> results = List.of();
     if (!result.isCompletedExceptionally()) {
       results = result.resultNow();
       if (!isDataError) {
@@ -301,7 +257,11 @@ public final class KeyGroupLoader {
           new CheckpointId(source.getManifest().getCheckpointId()), result.exceptionNow());
     }
     runningBatchCount--;
-    stage.finishBatch(keyGroups, results, new CheckpointId(checkpoint.getCheckpointId()));
+    if (source.getManifest().getCheckpointId() != checkpoint.getCheckpointId()) {
+      freeKeyGroups(results);
+      results = List.of();
+    }
+    stage.finishBatch(keyGroups, results);
     advanceLoading();
   }
 

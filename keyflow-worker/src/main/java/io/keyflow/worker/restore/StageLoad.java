@@ -1,7 +1,8 @@
 package io.keyflow.worker.restore;
 
-import io.keyflow.protocol.id.CheckpointId;
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.state.DetachedKeyGroup;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -19,27 +20,22 @@ final class StageLoad {
   final BitSet required = new BitSet();
 
   private final BitSet loading = new BitSet();
-  private final BitSet upToDate = new BitSet();
-  private final Map<Integer, LoadedKeyGroup> held = new HashMap<>();
+  private final BitSet loaded = new BitSet();
+  private final Map<Integer, DetachedKeyGroup> held = new HashMap<>();
 
-  /** Marks all held key groups as belonging to an older checkpoint. */
-  void markOutdated() {
-    upToDate.clear();
-  }
-
-  boolean isUpToDate(BitSet keyGroups) {
+  boolean isLoaded(BitSet keyGroups) {
     var missing = (BitSet) keyGroups.clone();
-    missing.andNot(upToDate);
+    missing.andNot(loaded);
     return missing.isEmpty();
   }
 
   /**
-   * Selects up to {@code maxCount} of {@code candidates} that are neither up to date nor loading,
-   * and marks them as loading.
+   * Selects up to {@code maxCount} of {@code candidates} that are neither loaded nor loading, and
+   * marks them as loading.
    */
   BitSet startBatch(BitSet candidates, int maxCount) {
     var pending = (BitSet) candidates.clone();
-    pending.andNot(upToDate);
+    pending.andNot(loaded);
     pending.andNot(loading);
     var batch = new BitSet();
     pending.stream().limit(maxCount).forEach(batch::set);
@@ -47,43 +43,36 @@ final class StageLoad {
     return batch;
   }
 
-  void finishBatch(BitSet batch, List<LoadedKeyGroup> results, CheckpointId targetCheckpointId) {
+  void finishBatch(BitSet batch, List<DetachedKeyGroup> results) {
     loading.andNot(batch);
-    for (LoadedKeyGroup loaded : results) {
-      held.put(loaded.state().getKeyGroup(), loaded);
-      upToDate.set(loaded.state().getKeyGroup(), loaded.checkpointId().equals(targetCheckpointId));
+    for (DetachedKeyGroup state : results) {
+      held.put(state.getKeyGroup(), state);
+      loaded.set(state.getKeyGroup());
     }
   }
 
-  /** Removes and returns the required key groups that are up to date. */
-  List<LoadedKeyGroup> takeRequired() {
+  List<DetachedKeyGroup> takeAll() {
+    return takeKeyGroups((BitSet) loaded.clone());
+  }
+
+  /** Removes and returns the required key groups that are loaded. */
+  List<DetachedKeyGroup> takeRequired() {
     var ready = (BitSet) required.clone();
-    ready.and(upToDate);
+    ready.and(loaded);
     required.andNot(ready);
     return takeKeyGroups(ready);
   }
 
   /** Removes and returns the key groups that are neither required nor in {@code retained}. */
-  List<LoadedKeyGroup> takeUnneeded(BitSet retained) {
-    var unneeded = new BitSet();
-    held.keySet().forEach(unneeded::set);
+  List<DetachedKeyGroup> takeUnneeded(BitSet retained) {
+    var unneeded = (BitSet) loaded.clone();
     unneeded.andNot(retained);
     unneeded.andNot(required);
     return takeKeyGroups(unneeded);
   }
 
-  /** Removes and returns those of {@code keyGroups} that are held. */
-  List<LoadedKeyGroup> takeKeyGroups(BitSet keyGroups) {
-    upToDate.andNot(keyGroups);
-    List<LoadedKeyGroup> taken = new ArrayList<>();
-    for (int keyGroup = keyGroups.nextSetBit(0);
-        keyGroup >= 0;
-        keyGroup = keyGroups.nextSetBit(keyGroup + 1)) {
-      LoadedKeyGroup loaded = held.remove(keyGroup);
-      if (loaded != null) {
-        taken.add(loaded);
-      }
-    }
-    return taken;
+  private List<DetachedKeyGroup> takeKeyGroups(BitSet keyGroups) {
+    loaded.andNot(keyGroups);
+    return keyGroups.stream().mapToObj(keyGroup -> requireNonNull(held.remove(keyGroup))).toList();
   }
 }

@@ -12,10 +12,7 @@ import io.keyflow.checkpoint.BlockContent;
 import io.keyflow.checkpoint.CheckpointObjectWriter;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.protocol.ProtocolVersions;
-import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.ClusterState;
-import io.keyflow.protocol.control.CoordinatorMessage;
-import io.keyflow.protocol.control.Preload;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.CheckpointObject;
@@ -33,7 +30,6 @@ class WorkerRestoreTest {
       new JobSchema(List.of(new StageSchema("stage", List.of())));
 
   private final WorkerFixture worker = new WorkerFixture();
-  private long preloadId;
 
   @Test
   void restoresBasesAndDeltasInSeveralBatches() throws IOException {
@@ -72,64 +68,32 @@ class WorkerRestoreTest {
     assertThat(worker.takeReadNames()).isEmpty();
   }
 
-  @Test
-  void adoptsPreloadedKeyGroupsWithoutAReadAndFreesTheOthers() throws IOException {
-    writeManifest(1, writeObject("base", true, 1, 2));
-    preloadKeyGroups(1, 1, 2);
-    worker.runAllTasks();
-    assertThat(worker.getLastHeartbeat().getPreload().getCompleted()).isTrue();
-    worker.store.getOutage().activate();
-
-    restoreKeyGroups(1, 1, 1);
-
-    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "base"));
-    assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
-  }
-
   /** R1. */
   @Test
-  void advancesPreloadedKeyGroupsToTheRestoreCheckpoint() throws IOException {
-    CheckpointObject base = writeObject("base", true, 1, 2);
-    writeManifest(1, base);
-    writeManifest(2, base, writeObject("+delta", false, 2));
-    preloadKeyGroups(1, 1, 2);
-    worker.runAllTasks();
-    worker.takeReadNames();
-
-    restoreKeyGroups(1, 2, 1, 2);
-
-    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "base", 2, "base+delta"));
-    assertThat(worker.takeReadNames()).doesNotContain("base");
-  }
-
-  /** R1, after an operator has restored older state under a new checkpoint ID. */
-  @Test
-  void reloadsAPreloadedKeyGroupThatIsAheadOfTheRestoreCheckpoint() throws IOException {
-    CheckpointObject base = writeObject("base", true, 1);
-    writeManifest(2, base, writeObject("+delta", false, 1, 2));
-    writeManifest(3, base);
-    preloadKeyGroups(2, 1, 2);
-    worker.runAllTasks();
-
-    restoreKeyGroups(1, 3, 1, 2);
-
-    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "base", 2, ""));
-    assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
-  }
-
-  /** R1. */
-  @Test
-  void ignoresThePreloadCheckpointDuringARestore() throws IOException {
-    writeManifest(1, writeObject("old", true, 1));
+  void discardsKeyGroupsThatItLoadedForAnotherCheckpoint() throws IOException {
+    writeManifest(1, writeObject("old", true, 1, 2));
     writeManifest(2, writeObject("new", true, 1));
-    preloadKeyGroups(1, 1);
-    worker.sendFromLeader(worker.createPlan(1, 2, 1));
-    preloadKeyGroups(1, 1);
-
-    worker.getListener().onRolledBack(new AttemptId(1), List.of(createKeyGroups(1)));
+    worker.sendFromLeader(worker.createPlan(1, 1, 1, 2));
     worker.runAllTasks();
+    assertThat(worker.dataflow.detachedKeyGroupCount).isEqualTo(2);
+
+    restoreKeyGroups(2, 2, 1);
 
     assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "new"));
+    assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
+  }
+
+  /** R1. */
+  @Test
+  void ignoresReadsOfAnotherCheckpointThatAreInProgress() throws IOException {
+    writeManifest(1, writeObject("old", true, 1));
+    writeManifest(2, writeObject("new", true, 1));
+    worker.sendFromLeader(worker.createPlan(1, 1, 1));
+
+    restoreKeyGroups(2, 2, 1);
+
+    assertThat(worker.dataflow.adoptedStates).isEqualTo(Map.of(1, "new"));
+    assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
   }
 
   @Test
@@ -148,8 +112,6 @@ class WorkerRestoreTest {
     startWarmUpOnStandby();
 
     restoreKeyGroups(2, 1, 1);
-    preloadKeyGroups(1, 2);
-    worker.runAllTasks();
     assertThat(worker.dataflow.isWarmingUp).isFalse();
     worker.advanceTime(WorkerFixture.WARM_UP_DURATION);
 
@@ -161,19 +123,6 @@ class WorkerRestoreTest {
     worker.sendFromLeader(worker.createPlan(1, 1));
     worker.sendClusterState(ClusterState.newBuilder().setAttempt(1).setActivated(true));
     assertThat(worker.dataflow.isWarmingUp).isTrue();
-  }
-
-  @Test
-  void freesACancelledPreload() throws IOException {
-    writeManifest(1, writeObject("base", true, 1));
-    preloadKeyGroups(1, 1);
-    worker.runAllTasks();
-    assertThat(worker.dataflow.detachedKeyGroupCount).isOne();
-
-    preloadKeyGroups(1);
-    worker.runAllTasks();
-
-    assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
   }
 
   /** K5. */
@@ -204,16 +153,6 @@ class WorkerRestoreTest {
     worker.sendFromLeader(worker.createPlan(attempt, checkpointId, keyGroups));
     worker.getListener().onRolledBack(new AttemptId(attempt), List.of(createKeyGroups(keyGroups)));
     worker.runAllTasks();
-  }
-
-  private void preloadKeyGroups(long checkpointId, int... keyGroups) {
-    worker.sendFromLeader(
-        CoordinatorMessage.newBuilder()
-            .setPreload(
-                Preload.newBuilder()
-                    .setPreloadId(++preloadId)
-                    .setCheckpoint(createReference(checkpointId))
-                    .setKeyGroups(KeyGroupSets.encode(createKeyGroups(keyGroups)))));
   }
 
   /** Writes an object in which each block's content is the object's name. */
