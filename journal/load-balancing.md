@@ -46,3 +46,18 @@ The added increment per record was not timed.
 One run: three workers, eight partitions, 2,400 scans/s with skewed keys, 56% of them in one partition. The greatest load was 1.52 times the mean (2,491, 1,242 and 1,169).
 One handoff, in the same attempt, made it 1.00 (1,635, 1,636 and 1,635), and the greatest state size 1.36 times the mean. Nothing moved in the following minute.
 The estimate took a minute to reach its level, because the slow first records of a cold JVM lowered the weight of reads.
+
+## Rebalancing took 1,000 workers down
+
+With 1,000 workers and 200 partitions, every reader was above its share although no worker used a fifth of a core. The plan released key groups from every worker above 1.05 times
+its share: 942 moves. Each worker then intersected every gain with every loss in `Move.listMoves`, on its heartbeat thread, for 1.5 s. Over 100 healthy workers were evicted, three times in six minutes.
+
+| Change | Effect |
+|---|---|
+| Only a worker that is short of CPU time or memory counts as overloaded | That cluster does not rebalance at all |
+| Only those workers give, at most four in a step | At most 8 moves for one busy reader among 1,000 (`ImbalanceDetectorTest`) |
+| `listMoves` looks up each moved key group's sender in an array | Linear instead of quadratic |
+| Only an assignment's first entry has the grid's slot count | A join changed all 1,000 entries; its update is now under 1.5 kB (`MeasuredPlanTest`) |
+
+Tried and dropped: giving a returning machine its predecessor's share while other machines are still missing. The survivors that had taken the other machines' shares stay overloaded,
+so the ordinary plan was over 10% better and the replacement was not chosen.

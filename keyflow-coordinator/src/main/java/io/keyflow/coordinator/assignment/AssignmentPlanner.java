@@ -66,7 +66,7 @@ public record AssignmentPlanner(
                 workers,
                 splits,
                 excludedReaders,
-                false,
+                Set.of(),
                 KeyGroupBalancer::distributeKeyGroups)
             .or(
                 () ->
@@ -75,7 +75,7 @@ public record AssignmentPlanner(
                         workers,
                         splits,
                         excludedReaders,
-                        false,
+                        Set.of(),
                         KeyGroupBalancer::packKeyGroups));
     return Replacements.replaceWorkers(former, current, workers, splits)
         .filter(replaced -> excludedReaders.isEmpty() && fitsCapacity(replaced))
@@ -98,7 +98,7 @@ public record AssignmentPlanner(
     return Promotions.promoteBackups(holdings, keyGroupCount, current, workers)
         .flatMap(
             promoted ->
-                plan(promoted, listWorkers(promoted), splits, excludedReaders, false, _ -> true))
+                plan(promoted, listWorkers(promoted), splits, excludedReaders, Set.of(), _ -> true))
         .filter(this::fitsCapacity);
   }
 
@@ -123,8 +123,14 @@ public record AssignmentPlanner(
         .placeBackups(haveWorkersJoined);
   }
 
-  /** Moves key groups and splits among the current owners, from the most to the least used. */
-  public Optional<Assignment> planRebalancing(Map<String, Set<Long>> excludedReaders) {
+  /**
+   * Moves key groups and splits from some of the current owners to the least used ones. Another
+   * owner gives up key groups only to make room for a split or a large key group (S2).
+   *
+   * @param donors the incarnations of the owners to relieve
+   */
+  public Optional<Assignment> planRebalancing(
+      Set<Long> donors, Map<String, Set<Long>> excludedReaders) {
     List<SplitId> splits =
         current.getWorkersList().stream().flatMap(owner -> owner.getSplitsList().stream()).toList();
     // Without loads, counts would undo a placement of the splits that was made by load.
@@ -133,8 +139,8 @@ public record AssignmentPlanner(
         listWorkers(current),
         splits,
         excludedReaders,
-        profile.hasLoads(),
-        KeyGroupBalancer::rebalanceKeyGroups);
+        profile.hasLoads() ? donors : Set.of(),
+        balancer -> balancer.rebalanceKeyGroups(donors));
   }
 
   /** Returns, by incarnation, the usage of each worker of {@code assignment}. */
@@ -188,11 +194,11 @@ public record AssignmentPlanner(
       List<WorkerDescriptor> workers,
       List<SplitId> splits,
       Map<String, Set<Long>> excludedReaders,
-      boolean rebalancesSplits,
+      Set<Long> splitDonors,
       Predicate<KeyGroupBalancer> placement) {
     var weights = new Weights(profile, estimateBytes(), workers.size());
     List<WorkerAllocation> allocations = createAllocations(workers, initial, weights);
-    SplitBalancer.distributeSplits(weights, allocations, splits, excludedReaders, rebalancesSplits);
+    SplitBalancer.distributeSplits(weights, allocations, splits, excludedReaders, splitDonors);
     if (!placement.test(new KeyGroupBalancer(weights, allocations))) {
       return Optional.empty();
     }

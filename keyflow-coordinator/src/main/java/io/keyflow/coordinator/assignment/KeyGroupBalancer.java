@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -59,15 +60,19 @@ final class KeyGroupBalancer {
     return isPlaced;
   }
 
-  /** Moves key groups from the workers that are above their targets to the least used ones. */
-  boolean rebalanceKeyGroups() {
-    releaser.releaseCollidingLargeKeyGroups();
+  /** Reduces the workers with the incarnations {@code donors} to their targets. */
+  boolean rebalanceKeyGroups(Set<Long> donors) {
+    Predicate<WorkerAllocation> isDonor =
+        allocation -> donors.contains(allocation.worker.getIncarnation());
+    allocations.stream().filter(isDonor).forEach(releaser::releaseCollidingLargeKeyGroups);
     if (!placeSingly(
         weights.selectLarge(unowned), weights::getLoad, WorkerAllocation::getIndivisibleUsage)) {
       return false;
     }
     Targets.updateTargets(allocations, weights);
-    releaser.releaseExcess();
+    allocations.stream()
+        .filter(isDonor.or(WorkerAllocation::hasGainedLoad))
+        .forEach(releaser::releaseExcess);
     return placeRanges();
   }
 

@@ -36,22 +36,19 @@ final class KeyGroupReleaser {
   }
 
   /** Releases large key groups, other than its largest, from a worker that has too many. */
-  void releaseCollidingLargeKeyGroups() {
-    for (WorkerAllocation donor : allocations) {
-      List<Integer> candidates =
-          weights.selectLarge(donor.keyGroups).stream()
-              .boxed()
-              .sorted(
-                  Comparator.comparingDouble(
-                      keyGroup ->
-                          donor.computeUsage(
-                              weights.getLoad(keyGroup), weights.getBytes(keyGroup))))
-              .toList();
-      for (int index = 0;
-          index < candidates.size() - 1 && donor.getIndivisibleUsage() > MAX_BALANCED_USAGE;
-          index++) {
-        releaseKeyGroup(donor, candidates.get(index));
-      }
+  void releaseCollidingLargeKeyGroups(WorkerAllocation donor) {
+    List<Integer> candidates =
+        weights.selectLarge(donor.keyGroups).stream()
+            .boxed()
+            .sorted(
+                Comparator.comparingDouble(
+                    keyGroup ->
+                        donor.computeUsage(weights.getLoad(keyGroup), weights.getBytes(keyGroup))))
+            .toList();
+    for (int index = 0;
+        index < candidates.size() - 1 && donor.getIndivisibleUsage() > MAX_BALANCED_USAGE;
+        index++) {
+      releaseKeyGroup(donor, candidates.get(index));
     }
   }
 
@@ -73,14 +70,12 @@ final class KeyGroupReleaser {
     }
   }
 
-  /** Reduces every worker that is above its target to that target. */
-  void releaseExcess() {
-    for (WorkerAllocation allocation : allocations) {
-      if (allocation.getUsage() > MAX_BALANCED_USAGE) {
-        PrimitiveIterator.OfInt keyGroups = listReleaseOrder(allocation);
-        while (allocation.getUsage() > 1 && allocation.keyGroupCount > 1 && keyGroups.hasNext()) {
-          releaseKeyGroup(allocation, keyGroups.nextInt());
-        }
+  /** Reduces a worker that is above its target to that target. */
+  void releaseExcess(WorkerAllocation allocation) {
+    if (allocation.getUsage() > MAX_BALANCED_USAGE) {
+      PrimitiveIterator.OfInt keyGroups = listReleaseOrder(allocation);
+      while (allocation.getUsage() > 1 && allocation.keyGroupCount > 1 && keyGroups.hasNext()) {
+        releaseKeyGroup(allocation, keyGroups.nextInt());
       }
     }
   }

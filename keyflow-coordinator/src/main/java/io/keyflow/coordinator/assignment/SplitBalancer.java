@@ -48,10 +48,14 @@ final class SplitBalancer {
   private final NavigableSet<Reader> readers = new TreeSet<>(LIGHTEST_FIRST);
   private final NavigableSet<Reader> recipients = new TreeSet<>(LIGHTEST_FIRST);
 
-  /** The readers that have several splits. */
+  /** The readers that have several splits, and in a rebalancing are to be relieved. */
   private final NavigableSet<Reader> donors = new TreeSet<>(LIGHTEST_FIRST.reversed());
 
-  private SplitBalancer(Weights weights, double meanLoad) {
+  /** Empty unless this is a rebalancing. */
+  private final Set<Long> relievedIncarnations;
+
+  private SplitBalancer(Weights weights, double meanLoad, Set<Long> relievedIncarnations) {
+    this.relievedIncarnations = relievedIncarnations;
     this.weights = weights;
     this.meanLoad = meanLoad;
   }
@@ -61,7 +65,7 @@ final class SplitBalancer {
       List<WorkerAllocation> allocations,
       List<SplitId> splits,
       Map<String, Set<Long>> excludedReaders,
-      boolean isRebalancing) {
+      Set<Long> relievedIncarnations) {
     Set<SplitId> existing = new HashSet<>(splits);
     allocations.forEach(allocation -> removeSplits(allocation, split -> !existing.contains(split)));
     Map<String, Set<SplitId>> splitsBySource = new TreeMap<>();
@@ -75,12 +79,11 @@ final class SplitBalancer {
             / allocations.size();
     splitsBySource.forEach(
         (source, sourceSplits) ->
-            new SplitBalancer(weights, meanLoad)
+            new SplitBalancer(weights, meanLoad, relievedIncarnations)
                 .distributeSource(
                     removeExcludedReaders(
                         allocations, source, excludedReaders.getOrDefault(source, Set.of())),
-                    sourceSplits,
-                    isRebalancing));
+                    sourceSplits));
   }
 
   /**
@@ -103,8 +106,7 @@ final class SplitBalancer {
     allocation.splits.stream().filter(condition).toList().forEach(allocation::removeSplit);
   }
 
-  private void distributeSource(
-      List<WorkerAllocation> allocations, Set<SplitId> unassigned, boolean isRebalancing) {
+  private void distributeSource(List<WorkerAllocation> allocations, Set<SplitId> unassigned) {
     for (WorkerAllocation allocation : allocations) {
       var reader = new Reader(allocation);
       reader.weight = weights.sumLoad(weights.selectLarge(allocation.keyGroups));
@@ -114,7 +116,7 @@ final class SplitBalancer {
           reader.weight += weights.getSplitWeight(split);
         }
       }
-      reader.isRecipient = isRebalancing || reader.splits.isEmpty();
+      reader.isRecipient = !relievedIncarnations.isEmpty() || reader.splits.isEmpty();
       addToIndexes(reader);
     }
     unassigned.stream()
@@ -190,7 +192,9 @@ final class SplitBalancer {
     if (reader.isRecipient) {
       recipients.add(reader);
     }
-    if (reader.splits.size() > 1) {
+    if (reader.splits.size() > 1
+        && (relievedIncarnations.isEmpty()
+            || relievedIncarnations.contains(reader.allocation.worker.getIncarnation()))) {
       donors.add(reader);
     }
   }

@@ -38,6 +38,7 @@ final class WorkerAllocation {
 
   private final Weights weights;
   private final int indexOnMachine;
+  private final double initialLoad;
   int keyGroupCount;
   double load;
   double bytes;
@@ -63,6 +64,7 @@ final class WorkerAllocation {
     load = weights.sumLoad(keyGroups);
     bytes = weights.sumBytes(keyGroups);
     current.getSplitsList().forEach(this::addSplit);
+    initialLoad = load;
   }
 
   void addKeyGroup(int keyGroup) {
@@ -87,6 +89,10 @@ final class WorkerAllocation {
   void removeSplit(SplitId split) {
     splits.remove(split);
     load -= weights.getSplitLoad(split);
+  }
+
+  boolean hasGainedLoad() {
+    return load > initialLoad;
   }
 
   double getUsage() {

@@ -1,5 +1,8 @@
 package io.keyflow.coordinator.attempt;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.handoff.HandoffController;
 import io.keyflow.coordinator.health.HealthMonitor;
@@ -18,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
  * Requests handoffs for draining, slow and joining workers, for splits that are new or need another
@@ -26,6 +30,9 @@ import java.util.OptionalLong;
 final class Rebalancer {
   /** Workers that keep arriving postpone a move by at most this many join delays. */
   private static final int MAX_JOIN_DELAY_COUNT = 10;
+
+  /** More joining workers than this, rounded up to whole machines, need several handoffs. */
+  private static final int JOIN_STEP_WORKER_COUNT = 64;
 
   /** A slow worker that makes the job lag gets this many unhealthy timeouts for its handoff. */
   private static final int STRAGGLER_TIMEOUT_COUNT = 3;
@@ -148,7 +155,25 @@ final class Rebalancer {
                 .anyMatch(
                     worker ->
                         hasBeenResponsive(worker, joinDelay.multipliedBy(MAX_JOIN_DELAY_COUNT)));
-    return isDue ? stable : List.of();
+    return isDue ? selectFirstStep(stable) : List.of();
+  }
+
+  /** Returns the workers of as many whole machines as one handoff should add (S2). */
+  private List<WorkerSession> selectFirstStep(List<WorkerSession> joining) {
+    if (!MetadataQueries.isServing(context.getMetadata())) {
+      return joining;
+    }
+    List<WorkerSession> selected = new ArrayList<>();
+    for (List<WorkerSession> machineWorkers :
+        joining.stream()
+            .collect(
+                groupingBy(worker -> worker.getDescriptor().getMachine(), TreeMap::new, toList()))
+            .values()) {
+      if (selected.size() < JOIN_STEP_WORKER_COUNT) {
+        selected.addAll(machineWorkers);
+      }
+    }
+    return selected;
   }
 
   /** Returns whether a rollback is the better way to make a move that began at this time. */

@@ -6,15 +6,20 @@ import io.keyflow.coordinator.assignment.AssignmentPlanner;
 import io.keyflow.coordinator.assignment.WorkerUsage;
 import io.keyflow.coordinator.status.BalanceStatus.State;
 import io.keyflow.protocol.control.Assignment;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Gatherers;
 
 /**
- * Decides, once per report interval, whether an imbalance is worth a handoff. It is if a worker has
- * been well above its target for some time, and the planner can relieve it without putting another
- * in its position. Each rebalancing doubles the time that the next must wait. Deterministic.
+ * Decides, once per report interval, whether an imbalance is worth a handoff. It is if a worker is
+ * short of CPU time or memory (S3), has been well above its share of that resource for some time,
+ * and the planner can relieve it without putting another in its position. Each rebalancing doubles
+ * the time that the next must wait, unless it left other such workers for a further step.
+ * Deterministic.
  */
 final class ImbalanceDetector {
   /** The average usage above which a worker counts as overloaded. */
@@ -25,6 +30,14 @@ final class ImbalanceDetector {
 
   /** A move must reduce the usage to this fraction. */
   private static final double MAX_REMAINING_FRACTION = 0.85;
+
+  /** One handoff relieves at most this many workers (S2). */
+  private static final int MAX_DONOR_COUNT = 4;
+
+  /**
+   * The number of plans that one evaluation tries, since the most used workers may be indivisible.
+   */
+  private static final int MAX_PLAN_COUNT = 2;
 
   private static final int MIN_INTERVAL_COUNT = 6;
   private static final int MAX_DOUBLING_COUNT = 5;
@@ -38,11 +51,16 @@ final class ImbalanceDetector {
   /** {@code incarnation} is the most used worker that {@code target} relieves. */
   record Move(Assignment target, long incarnation, WorkerUsage usage) {}
 
-  record Verdict(State state, Optional<Move> move) {}
+  record Evaluation(State state, Optional<Move> move) {}
 
   private final Map<Long, Integer> overloadCounts = new HashMap<>();
   private int doublingCount;
   private int stableIntervalCount;
+
+  /** Selects the overloaded workers of the next plan, so that all are tried in turn. */
+  private int failedPlanCount;
+
+  private boolean hasFurtherStep;
 
   /**
    * Evaluates one interval.
@@ -50,8 +68,11 @@ final class ImbalanceDetector {
    * @param average plans with the moving averages
    * @param latest plans with the loads of this interval
    */
-  Verdict evaluateInterval(
-      AssignmentPlanner average, AssignmentPlanner latest, Map<String, Set<Long>> excludedReaders) {
+  Evaluation evaluateInterval(
+      AssignmentPlanner average,
+      AssignmentPlanner latest,
+      Shortages shortages,
+      Map<String, Set<Long>> excludedReaders) {
     if (doublingCount > 0 && ++stableIntervalCount >= STABLE_DELAY_COUNT * getRequiredCount()) {
       doublingCount--;
       stableIntervalCount = 0;
@@ -62,8 +83,9 @@ final class ImbalanceDetector {
     usages.forEach(
         (incarnation, usage) -> {
           boolean isOverloaded =
-              usage.sizeUsage() > MAX_USAGE
-                  || (average.profile().hasLoads()
+              (shortages.memory().contains(incarnation) && usage.sizeUsage() > MAX_USAGE)
+                  || (shortages.cpu().contains(incarnation)
+                      && average.profile().hasLoads()
                       && usage.loadUsage() > MAX_USAGE
                       && requireNonNull(latestUsages.get(incarnation)).loadUsage()
                           > MAX_LATEST_USAGE);
@@ -74,33 +96,51 @@ final class ImbalanceDetector {
     if (!overloadCounts.containsValue(getRequiredCount())) {
       State even = average.profile().hasLoads() ? State.BALANCED : State.LOW_LOAD;
       boolean isObserving = overloadCounts.values().stream().anyMatch(count -> count > 0);
-      return new Verdict(isObserving ? State.OBSERVING : even, Optional.empty());
+      return new Evaluation(isObserving ? State.OBSERVING : even, Optional.empty());
     }
-    Optional<Move> move =
-        average
-            .planRebalancing(excludedReaders)
-            .flatMap(target -> findGain(target, usages, average.measureUsage(target)))
-            // The average can still reflect an earlier distribution of the keys.
-            .filter(
-                planned ->
-                    !average.profile().hasLoads()
-                        || findGain(
-                                planned.target(),
-                                latestUsages,
-                                latest.measureUsage(planned.target()))
-                            .isPresent());
-    return new Verdict(move.isPresent() ? State.REBALANCING : State.INDIVISIBLE, move);
+    List<List<Long>> donorGroups =
+        usages.entrySet().stream()
+            .filter(entry -> overloadCounts.getOrDefault(entry.getKey(), 0) == getRequiredCount())
+            .sorted(Comparator.comparingDouble(entry -> -entry.getValue().getUsage()))
+            .map(Map.Entry::getKey)
+            .gather(Gatherers.windowFixed(MAX_DONOR_COUNT))
+            .toList();
+    for (int count = 0; count < Math.min(MAX_PLAN_COUNT, donorGroups.size()); count++) {
+      int groupIndex = failedPlanCount % donorGroups.size();
+      Optional<Move> move =
+          average
+              .planRebalancing(Set.copyOf(donorGroups.get(groupIndex)), excludedReaders)
+              .flatMap(target -> findGain(target, usages, average.measureUsage(target)))
+              // The average can still reflect an earlier distribution of the keys.
+              .filter(
+                  planned ->
+                      !average.profile().hasLoads()
+                          || findGain(
+                                  planned.target(),
+                                  latestUsages,
+                                  latest.measureUsage(planned.target()))
+                              .isPresent());
+      if (move.isPresent()) {
+        hasFurtherStep = groupIndex < donorGroups.size() - 1;
+        return new Evaluation(State.REBALANCING, move);
+      }
+      failedPlanCount++;
+    }
+    return new Evaluation(State.INDIVISIBLE, Optional.empty());
   }
 
   /** Records that the handoff of a {@link Move} has started, whatever its outcome. */
   void recordRebalancing() {
     overloadCounts.clear();
-    doublingCount = Math.min(MAX_DOUBLING_COUNT, doublingCount + 1);
+    if (!hasFurtherStep) {
+      doublingCount = Math.min(MAX_DOUBLING_COUNT, doublingCount + 1);
+    }
     stableIntervalCount = 0;
   }
 
   /** Forgets the overloads of an earlier assignment. */
   void resetOverloads() {
+    failedPlanCount = 0;
     overloadCounts.clear();
   }
 

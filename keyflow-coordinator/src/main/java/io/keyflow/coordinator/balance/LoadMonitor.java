@@ -67,10 +67,9 @@ public final class LoadMonitor implements LeaderComponent {
   private Map<Long, WorkerUsage> usages = Map.of();
   private BalanceStatus.State state = BalanceStatus.State.MEASURING;
   private Optional<Rebalancing> rebalancing = Optional.empty();
-  private Assignment assignment = Assignment.getDefaultInstance();
 
-  /** The assignment before the worker count fell, or else the current one. */
-  private Assignment former = assignment;
+  /** The latest assignment that had the most workers. */
+  private Assignment former = Assignment.getDefaultInstance();
 
   private double nanosPerRecord;
   private int loadRetentionCount;
@@ -150,10 +149,9 @@ public final class LoadMonitor implements LeaderComponent {
     epoch = context.getEpoch();
     epochStartNanos = context.getNowNanos();
     int workerCount = context.getAssignment().getWorkersCount();
-    if (workerCount == 0 || workerCount >= assignment.getWorkersCount()) {
+    if (workerCount == 0 || workerCount >= former.getWorkersCount()) {
       former = context.getAssignment();
     }
-    assignment = context.getAssignment();
     sampleNanosByWorker.clear();
     reportedIncarnations.clear();
     detector.resetOverloads();
@@ -222,13 +220,14 @@ public final class LoadMonitor implements LeaderComponent {
     if (context.getMetadata().hasHandoff() || !averages.isComplete()) {
       return;
     }
-    ImbalanceDetector.Verdict verdict =
+    ImbalanceDetector.Evaluation evaluation =
         detector.evaluateInterval(
             planner,
             createPlanner(members, latest.createProfile(sourceRecordCost)),
+            Shortages.findShortages(members),
             excludedReaders.get());
-    state = verdict.state();
-    rebalancing = verdict.move().map(move -> new Rebalancing(move.target(), describeMove(move)));
+    state = evaluation.state();
+    rebalancing = evaluation.move().map(move -> new Rebalancing(move.target(), describeMove(move)));
   }
 
   /** Follows the median, which a slow worker does not change. */

@@ -13,6 +13,7 @@ public record BalanceStatus(State state, double loadRatio, double sizeRatio) {
     MEASURING,
     /** The load is too low to matter, so plans use counts and sizes. */
     LOW_LOAD,
+    /** No worker is both well above its share and short of CPU time or memory. */
     BALANCED,
     /** A worker is above its share, but not for long enough yet. */
     OBSERVING,

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.BalanceStatus.State;
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.assignment.Move;
+import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.LoadReport;
 import io.keyflow.routing.KeyGroups;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -19,9 +22,11 @@ class ImbalanceDetectorTest {
   private static final double EVEN_LOAD = ModelCluster.RECORDS_PER_SECOND / KeyGroups.COUNT;
   private static final int SHARE = KeyGroups.COUNT / 4;
 
-  private final ModelCluster cluster = new ModelCluster(4, 4);
+  private ModelCluster cluster = new ModelCluster(4, 4);
   private final ImbalanceDetector detector = new ImbalanceDetector();
   private final LoadAverages averages = new LoadAverages(KeyGroups.COUNT, 5);
+  private Shortages shortages =
+      new Shortages(cluster.listIncarnations(), cluster.listIncarnations());
   private State state = State.MEASURING;
 
   @Test
@@ -65,6 +70,41 @@ class ImbalanceDetectorTest {
 
     assertThat(runIntervals(100, _ -> {})).containsExactly(5);
     assertThat(cluster.computeGreatestRatio(cluster::getBytes)).isLessThan(1.4);
+  }
+
+  /** S3. */
+  @Test
+  void ignoresAnImbalanceAmongWorkersWithSpareCpuTimeAndMemory() {
+    Arrays.fill(cluster.loads, 0, SHARE, 3 * EVEN_LOAD);
+    Arrays.fill(cluster.bytes, 0, SHARE, 1_500_000);
+    shortages = new Shortages(Set.of(), Set.of());
+
+    assertThat(runIntervals(30, _ -> {})).isEmpty();
+    assertThat(state).isEqualTo(State.BALANCED);
+  }
+
+  /** S2. Every reader is above its share, but only one is short of CPU time. */
+  @Test
+  void relievesOneOfAThousandWorkersWithFewMoves() {
+    cluster = new ModelCluster(1000, 400);
+    shortages = new Shortages(Set.of(1L), Set.of());
+    Assignment before = cluster.assignment;
+
+    assertThat(runIntervals(8, _ -> {})).containsExactly(5);
+    assertThat(Move.listMoves(before, cluster.assignment))
+        .hasSizeBetween(1, 8)
+        .allMatch(move -> move.sender().getIncarnation() == 1);
+  }
+
+  @Test
+  void relievesManyWorkersInSteps() {
+    cluster = new ModelCluster(64, 64);
+    Arrays.fill(cluster.bytes, 100);
+    Arrays.fill(cluster.loads, 0, KeyGroups.COUNT / 8, 4 * EVEN_LOAD);
+    shortages = new Shortages(cluster.listIncarnations(), Set.of());
+
+    assertThat(runIntervals(40, _ -> {})).containsExactly(5, 11);
+    assertThat(cluster.computeGreatestRatio(cluster::getLoad)).isLessThan(1.25);
   }
 
   @Test
@@ -114,12 +154,15 @@ class ImbalanceDetectorTest {
       LoadReport report = createReport();
       averages.recordSizes(report);
       averages.recordRates(report);
-      ImbalanceDetector.Verdict verdict =
+      ImbalanceDetector.Evaluation evaluation =
           detector.evaluateInterval(
-              cluster.createPlanner(averages.createProfile(1)), cluster.createPlanner(), Map.of());
-      state = verdict.state();
-      if (verdict.move().isPresent()) {
-        cluster.applyAssignment(verdict.move().get().target());
+              cluster.createPlanner(averages.createProfile(1)),
+              cluster.createPlanner(),
+              shortages,
+              Map.of());
+      state = evaluation.state();
+      if (evaluation.move().isPresent()) {
+        cluster.applyAssignment(evaluation.move().get().target());
         detector.recordRebalancing();
         moves.add(interval);
       }

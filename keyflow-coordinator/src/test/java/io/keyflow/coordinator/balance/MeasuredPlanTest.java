@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.assignment.LoadProfile;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,6 +137,28 @@ class MeasuredPlanTest {
     assertThat(listShares(cluster.assignment)).containsExactlyInAnyOrderElementsOf(before);
   }
 
+  /** S2. */
+  @ParameterizedTest
+  @ValueSource(strings = {"join", "drain", "rebalance"})
+  void changesFewOfAThousandWorkers(String change) {
+    var cluster = new ModelCluster(1000, 200);
+    cluster.applySkew();
+    Assignment before = cluster.assignment;
+
+    switch (change) {
+      case "join" -> cluster.addWorker();
+      case "drain" -> cluster.workers.remove(500);
+      default ->
+          cluster.applyAssignment(
+              cluster.createPlanner().planRebalancing(Set.of(1L), Map.of()).orElseThrow());
+    }
+    cluster.replan();
+
+    assertThat(Move.listMoves(before, cluster.assignment)).hasSizeBetween(1, 12);
+    assertThat(AssignmentUpdates.createUpdate(1, before, cluster.assignment).getSerializedSize())
+        .isLessThan(1500);
+  }
+
   /** As under a new leader, which does not know the shares of the workers that have left. */
   @ParameterizedTest
   @CsvSource({"4, 8", "48, 200", "200, 200"})
@@ -164,7 +188,7 @@ class MeasuredPlanTest {
 
   private static List<WorkerAssignment> listShares(Assignment assignment) {
     return assignment.getWorkersList().stream()
-        .map(share -> share.toBuilder().clearWorker().build())
+        .map(share -> share.toBuilder().clearWorker().clearGridSlotCount().build())
         .toList();
   }
 }

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -93,8 +94,14 @@ final class ModelCluster {
     return applyAssignment(createPlanner().planAssignment(workers, splits).orElseThrow());
   }
 
+  Set<Long> listIncarnations() {
+    return AssignmentUpdates.indexByIncarnation(assignment).keySet();
+  }
+
+  /** Relieves every worker that is above its share. */
   double rebalance() {
-    return applyAssignment(createPlanner().planRebalancing(Map.of()).orElseThrow());
+    return applyAssignment(
+        createPlanner().planRebalancing(listIncarnations(), Map.of()).orElseThrow());
   }
 
   /** Checks that every key group and split has exactly one owner, and returns the moved bytes. */
@@ -120,7 +127,7 @@ final class ModelCluster {
                 .sorted()
                 .toArray())
         .isEqualTo(IntStream.range(0, splits.size()).toArray());
-    if (next.getWorkersCount() >= assignment.getWorkersCount()) {
+    if (next.getWorkersCount() >= former.getWorkersCount()) {
       former = next;
     }
     assignment = next;

@@ -54,7 +54,9 @@ final class ScriptedWorker implements ConnectionHandler {
   boolean hasOutput;
   boolean hasSeededBackups = true;
 
-  /** If positive, the worker reports this size for each of its key groups. */
+  /**
+   * If positive, the worker reports this size for each of its key groups, and capacity for 150 MiB.
+   */
   long keyGroupBytes;
 
   private final List<CoordinatorMessage> messages = new ArrayList<>();
@@ -211,6 +213,8 @@ final class ScriptedWorker implements ConnectionHandler {
     heartbeat
         .getStatisticsBuilder()
         .setSampleTimeNanos(process.getClock().getElapsedNanos())
+        .setStateBytes(count * keyGroupBytes)
+        .setStateCapacityBytes(count * (150L << 20))
         .setLoad(
             LoadReport.newBuilder()
                 .setEpoch(heartbeat.getEpoch())

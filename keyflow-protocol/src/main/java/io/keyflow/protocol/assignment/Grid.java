@@ -51,7 +51,11 @@ public final class Grid {
     for (WorkerAssignment worker : next.getWorkersList()) {
       int slot = previousSlots.getOrDefault(getIncarnation(worker), occupiedSlots.nextClearBit(0));
       occupiedSlots.set(slot);
-      result.addWorkers(worker.toBuilder().setGridSlot(slot).setGridSlotCount(slotCount));
+      // Only the first entry has the count, so that a join does not change every entry.
+      result.addWorkers(
+          worker.toBuilder()
+              .setGridSlot(slot)
+              .setGridSlotCount(result.getWorkersCount() == 0 ? slotCount : 0));
     }
     return result.build();
   }

@@ -4,10 +4,14 @@ import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.routing.KeyGroups;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * What passes from one worker to another in a handoff.
@@ -21,26 +25,44 @@ public record Move(
     List<SplitId> splits,
     boolean movesReplays) {
   /**
-   * Returns the moves from one assignment to another. A new split has no sender, and so no move.
+   * Returns the moves from one assignment to another, in time linear in the workers and in what
+   * moves. A new split has no sender, and so no move.
    */
   public static List<Move> listMoves(Assignment previous, Assignment target) {
     List<Share> losses = listDifferences(previous, target);
+    var senderByKeyGroup = new WorkerDescriptor[KeyGroups.COUNT];
+    Map<SplitId, WorkerDescriptor> senderBySplit = new HashMap<>();
+    for (Share loss : losses) {
+      loss.keyGroups.stream().forEach(keyGroup -> senderByKeyGroup[keyGroup] = loss.worker);
+      loss.splits.forEach(split -> senderBySplit.put(split, loss.worker));
+    }
     List<Move> moves = new ArrayList<>();
     for (Share gain : listDifferences(target, previous)) {
-      for (Share loss : losses) {
-        var keyGroups = (BitSet) gain.keyGroups.clone();
-        keyGroups.and(loss.keyGroups);
-        var move =
-            new Move(
-                loss.worker,
-                gain.worker,
-                keyGroups,
-                gain.splits.stream().filter(loss.splits::contains).toList(),
-                gain.hasReplays && loss.hasReplays);
-        if (!keyGroups.isEmpty() || move.hasInput()) {
-          moves.add(move);
+      Map<WorkerDescriptor, Move> movesBySender = new TreeMap<>(AssignmentUpdates.WORKER_ORDER);
+      Function<WorkerDescriptor, Move> createMove =
+          sender ->
+              new Move(
+                  sender,
+                  gain.worker,
+                  new BitSet(),
+                  new ArrayList<>(),
+                  gain.hasReplays && isFirstWorker(previous, sender));
+      if (gain.hasReplays) {
+        movesBySender.computeIfAbsent(previous.getWorkers(0).getWorker(), createMove);
+      }
+      for (int keyGroup : gain.keyGroups.stream().toArray()) {
+        movesBySender
+            .computeIfAbsent(senderByKeyGroup[keyGroup], createMove)
+            .keyGroups
+            .set(keyGroup);
+      }
+      for (SplitId split : gain.splits) {
+        WorkerDescriptor sender = senderBySplit.get(split);
+        if (sender != null) {
+          movesBySender.computeIfAbsent(sender, createMove).splits.add(split);
         }
       }
+      moves.addAll(movesBySender.values());
     }
     return moves;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.BalanceStatus;
 import io.keyflow.coordinator.status.BalanceStatus.State;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class BalanceScenarioTest extends SimulationScenario {
@@ -12,6 +13,11 @@ class BalanceScenarioTest extends SimulationScenario {
     startCluster(3);
     cluster.getProducer().setHotKeyFraction(0.2);
     cluster.getProducer().raiseRate();
+    runForSeconds(50);
+    assertThat(getBalance().loadRatio()).isGreaterThan(1.25);
+    assertThat(getAssignmentCount()).as("S3: the owner has CPU time to spare").isOne();
+
+    cluster.getWorkers().forEach(worker -> worker.setRecordCost(Duration.ofMillis(1)));
 
     driver.waitUntil(() -> "an imbalance", () -> getBalance().state() == State.OBSERVING);
     runForSeconds(10);

@@ -50,6 +50,7 @@ public final class SimulatedWorker {
   private final BackendReader serverReader;
   private final BackendReader probeReader;
   private final SimulatedQueryServer queryServer;
+  private Duration recordCost = RECORD_COST;
   private boolean isProbing;
   private long everyCallHangsUntilNanos;
 
@@ -154,6 +155,10 @@ public final class SimulatedWorker {
     return sourceOutage;
   }
 
+  public void setRecordCost(Duration recordCost) {
+    this.recordCost = recordCost;
+  }
+
   public FaultPeriod getSlowdown() {
     return slowdown;
   }
@@ -239,7 +244,7 @@ public final class SimulatedWorker {
   }
 
   private void injectEventFaults(String stage, InputEvent event) {
-    process.getClock().addTaskCost(slowdown.isActive() ? SLOW_RECORD_COST : RECORD_COST);
+    process.getClock().addTaskCost(slowdown.isActive() ? SLOW_RECORD_COST : recordCost);
     if (cluster.getEvents().getNowNanos() < everyCallHangsUntilNanos) {
       taskHang.activateFor(
           Duration.ofNanos(everyCallHangsUntilNanos - cluster.getEvents().getNowNanos()));
