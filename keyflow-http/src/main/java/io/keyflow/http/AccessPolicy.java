@@ -92,13 +92,17 @@ public final class AccessPolicy {
         && (required == Permission.ADMIN || !headers.contains("sec-fetch-dest", "document", false));
   }
 
-  private @Nullable ApiResponse checkToken(HttpHeaders headers, Permission required) {
+  /** Returns what the token of a request permits. */
+  public Permission getPermission(HttpHeaders headers) {
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
     boolean hasToken =
         authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-    Permission granted =
-        authenticator.apply(
-            hasToken ? authorization.substring(BEARER_PREFIX.length()).strip() : "");
+    return authenticator.apply(
+        hasToken ? authorization.substring(BEARER_PREFIX.length()).strip() : "");
+  }
+
+  private @Nullable ApiResponse checkToken(HttpHeaders headers, Permission required) {
+    Permission granted = getPermission(headers);
     if (granted.includes(required)) {
       return null;
     }

@@ -27,9 +27,8 @@ public final class HttpRouter {
   private static final Set<String> CREDENTIAL_HEADERS =
       Set.of("authorization", "proxy-authorization", "cookie");
 
-  private final List<HttpRoute> routes;
+  private final List<RouteQueue> queues;
   private final AccessPolicy policy;
-  private final Executor handlerExecutor;
   private final Predicate<String> isProbePath;
 
   /** The handlers of raw paths that match {@code isProbePath} run on the calling thread. */
@@ -38,9 +37,8 @@ public final class HttpRouter {
       AccessPolicy policy,
       Executor handlerExecutor,
       Predicate<String> isProbePath) {
-    this.routes = List.copyOf(routes);
+    this.queues = routes.stream().map(route -> new RouteQueue(route, handlerExecutor)).toList();
     this.policy = policy;
-    this.handlerExecutor = handlerExecutor;
     this.isProbePath = isProbePath;
   }
 
@@ -53,10 +51,9 @@ public final class HttpRouter {
       FullHttpRequest request, QueryStringDecoder target, boolean corsEnabled) {
     String method = request.method().equals(HttpMethod.HEAD) ? "GET" : request.method().name();
     String[] segments = target.rawPath().split("/", -1);
-    // A probe does not wait behind other handlers.
-    Executor executor = isProbePath.test(target.rawPath()) ? Runnable::run : handlerExecutor;
     Set<String> allowedMethods = new TreeSet<>();
-    for (HttpRoute route : routes) {
+    for (RouteQueue queue : queues) {
+      HttpRoute route = queue.getRoute();
       Map<String, String> pathParameters = matchPath(route.pathTemplate(), segments);
       if (pathParameters == null) {
         continue;
@@ -64,11 +61,14 @@ public final class HttpRouter {
       if (route.method().equals(method)) {
         ApiResponse refusal =
             policy.checkRequest(request.headers(), route.permission(), corsEnabled);
-        return refusal != null
-            ? completedFuture(refusal)
-            : completedFuture(copyRequest(request, target, pathParameters))
-                .thenComposeAsync(route.handler()::handle, executor)
-                .exceptionally(HttpRouter::describeFailure);
+        if (refusal != null) {
+          return completedFuture(refusal);
+        }
+        ApiRequest copy = copyRequest(request, target, pathParameters);
+        // A probe does not wait behind other handlers.
+        return isProbePath.test(target.rawPath())
+            ? route.handler().handle(copy).toCompletableFuture()
+            : queue.submitRequest(copy);
       }
       allowedMethods.add(route.method());
     }

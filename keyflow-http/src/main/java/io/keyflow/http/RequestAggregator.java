@@ -1,14 +1,19 @@
 package io.keyflow.http;
 
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.TooLongHttpContentException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +22,28 @@ import org.jspecify.annotations.Nullable;
  * unknown expectation is ignored, as RFC 9110 permits.
  */
 public final class RequestAggregator extends HttpObjectAggregator {
+  /** Beyond this many parts, a body is copied into one buffer. */
+  private static final int MAX_BODY_PART_COUNT = 16;
+
   public RequestAggregator(int maxBodyBytes) {
     super(maxBodyBytes);
+    setMaxCumulationBufferComponents(MAX_BODY_PART_COUNT);
+  }
+
+  /** Copies each part of a body, because a part of one byte would retain a whole read buffer. */
+  @Override
+  protected void decode(ChannelHandlerContext context, HttpObject message, List<Object> output)
+      throws Exception {
+    if (message instanceof HttpContent part && part.content().isReadable()) {
+      HttpContent copy = part.replace(Unpooled.wrappedBuffer(ByteBufUtil.getBytes(part.content())));
+      try {
+        super.decode(context, copy, output);
+      } finally {
+        copy.release();
+      }
+    } else {
+      super.decode(context, message, output);
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.keyflow.query;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.keyflow.query.limits.ConnectionSlot;
 import io.keyflow.query.limits.ConnectionSlots;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.micrometer.core.instrument.Counter;
@@ -10,7 +11,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.group.ChannelGroup;
+import io.netty.handler.ssl.SslHandler;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.function.BiConsumer;
@@ -28,6 +31,13 @@ final class ConnectionAcceptor {
   /** The part of the reserved descriptors that one listener's refusals may hold. */
   private static final int RESERVE_PER_REFUSAL_RATIO = 8;
 
+  /** With TLS, a connection holds up to this much outside the {@code BufferBudget}. */
+  private static final int BYTES_PER_CONNECTION = 64 << 10;
+
+  /** A closed connection keeps its descriptor for this long if its client does not read. */
+  private static final long CLOSE_NOTIFY_TIMEOUT_MILLIS = 10;
+
+  private final Duration authenticationTimeout;
   private final NodeSecurity security;
   private final ChannelGroup openChannels;
   private final ConnectionSlots slots;
@@ -36,7 +46,7 @@ final class ConnectionAcceptor {
   private final Counter refusedConnections;
 
   ConnectionAcceptor(
-      int maxConnections,
+      QueryConfig config,
       NodeSecurity security,
       ChannelGroup openChannels,
       MeterRegistry registry) {
@@ -44,12 +54,17 @@ final class ConnectionAcceptor {
     this.security = security;
     long descriptorLimit = getDescriptorLimit();
     long reservedCount = Math.min(RESERVED_DESCRIPTOR_COUNT, descriptorLimit / 2);
-    int limit = (int) Math.min(maxConnections, descriptorLimit - reservedCount);
-    if (limit < maxConnections) {
+    authenticationTimeout = config.requestTimeout();
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    long supportedCount =
+        Math.min(descriptorLimit - reservedCount, heapBytes / BYTES_PER_CONNECTION);
+    int limit = (int) Math.min(config.maxConnections(), supportedCount);
+    if (limit < config.maxConnections()) {
       LOG.warn(
-          "query.max-connections is lowered to {}, because the process may open only {} files",
+          "query.max-connections is lowered to {}, for a limit of {} open files and a heap of {} MiB",
           limit,
-          descriptorLimit);
+          descriptorLimit,
+          heapBytes >> 20);
     }
     maxPendingRefusalCount = reservedCount / RESERVE_PER_REFUSAL_RATIO;
     refusalMessage =
@@ -85,7 +100,13 @@ final class ConnectionAcceptor {
             .getTls()
             .ifPresent(
                 tls -> channel.pipeline().addLast(tls.queryServer().newHandler(channel.alloc())));
+        if (channel.pipeline().last() instanceof SslHandler tls) {
+          tls.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
+        }
         if (slots.tryAdmit(channel, System.nanoTime())) {
+          if (security.isEnabled()) {
+            ConnectionSlot.getSlot(channel).requireAuthentication(authenticationTimeout);
+          }
           protocol.accept(channel);
         } else {
           refusedConnections.increment();

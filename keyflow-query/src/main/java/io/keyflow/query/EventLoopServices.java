@@ -47,7 +47,8 @@ final class EventLoopServices implements AutoCloseable {
         new RespService(scheduler, shared.locations(), shared.security()::authenticate, eventLoop);
     this.bufferBudget =
         new BufferBudget(
-            config.maxBufferedSize().bytes() / config.getEffectiveThreadCount(),
+            config.getMaxBufferedBytes(Runtime.getRuntime().maxMemory())
+                / config.getEffectiveThreadCount(),
             shared.metrics()::countEvictedConnection);
   }
 

@@ -34,7 +34,7 @@ public record QueryConfig(
     @Setting(
             defaultValue = "64MiB",
             description =
-                "Memory for unread replies and incomplete requests of all clients. Beyond it, the connection that holds the most is closed. Replies over 64 KiB have as much again, and wait for it.")
+                "Memory for unread replies and unanswered requests of all clients, and at most an eighth of the heap. Beyond it, the connection that holds the most is closed. Replies over 64 KiB have as much again, and wait for it.")
         ByteSize maxBufferedSize,
     @Setting(
             defaultValue = "64MiB",
@@ -67,6 +67,8 @@ public record QueryConfig(
   private static final int CORES_PER_THREAD = 8;
   private static final long MIN_BUFFERED_BYTES = 1 << 20;
   private static final long MAX_READ_BYTES = 256 << 20;
+
+  private static final int HEAP_BYTES_PER_BUFFERED_BYTE = 8;
 
   /** A read holds a copy of the state, the decoded objects, the JSON and the reply. */
   private static final int HEAP_BYTES_PER_READ_BYTE = 16;
@@ -126,9 +128,13 @@ public record QueryConfig(
     return new ReadLimits(
         getEffectiveThreadCount(),
         (int) Math.min(maxReadSize.bytes(), maxHeapBytes / HEAP_BYTES_PER_READ_BYTE),
-        maxBufferedSize.bytes(),
+        getMaxBufferedBytes(maxHeapBytes),
         maxQueueDelay,
         viewTimeout);
+  }
+
+  long getMaxBufferedBytes(long maxHeapBytes) {
+    return Math.min(maxBufferedSize.bytes(), maxHeapBytes / HEAP_BYTES_PER_BUFFERED_BYTE);
   }
 
   int getEffectiveThreadCount() {

@@ -219,8 +219,7 @@ public final class QueryServer implements AutoCloseable {
         watchdog.startSampling();
       }
       listenerStarter.startListeners(
-          server,
-          new ConnectionAcceptor(config.maxConnections(), security, server.channels, registry));
+          server, new ConnectionAcceptor(config, security, server.channels, registry));
       return server;
     } catch (IOException | RuntimeException e) {
       server.close();

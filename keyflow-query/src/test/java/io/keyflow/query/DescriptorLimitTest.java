@@ -5,48 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.routing.Endpoint;
-import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DescriptorLimitTest {
   private static final int MAX_DESCRIPTOR_COUNT = 400;
 
-  /**
-   * Prints the RESP port of a node, which runs until standard input ends. It first opens the given
-   * number of files.
-   */
-  static final class NodeProcess {
-    private NodeProcess() {}
-
-    public static void main(String[] arguments) throws IOException {
-      try (var node = new FakeNode(Map.of("thread-count", "1"), NodeSecurity.DISABLED)) {
-        List<InputStream> files = new ArrayList<>();
-        while (files.size() < Integer.parseInt(arguments[0])) {
-          files.add(Files.newInputStream(Path.of("/dev/null")));
-        }
-        System.out.println(node.getAddress().port());
-        var _ = System.in.readAllBytes();
-        for (InputStream file : files) {
-          file.close();
-        }
-      }
-    }
-  }
-
   @Test
   void pausesAcceptingWhileNoDescriptorIsFree(@TempDir Path directory) throws Exception {
     Path logFile = directory.resolve("node.log");
     long startNanos = System.nanoTime();
-    Process process = startNodeProcess(MAX_DESCRIPTOR_COUNT / 2, logFile);
+    Process process =
+        NodeProcess.startProcess(MAX_DESCRIPTOR_COUNT, MAX_DESCRIPTOR_COUNT / 2, logFile);
     List<RawConnection> connections = new ArrayList<>();
     try {
       var address =
@@ -79,7 +55,8 @@ class DescriptorLimitTest {
 
   @Test
   void answersProbeWhenClientsOutnumberDescriptors(@TempDir Path directory) throws Exception {
-    Process process = startNodeProcess(0, directory.resolve("node.log"));
+    Process process =
+        NodeProcess.startProcess(MAX_DESCRIPTOR_COUNT, 0, directory.resolve("node.log"));
     List<RawConnection> connections = new ArrayList<>();
     try {
       int port = Integer.parseInt(process.inputReader(UTF_8).readLine());
@@ -95,21 +72,6 @@ class DescriptorLimitTest {
         connection.close();
       }
     }
-  }
-
-  private static Process startNodeProcess(int openFileCount, Path logFile) throws IOException {
-    return new ProcessBuilder(
-            "sh",
-            "-c",
-            "ulimit -n " + MAX_DESCRIPTOR_COUNT + " && LC_ALL=C exec \"$0\" \"$@\"",
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "--enable-native-access=ALL-UNNAMED",
-            "-cp",
-            System.getProperty("java.class.path"),
-            NodeProcess.class.getName(),
-            Integer.toString(openFileCount))
-        .redirectError(logFile.toFile())
-        .start();
   }
 
   private static void assertPingSucceeds(RawConnection connection) throws IOException {

@@ -88,14 +88,20 @@ public final class RawConnection implements AutoCloseable {
     socket.close();
   }
 
-  private String readLine() throws IOException {
-    var line = new StringBuilder();
-    for (int value = input.read(); value != '\n'; value = input.read()) {
+  /** Returns the text before the next {@code delimiter}, and consumes both. */
+  public String readUntil(String delimiter) throws IOException {
+    var text = new StringBuilder();
+    while (text.indexOf(delimiter, text.length() - delimiter.length()) < 0) {
+      int value = input.read();
       if (value < 0) {
-        throw new EOFException("The connection closed after: " + line);
+        throw new EOFException("The connection closed after: " + text);
       }
-      line.append((char) value);
+      text.append((char) value);
     }
-    return line.substring(0, line.length() - 1);
+    return text.substring(0, text.length() - delimiter.length());
+  }
+
+  private String readLine() throws IOException {
+    return readUntil("\r\n");
   }
 }

@@ -4,6 +4,7 @@ import io.keyflow.http.AccessPolicy;
 import io.keyflow.http.ApiResponse;
 import io.keyflow.http.HttpRouter;
 import io.keyflow.http.RequestAggregator;
+import io.keyflow.http.RequestMeter;
 import io.keyflow.http.Responses;
 import io.keyflow.query.execution.AnswerEncoder;
 import io.keyflow.query.execution.ConnectionScheduler;
@@ -12,6 +13,8 @@ import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.ScheduledConnection;
+import io.keyflow.query.limits.BufferBudget;
+import io.keyflow.query.limits.ConnectionSlot;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.security.Permission;
 import io.netty.buffer.ByteBuf;
@@ -22,7 +25,6 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -47,7 +49,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: confined to the channel's event loop.
  */
-public final class HttpConnection extends ScheduledConnection {
+public final class HttpConnection extends ScheduledConnection
+    implements BufferBudget.RequestHolder {
   /** Admits the longest key with every byte percent-encoded. */
   private static final int MAX_REQUEST_LINE_BYTES = 3 * KeyGroups.MAX_KEY_BYTES + 1024;
 
@@ -64,6 +67,7 @@ public final class HttpConnection extends ScheduledConnection {
   private final AccessPolicy policy;
   private final StateEndpoint stateEndpoint;
   private final Queue<FullHttpRequest> requests = new ArrayDeque<>(2);
+  private final RequestMeter meter = new RequestMeter();
 
   /** Set beyond the connection limit: the error for the only request, unless that is a probe. */
   private final @Nullable String limitMessage;
@@ -102,8 +106,10 @@ public final class HttpConnection extends ScheduledConnection {
     channel
         .pipeline()
         .addLast(
+            meter,
             new HttpServerCodec(
-                new HttpDecoderConfig()
+                meter
+                    .createDecoderConfig()
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES),
                 MAX_QUEUED_REQUESTS),
@@ -119,8 +125,15 @@ public final class HttpConnection extends ScheduledConnection {
       request.release();
     } else {
       requests.add(request);
+      meter.addRequest(request);
+      recordValidToken(request);
       onInput();
     }
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return meter.getRetainedBytes();
   }
 
   @Override
@@ -172,7 +185,7 @@ public final class HttpConnection extends ScheduledConnection {
     if (query != null && !tryExecuteQuery(query, waitStartNanos)) {
       return true;
     }
-    FullHttpRequest request = requests.remove();
+    FullHttpRequest request = takeRequest();
     try {
       handleRequest(request);
     } catch (RuntimeException e) {
@@ -185,7 +198,7 @@ public final class HttpConnection extends ScheduledConnection {
 
   @Override
   protected void startDeferredReply(Query query, DeferredResult result) {
-    FullHttpRequest request = requests.remove();
+    FullHttpRequest request = takeRequest();
     try {
       sendResponse(
           request,
@@ -215,6 +228,18 @@ public final class HttpConnection extends ScheduledConnection {
   @Override
   protected boolean hasBacklog() {
     return requests.size() > 1;
+  }
+
+  private FullHttpRequest takeRequest() {
+    meter.removeRequest(requests.element());
+    return requests.remove();
+  }
+
+  private void recordValidToken(HttpRequest request) {
+    ConnectionSlot slot = ConnectionSlot.getSlot(channel);
+    if (!slot.isAuthenticated() && policy.getPermission(request.headers()) != Permission.NONE) {
+      slot.recordAuthentication();
+    }
   }
 
   private static boolean readsState(HttpRequest request) {
@@ -305,7 +330,9 @@ public final class HttpConnection extends ScheduledConnection {
               414, "The request line exceeds the limit of " + MAX_REQUEST_LINE_BYTES + " bytes.");
       case TooLongHttpHeaderException _ ->
           Responses.fromError(
-              431, "The headers exceed the limit of " + MAX_HEADER_BYTES + " bytes.");
+              431,
+              "The headers exceed the limit of %d bytes or %d lines."
+                  .formatted(MAX_HEADER_BYTES, RequestMeter.MAX_HEADER_COUNT));
       case TooLongHttpContentException _ ->
           Responses.fromError(413, "The body exceeds the limit of " + MAX_BODY_BYTES + " bytes.");
       default ->

@@ -11,12 +11,21 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Bounds the unread replies and incomplete requests of one event loop's connections, by closing
- * those that hold the most.
+ * Bounds the memory of the unread replies and unanswered requests of one event loop's connections,
+ * by closing those that hold the most.
  *
  * <p>Thread ownership: confined to the event loop.
  */
 public final class BufferBudget {
+  /** The last handler of a connection's pipeline, which holds its requests. */
+  public interface RequestHolder {
+    /** Returns the memory of the incomplete and the unanswered requests. */
+    long getRetainedBytes();
+  }
+
+  /** The memory of one ordinary request, which the limit on connections bounds instead. */
+  private static final int UNCOUNTED_REQUEST_BYTES = 8 << 10;
+
   private final long maxBytes;
   private final Runnable evictionListener;
   private final Set<Account> accounts = new HashSet<>();
@@ -68,12 +77,12 @@ public final class BufferBudget {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       bytesReadSinceReply += ((ByteBuf) message).readableBytes();
+      if (released) {
+        ((ByteBuf) message).release();
+        return;
+      }
       context.fireChannelRead(message);
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      context.fireChannelReadComplete();
+      // After the client has shut down its output, Netty reads the whole socket buffer at once.
       enforceBudget();
     }
 
@@ -97,7 +106,7 @@ public final class BufferBudget {
 
     void updateBufferedBytes() {
       long currentBytes =
-          released || !channel.isActive() ? 0 : bytesReadSinceReply + getUnsentBytes();
+          released || !channel.isActive() ? 0 : getRequestBytes() + getUnsentBytes();
       totalBytes += currentBytes - bufferedBytes;
       bufferedBytes = currentBytes;
     }
@@ -107,6 +116,13 @@ public final class BufferBudget {
       if (totalBytes > maxBytes) {
         closeLargestConnections();
       }
+    }
+
+    /** The bytes on the wire cover a TLS handshake or record that is incomplete. */
+    private long getRequestBytes() {
+      return channel.pipeline().last() instanceof RequestHolder holder
+          ? Math.max(bytesReadSinceReply, holder.getRetainedBytes() - UNCOUNTED_REQUEST_BYTES)
+          : bytesReadSinceReply;
     }
 
     private long getUnsentBytes() {

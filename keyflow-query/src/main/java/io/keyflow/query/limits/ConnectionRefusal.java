@@ -22,7 +22,7 @@ public final class ConnectionRefusal extends SimpleChannelInboundHandler<Object>
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
-    var _ =
+    var timer =
         context
             .executor()
             .schedule(
@@ -32,6 +32,7 @@ public final class ConnectionRefusal extends SimpleChannelInboundHandler<Object>
                 },
                 CLOSE_TIMEOUT_MILLIS,
                 TimeUnit.MILLISECONDS);
+    var _ = context.channel().closeFuture().addListener(_ -> timer.cancel(false));
   }
 
   @Override

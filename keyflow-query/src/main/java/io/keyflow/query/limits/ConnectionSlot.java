@@ -1,7 +1,11 @@
 package io.keyflow.query.limits;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionSlot {
   /** What a connection has done so far. Lower ranks are evicted first. */
   public enum Rank {
+    /** It has not sent a complete request, or no valid token where the node requires one. */
     NO_REQUEST,
     HAS_REQUESTED,
     HAS_READ_STATE
@@ -32,6 +37,7 @@ public final class ConnectionSlot {
   private final @Nullable ConnectionSlots owner;
   private final AtomicLong activityNanos;
   private volatile boolean isBusy;
+  private @Nullable Future<?> authenticationDeadline;
 
   ConnectionSlot(@Nullable ConnectionSlots owner, Channel channel, long id, long nowNanos) {
     this.owner = owner;
@@ -47,8 +53,41 @@ public final class ConnectionSlot {
     return slot != null ? slot : new ConnectionSlot(null, channel, 0, 0);
   }
 
+  /**
+   * Closes the connection unless {@link #recordAuthentication} is called within {@code timeout}.
+   * Until then, none of its requests protects it from eviction.
+   */
+  public void requireAuthentication(Duration timeout) {
+    Future<?> deadline =
+        channel
+            .eventLoop()
+            .schedule(
+                () -> {
+                  var _ = channel.close();
+                },
+                timeout.toNanos(),
+                NANOSECONDS);
+    var _ = channel.closeFuture().addListener(_ -> deadline.cancel(false));
+    authenticationDeadline = deadline;
+  }
+
+  public boolean isAuthenticated() {
+    return authenticationDeadline == null;
+  }
+
+  public void recordAuthentication() {
+    if (authenticationDeadline != null) {
+      authenticationDeadline.cancel(false);
+      authenticationDeadline = null;
+      recordActivity(Rank.HAS_REQUESTED, System.nanoTime());
+    }
+  }
+
   /** Records a complete request, or progress of a reply. */
   public void recordActivity(Rank minRank, long nowNanos) {
+    if (!isAuthenticated()) {
+      return;
+    }
     activityNanos.setOpaque(nowNanos);
     if (rank.compareTo(minRank) < 0 && owner != null) {
       owner.raiseRank(this, minRank);
@@ -61,7 +100,7 @@ public final class ConnectionSlot {
 
   /** A connection is busy, and is not evicted, while the node computes its reply. */
   public void setBusy(boolean isBusy) {
-    this.isBusy = isBusy;
+    this.isBusy = isBusy && isAuthenticated();
   }
 
   boolean isBusy() {

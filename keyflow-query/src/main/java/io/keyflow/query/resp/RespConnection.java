@@ -6,6 +6,7 @@ import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.ScheduledConnection;
+import io.keyflow.query.limits.BufferBudget;
 import io.keyflow.routing.NodeStatus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: confined to the channel's event loop.
  */
-final class RespConnection extends ScheduledConnection implements StatusWatchers.Watcher {
+final class RespConnection extends ScheduledConnection
+    implements StatusWatchers.Watcher, BufferBudget.RequestHolder {
   private static final int MAX_TURN_QUERY_COUNT = 128;
   private static final int MAX_TURN_REPLY_BYTES = 48 * 1024;
   private static final long MAX_TURN_NANOS = 1_000_000;
@@ -98,6 +100,11 @@ final class RespConnection extends ScheduledConnection implements StatusWatchers
   public void handlerRemoved(ChannelHandlerContext context) {
     releaseInput();
     writer.takeBuffer().release();
+  }
+
+  @Override
+  public long getRetainedBytes() {
+    return input.capacity();
   }
 
   @Override

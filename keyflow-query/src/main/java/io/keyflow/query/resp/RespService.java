@@ -2,11 +2,11 @@ package io.keyflow.query.resp;
 
 import io.keyflow.query.execution.ConnectionScheduler;
 import io.keyflow.query.execution.LocationService;
+import io.keyflow.query.limits.ConnectionSlot;
 import io.keyflow.runtime.security.Permission;
 import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -40,13 +40,11 @@ public final class RespService {
     return "-TRYAGAIN " + reason + "\r\n";
   }
 
-  /**
-   * Serves RESP on {@code channel}, which must authenticate, and complete each request, within the
-   * timeout.
-   */
+  /** Serves RESP on {@code channel}, which must complete each request within the timeout. */
   public void addConnection(Channel channel, Duration requestTimeout) {
     var writer = new RespWriter(channel.alloc());
-    var session = new Session(authenticator, writer);
+    var session =
+        new Session(authenticator, writer, ConnectionSlot.getSlot(channel)::recordAuthentication);
     var connection =
         new RespConnection(
             channel,
@@ -58,20 +56,6 @@ public final class RespService {
     channel.pipeline().addLast(connection);
     connection.startProgressChecks(requestTimeout);
     var _ = channel.closeFuture().addListener(_ -> watchers.removeWatcher(connection));
-    if (!session.isAuthenticated()) {
-      var timer =
-          channel
-              .eventLoop()
-              .schedule(
-                  () -> {
-                    if (!session.isAuthenticated()) {
-                      var _ = channel.close();
-                    }
-                  },
-                  requestTimeout.toNanos(),
-                  TimeUnit.NANOSECONDS);
-      var _ = channel.closeFuture().addListener(_ -> timer.cancel(false));
-    }
   }
 
   /** Notifies watching clients if the node's status has changed. */

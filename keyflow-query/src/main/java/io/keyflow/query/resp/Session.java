@@ -32,9 +32,14 @@ final class Session {
   private final long id = LAST_ID.incrementAndGet();
   private final Function<String, Permission> authenticator;
   private final RespWriter writer;
+  private final Runnable authenticationListener;
   private boolean authenticated;
 
-  Session(Function<String, Permission> authenticator, RespWriter writer) {
+  Session(
+      Function<String, Permission> authenticator,
+      RespWriter writer,
+      Runnable authenticationListener) {
+    this.authenticationListener = authenticationListener;
     this.authenticator = authenticator;
     this.writer = writer;
     this.authenticated = authenticator.apply("").includes(Permission.READ);
@@ -144,6 +149,7 @@ final class Session {
     boolean valid = authenticator.apply(token).includes(Permission.READ);
     if (valid) {
       authenticated = true;
+      authenticationListener.run();
     } else {
       writer.writeError("WRONGPASS", "The password is not a read or admin token of this cluster.");
     }

@@ -140,6 +140,46 @@ class QuerySecurityTest {
   }
 
   @Test
+  void replacesConnectionsThatRepeatRequestsWithoutToken() throws IOException {
+    node.close();
+    node = new FakeNode(Map.of("max-connections", "20"), NodeSecurity.load(config));
+    List<RawConnection> connections = new ArrayList<>();
+    try {
+      while (connections.size() < 20) {
+        connections.add(openTlsConnection(node.getAddress().getHttpEndpoint()));
+        for (RawConnection connection : connections) {
+          assertRefusedWithoutToken(connection);
+        }
+      }
+
+      assertThat(executeHttp("GET /v1/locations", readToken)).startsWith("HTTP/1.1 200");
+    } finally {
+      for (RawConnection connection : connections) {
+        connection.close();
+      }
+    }
+  }
+
+  @Test
+  void closesOnlyConnectionWithoutTokenAtRequestTimeout() throws IOException {
+    assertThat(executeHttp("GET /healthz", "")).startsWith("HTTP/1.1 200"); // Loads the classes.
+    node.close();
+    node = new FakeNode(Map.of("request-timeout", "3s"), NodeSecurity.load(config));
+    try (var authenticated = openTlsConnection(node.getAddress().getRespEndpoint())) {
+      assertThat(authenticated.executeCommand("AUTH", readToken)).isEqualTo("+OK");
+      try (var anonymous = openTlsConnection(node.getAddress().getHttpEndpoint())) {
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .untilAsserted(
+                () ->
+                    assertThatThrownBy(() -> assertRefusedWithoutToken(anonymous))
+                        .isInstanceOf(IOException.class));
+      }
+      assertThat(authenticated.executeCommand("PING")).isEqualTo("+PONG");
+    }
+  }
+
+  @Test
   void javaClientReadsLargestValueOverTls() {
     int length = (64 << 20) - 2;
     node.setLargeValueLength(length);
@@ -152,6 +192,11 @@ class QuerySecurityTest {
           .isExactlyInstanceOf(KeyflowException.class)
           .hasMessageContaining("query.max-read-size");
     }
+  }
+
+  private static void assertRefusedWithoutToken(RawConnection connection) throws IOException {
+    connection.sendBytes("HEAD /v1/locations HTTP/1.1\r\n\r\n");
+    assertThat(connection.readUntil("\r\n\r\n")).startsWith("HTTP/1.1 401");
   }
 
   private static SecurityConfig createCredentials(Path directory) {
