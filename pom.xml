@@ -32,6 +32,10 @@
     <module>keyflow-coordinator</module>
     <module>keyflow-worker</module>
     <module>keyflow-connectors</module>
+    <module>keyflow-registry</module>
+    <module>keyflow-avro</module>
+    <module>keyflow-protobuf</module>
+    <module>keyflow-bom</module>
     <module>keyflow-examples</module>
     <module>keyflow-server</module>
     <module>keyflow-cli</module>
@@ -146,6 +150,21 @@
       <dependency>
         <groupId>io.keyflow</groupId>
         <artifactId>keyflow-connectors</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keyflow</groupId>
+        <artifactId>keyflow-registry</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keyflow</groupId>
+        <artifactId>keyflow-avro</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.keyflow</groupId>
+        <artifactId>keyflow-protobuf</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

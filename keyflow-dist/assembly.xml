@@ -58,6 +58,30 @@
         <include>*-${project.version}-javadoc.jar</include>
       </includes>
     </fileSet>
+    <fileSet>
+      <directory>../keyflow-registry/target</directory>
+      <outputDirectory>maven-sources/io/keyflow/keyflow-registry/${project.version}</outputDirectory>
+      <includes>
+        <include>*-${project.version}-sources.jar</include>
+        <include>*-${project.version}-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../keyflow-avro/target</directory>
+      <outputDirectory>maven-sources/io/keyflow/keyflow-avro/${project.version}</outputDirectory>
+      <includes>
+        <include>*-${project.version}-sources.jar</include>
+        <include>*-${project.version}-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../keyflow-protobuf/target</directory>
+      <outputDirectory>maven-sources/io/keyflow/keyflow-protobuf/${project.version}</outputDirectory>
+      <includes>
+        <include>*-${project.version}-sources.jar</include>
+        <include>*-${project.version}-javadoc.jar</include>
+      </includes>
+    </fileSet>
   </fileSets>
   <!-- maven/ is a repository with what job and client authors compile and test against. -->
   <files>
@@ -93,6 +117,22 @@
       <source>../keyflow-testkit/pom.xml</source>
       <destName>maven/io/keyflow/keyflow-testkit/${project.version}/keyflow-testkit-${project.version}.pom</destName>
     </file>
+    <file>
+      <source>../keyflow-registry/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-registry/${project.version}/keyflow-registry-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../keyflow-avro/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-avro/${project.version}/keyflow-avro-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../keyflow-protobuf/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-protobuf/${project.version}/keyflow-protobuf-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../keyflow-bom/pom.xml</source>
+      <destName>maven/io/keyflow/keyflow-bom/${project.version}/keyflow-bom-${project.version}.pom</destName>
+    </file>
   </files>
   <dependencySets>
     <dependencySet>
@@ -108,6 +148,9 @@
         <include>io.keyflow:keyflow-state</include>
         <include>io.keyflow:keyflow-operators</include>
         <include>io.keyflow:keyflow-testkit</include>
+        <include>io.keyflow:keyflow-registry</include>
+        <include>io.keyflow:keyflow-avro</include>
+        <include>io.keyflow:keyflow-protobuf</include>
       </includes>
     </dependencySet>
     <dependencySet>

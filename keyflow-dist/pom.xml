@@ -25,6 +25,21 @@
       <artifactId>keyflow-testkit</artifactId>
       <scope>provided</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-registry</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-avro</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-protobuf</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <!-- Orders the build. The exclusion keeps the broker off the nodes' class path. -->
     <dependency>
       <groupId>io.keyflow</groupId>

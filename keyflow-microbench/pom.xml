@@ -35,6 +35,24 @@
       <groupId>at.yawk.lz4</groupId>
       <artifactId>lz4-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-avro</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-protobuf</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-protobuf</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-test-support</artifactId>
+    </dependency>
   </dependencies>
 
   <build>

@@ -89,6 +89,22 @@
       <artifactId>s3proxy</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-avro</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-protobuf</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.kerby</groupId>
+      <artifactId>kerb-simplekdc</artifactId>
+      <version>2.1.2</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
