@@ -3,7 +3,7 @@ package io.keyflow.coordinator.attempt;
 import io.keyflow.coordinator.health.FollowerViews;
 import io.keyflow.coordinator.leader.ControlLoop;
 import io.keyflow.coordinator.leader.LeaderContext;
-import io.keyflow.coordinator.liveness.Verdict;
+import io.keyflow.coordinator.liveness.LivenessState;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -88,7 +88,7 @@ final class EvictionPolicy {
   /** One coordinator's refused connection could be its own firewall's, so it needs a majority. */
   private boolean hasEnded(WorkerSession suspect) {
     return suspect.getTerminationEvidence().isPresent()
-        || (suspect.getLiveness().getVerdict() == Verdict.EXITED
+        || (suspect.getLiveness().getState() == LivenessState.EXITED
             && followerViews.isSilentForMajority(suspect));
   }
 
@@ -104,7 +104,7 @@ final class EvictionPolicy {
           Math.max(suspect.getSilenceStartNanos(), lastMajoritySilenceNanos),
           context.getConfig().recovery().majorityEvictionTimeout());
     }
-    return suspect.getLiveness().getVerdict().isFailed()
+    return suspect.getLiveness().getState().isFailed()
         && loop.hasElapsed(lastMajoritySilenceNanos, evictionTimeout);
   }
 

@@ -2,7 +2,7 @@ package io.keyflow.coordinator.attempt;
 
 import io.keyflow.coordinator.health.FollowerViews;
 import io.keyflow.coordinator.health.HealthMonitor;
-import io.keyflow.coordinator.health.Symptom;
+import io.keyflow.coordinator.health.WorkerFault;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
@@ -52,9 +52,9 @@ final class FailureRecovery {
   /** Returns empty if the current attempt needs no recovery. */
   Optional<Decision> decideRecovery() {
     Optional<RestartPolicy.Failure> failure = restartPolicy.detectFailure();
-    Optional<Symptom> symptom = health.getRemovalCause().filter(Symptom::blocksCheckpoints);
+    Optional<WorkerFault> fault = health.getRemovalCause().filter(WorkerFault::blocksCheckpoints);
     if (failure.isEmpty()
-        && symptom.isEmpty()
+        && fault.isEmpty()
         && membership.getSuspects().isEmpty()
         && !membership.getMembers().isEmpty()) {
       detectionAttempt = NO_DETECTION;
@@ -67,11 +67,11 @@ final class FailureRecovery {
     return Optional.of(
         membership.getMembers().isEmpty()
             ? decideJobStart(new AttemptCause("job start", context.getNowNanos()))
-            : decideNextAttempt(failure, symptom));
+            : decideNextAttempt(failure, fault));
   }
 
   private Decision decideNextAttempt(
-      Optional<RestartPolicy.Failure> failure, Optional<Symptom> symptom) {
+      Optional<RestartPolicy.Failure> failure, Optional<WorkerFault> fault) {
     boolean isEvictionDue = evictionPolicy.isEvictionDue();
     if (evictionPolicy.isMajoritySilent() && !isEvictionDue) {
       if (!evictionPolicy.isMajoritySilenceLasting()) {
@@ -91,7 +91,7 @@ final class FailureRecovery {
     if (workers.isEmpty()) {
       return decideJobStart(describeEviction());
     }
-    symptom.ifPresent(unhealthy -> workers.remove(unhealthy.worker()));
+    fault.ifPresent(unhealthy -> workers.remove(unhealthy.worker()));
     JobDescriptor job = context.getMetadata().getJob();
     List<WorkerSession> standbys = membership.getAvailableStandbys(job);
     boolean needsMoreMemory =
@@ -119,8 +119,8 @@ final class FailureRecovery {
     }
     if (membership.getSuspects().isEmpty()) {
       Optional<AttemptCause> cause =
-          symptom.isPresent()
-              ? symptom.map(
+          fault.isPresent()
+              ? fault.map(
                   unhealthy ->
                       new AttemptCause(
                           unhealthy.getMessage(),
@@ -156,14 +156,14 @@ final class FailureRecovery {
             membership.getSuspects(),
             Comparator.<WorkerSession, Boolean>comparing(
                     suspect -> suspect.getTerminationEvidence().isEmpty())
-                .thenComparing(suspect -> !suspect.getLiveness().getVerdict().isFailed())
+                .thenComparing(suspect -> !suspect.getLiveness().getState().isFailed())
                 .thenComparingLong(suspect -> suspect.getLiveness().getSilenceStartNanos()));
     long silenceMillis = context.getMillisSince(first.getLiveness().getSilenceStartNanos());
     String evidence =
         first
             .getTerminationEvidence()
             .orElse(
-                switch (first.getLiveness().getVerdict()) {
+                switch (first.getLiveness().getState()) {
                   case EXITED -> "its port is closed";
                   case MACHINE_LOST ->
                       "no heartbeat for %d ms, and its machine does not answer"

@@ -7,7 +7,7 @@ import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.handoff.HandoffController;
 import io.keyflow.coordinator.health.HealthMonitor;
 import io.keyflow.coordinator.health.SourceAccess;
-import io.keyflow.coordinator.health.Symptom;
+import io.keyflow.coordinator.health.WorkerFault;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
@@ -73,7 +73,7 @@ final class Rebalancer {
 
   Decision decideMove() {
     JobDescriptor job = context.getMetadata().getJob();
-    Optional<Symptom> straggler = health.getRemovalCause();
+    Optional<WorkerFault> straggler = health.getRemovalCause();
     List<WorkerSession> draining = listOwners().stream().filter(membership::isDraining).toList();
     List<WorkerSession> joining = findJoiningWorkers(job, !draining.isEmpty());
     String description = describeMove(straggler, draining, joining);
@@ -89,7 +89,7 @@ final class Rebalancer {
     }
     List<WorkerSession> workers = listOwners();
     workers.removeIf(membership::isDraining);
-    straggler.ifPresent(symptom -> workers.remove(symptom.worker()));
+    straggler.ifPresent(fault -> workers.remove(fault.worker()));
     workers.addAll(joining);
     // Workers that wait to join get a handoff once the straggler is gone.
     Optional<Assignment> promotions =
@@ -144,7 +144,7 @@ final class Rebalancer {
             .filter(
                 worker ->
                     hasBeenResponsive(worker, joinDelay)
-                        && !sourceAccess.isVerdictPending(worker)
+                        && !sourceAccess.isStatePending(worker)
                         && !(worker.getHeartbeat().getWarmUpPending()
                             && MetadataQueries.isServing(context.getMetadata())))
             .toList();
@@ -205,9 +205,9 @@ final class Rebalancer {
 
   /** Returns empty text if there is no reason to move. */
   private String describeMove(
-      Optional<Symptom> straggler, List<WorkerSession> draining, List<WorkerSession> joining) {
+      Optional<WorkerFault> straggler, List<WorkerSession> draining, List<WorkerSession> joining) {
     List<String> reasons = new ArrayList<>();
-    straggler.ifPresent(symptom -> reasons.add(symptom.getMessage()));
+    straggler.ifPresent(fault -> reasons.add(fault.getMessage()));
     if (!draining.isEmpty()) {
       reasons.add("drain " + AttemptCause.formatNames(draining));
     }

@@ -219,7 +219,7 @@ final class Participants {
   /** A suspicion is not enough: its handshakes and copies can stall a new process briefly. */
   private static boolean hasFailed(WorkerSession worker) {
     return worker.getTerminationEvidence().isPresent()
-        || worker.getLiveness().getVerdict().isFailed();
+        || worker.getLiveness().getState().isFailed();
   }
 
   private boolean isCutFromStore(WorkerSession worker) {

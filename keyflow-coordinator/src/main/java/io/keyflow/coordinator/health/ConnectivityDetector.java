@@ -33,7 +33,7 @@ final class ConnectivityDetector {
     this.membership = membership;
   }
 
-  Optional<Symptom> findSymptom(CheckpointId latestCheckpointId, long nowNanos) {
+  Optional<WorkerFault> findFault(CheckpointId latestCheckpointId, long nowNanos) {
     if (!checkpointId.equals(latestCheckpointId)) {
       // The checkpoint's barriers have crossed every link.
       checkpointId = latestCheckpointId;
@@ -59,9 +59,9 @@ final class ConnectivityDetector {
                     entry -> entry.getKey().getDescriptor(), AssignmentUpdates.WORKER_ORDER))
         .map(
             entry ->
-                new Symptom(
+                new WorkerFault(
                     entry.getKey(),
-                    Symptom.Kind.UNREACHABLE,
+                    WorkerFault.Kind.UNREACHABLE,
                     "cannot exchange data with other workers (broken links: %d)"
                         .formatted(entry.getValue().size()),
                     Collections.min(entry.getValue())));

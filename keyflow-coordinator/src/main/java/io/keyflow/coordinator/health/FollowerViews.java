@@ -73,7 +73,7 @@ public final class FollowerViews implements LeaderComponent {
     }
     long newestNanos = Long.MIN_VALUE;
     for (WorkerSession suspect : membership.getSuspects()) {
-      newestNanos = Math.max(newestNanos, suspect.getLiveness().getVerdictChangeNanos());
+      newestNanos = Math.max(newestNanos, suspect.getLiveness().getStateChangeNanos());
     }
     return Duration.ofNanos(
         Math.clamp(

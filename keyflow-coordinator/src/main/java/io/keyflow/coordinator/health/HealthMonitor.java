@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * Selects at most one member at a time for removal because it is hung, unreachable, slow or cut off
  * from the store.
  *
- * <p>If the same symptom appears soon after a removal on a worker that inherited key groups or
+ * <p>If the same fault appears soon after a removal on a worker that inherited key groups or
  * splits, it has followed the data. The monitor then only reports it, and tries again after an
  * exponential delay.
  */
@@ -32,13 +32,11 @@ public final class HealthMonitor implements LeaderComponent {
   private static final Duration MAX_RETRY_DELAY = Duration.ofHours(24);
   private static final Duration MIN_BACKLOG_LAG = Duration.ofSeconds(1);
 
-  /**
-   * A symptom counts as inherited if it starts within this many unhealthy timeouts of a removal.
-   */
+  /** A fault counts as inherited if it starts within this many unhealthy timeouts of a removal. */
   private static final int INHERITANCE_WINDOW_TIMEOUT_COUNT = 2;
 
   private record Removal(
-      Symptom symptom, WorkerAssignment owned, long timeNanos, int repetitionCount) {}
+      WorkerFault fault, WorkerAssignment owned, long timeNanos, int repetitionCount) {}
 
   private final LeaderContext context;
   private final RecoveryConfig config;
@@ -48,7 +46,7 @@ public final class HealthMonitor implements LeaderComponent {
   private final ConnectivityDetector connectivity;
   private final LeaseLossDetector leaseLoss;
   private final StoreAccessDetector storeAccess;
-  private Optional<Symptom> sustainedSymptom = Optional.empty();
+  private Optional<WorkerFault> sustainedFault = Optional.empty();
   private Optional<Removal> plannedRemoval = Optional.empty();
   private Optional<Removal> lastRemoval = Optional.empty();
 
@@ -64,9 +62,9 @@ public final class HealthMonitor implements LeaderComponent {
     this.storeAccess = new StoreAccessDetector(membership, checkpoints);
   }
 
-  /** Returns the symptom of the member that the next attempt should exclude. */
-  public Optional<Symptom> getRemovalCause() {
-    return plannedRemoval.map(Removal::symptom);
+  /** Returns the fault of the member that the next attempt should exclude. */
+  public Optional<WorkerFault> getRemovalCause() {
+    return plannedRemoval.map(Removal::fault);
   }
 
   /** Returns whether the worker gets key groups only if the job cannot run without it. */
@@ -90,31 +88,31 @@ public final class HealthMonitor implements LeaderComponent {
   @Override
   public void advance() {
     quarantine.recordRemovedWorkers();
-    if (plannedRemoval.isPresent() && isRemoved(plannedRemoval.get().symptom())) {
+    if (plannedRemoval.isPresent() && isRemoved(plannedRemoval.get().fault())) {
       lastRemoval = plannedRemoval;
-      quarantine.recordUnhealthy(plannedRemoval.get().symptom().worker());
+      quarantine.recordUnhealthy(plannedRemoval.get().fault().worker());
     }
-    Optional<WorkerSession> previousWorker = sustainedSymptom.map(Symptom::worker);
+    Optional<WorkerSession> previousWorker = sustainedFault.map(WorkerFault::worker);
     long nowNanos = context.getNowNanos();
-    sustainedSymptom =
+    sustainedFault =
         Stream.of(
                 findHungWorker(),
-                leaseLoss.findSymptom(nowNanos).filter(this::isLeaseLossLasting),
+                leaseLoss.findFault(nowNanos).filter(this::isLeaseLossLasting),
                 connectivity
-                    .findSymptom(
+                    .findFault(
                         MetadataQueries.getLatestCheckpointId(context.getMetadata()), nowNanos)
                     .filter(this::isSustained),
-                storeAccess.findSymptom(nowNanos).filter(this::isSustained),
+                storeAccess.findFault(nowNanos).filter(this::isSustained),
                 findStraggler(nowNanos))
             .flatMap(Optional::stream)
             .findFirst();
-    if (sustainedSymptom.isPresent()
-        && !sustainedSymptom.map(Symptom::worker).equals(previousWorker)) {
-      recordSymptom(sustainedSymptom.get());
+    if (sustainedFault.isPresent()
+        && !sustainedFault.map(WorkerFault::worker).equals(previousWorker)) {
+      recordFault(sustainedFault.get());
     }
     plannedRemoval =
-        sustainedSymptom
-            .filter(symptom -> symptom.blocksCheckpoints() || membership.isOwner(symptom.worker()))
+        sustainedFault
+            .filter(fault -> fault.blocksCheckpoints() || membership.isOwner(fault.worker()))
             .flatMap(this::planRemoval);
   }
 
@@ -124,40 +122,40 @@ public final class HealthMonitor implements LeaderComponent {
         plannedRemoval.isPresent()
             ? "It is removed as soon as other workers can take its key groups."
             : "The symptom followed the data of a removed worker, so look for the cause in the job or its input.";
-    sustainedSymptom.ifPresent(
-        symptom ->
+    sustainedFault.ifPresent(
+        fault ->
             reasons.add(
                 new WaitReason(
                     WaitReason.Code.UNHEALTHY_WORKER,
-                    symptom.worker().getName(),
-                    symptom.getMessage() + ". " + consequence)));
+                    fault.worker().getName(),
+                    fault.getMessage() + ". " + consequence)));
   }
 
   /** A worker that blocks checkpoints does harm for as long as it is a member. */
-  private boolean isRemoved(Symptom symptom) {
-    return symptom.blocksCheckpoints()
-        ? !membership.isMember(symptom.worker())
-        : !membership.isOwner(symptom.worker());
+  private boolean isRemoved(WorkerFault fault) {
+    return fault.blocksCheckpoints()
+        ? !membership.isMember(fault.worker())
+        : !membership.isOwner(fault.worker());
   }
 
-  private void recordSymptom(Symptom symptom) {
+  private void recordFault(WorkerFault fault) {
     context.recordEvent(
         "worker_unhealthy",
-        Map.of("worker", symptom.worker().getName(), "cause", symptom.getMessage()));
+        Map.of("worker", fault.worker().getName(), "cause", fault.getMessage()));
   }
 
-  private boolean isSustained(Symptom symptom) {
-    return context.getLoop().hasElapsed(symptom.sinceNanos(), config.unhealthyTimeout());
+  private boolean isSustained(WorkerFault fault) {
+    return context.getLoop().hasElapsed(fault.sinceNanos(), config.unhealthyTimeout());
   }
 
-  /** The member refuses queries meanwhile, so this is sooner than for other symptoms. */
-  private boolean isLeaseLossLasting(Symptom symptom) {
+  /** The member refuses queries meanwhile, so this is sooner than for other faults. */
+  private boolean isLeaseLossLasting(WorkerFault fault) {
     return context
         .getLoop()
-        .hasElapsed(symptom.sinceNanos(), context.getConfig().lease().getContactTimeout());
+        .hasElapsed(fault.sinceNanos(), context.getConfig().lease().getContactTimeout());
   }
 
-  private Optional<Symptom> findStraggler(long nowNanos) {
+  private Optional<WorkerFault> findStraggler(long nowNanos) {
     boolean isCaughtUp =
         MetadataQueries.isServing(context.getMetadata())
             && membership.getJobLagMillis() < MIN_BACKLOG_LAG.toMillis();
@@ -165,9 +163,9 @@ public final class HealthMonitor implements LeaderComponent {
         .findStraggler(MemberLoad.measureMembers(membership.getMembers()), isCaughtUp, nowNanos)
         .map(
             straggler ->
-                new Symptom(
+                new WorkerFault(
                     membership.findSession(straggler.incarnation()).orElseThrow(),
-                    Symptom.Kind.SLOW,
+                    WorkerFault.Kind.SLOW,
                     "is slow: " + straggler.evidence(),
                     straggler.sinceNanos()));
   }
@@ -182,7 +180,7 @@ public final class HealthMonitor implements LeaderComponent {
   }
 
   /** If most members are hung, the cause is shared and removing one cannot help. */
-  private Optional<Symptom> findHungWorker() {
+  private Optional<WorkerFault> findHungWorker() {
     List<WorkerSession> hungMembers =
         membership.getMembers().stream().filter(this::isHung).toList();
     if (hungMembers.isEmpty()
@@ -191,29 +189,29 @@ public final class HealthMonitor implements LeaderComponent {
     }
     long stallMillis = hungMembers.getFirst().getStatistics().getTaskStallMillis();
     return Optional.of(
-        new Symptom(
+        new WorkerFault(
             hungMembers.getFirst(),
-            Symptom.Kind.HUNG,
+            WorkerFault.Kind.HUNG,
             "has a task that has been hung for %d ms".formatted(stallMillis),
             context.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(stallMillis)));
   }
 
-  private Optional<Removal> planRemoval(Symptom symptom) {
-    WorkerAssignment owned = membership.getAssignment(symptom.worker());
-    Optional<Removal> origin = lastRemoval.filter(removal -> isInherited(symptom, owned, removal));
+  private Optional<Removal> planRemoval(WorkerFault fault) {
+    WorkerAssignment owned = membership.getAssignment(fault.worker());
+    Optional<Removal> origin = lastRemoval.filter(removal -> isInherited(fault, owned, removal));
     int repetitionCount = origin.map(removal -> removal.repetitionCount() + 1).orElse(0);
     Duration delay =
         new Backoff(config.quarantineDuration(), MAX_RETRY_DELAY).getDelay(repetitionCount);
     if (origin.isPresent() && !context.getLoop().hasElapsed(origin.get().timeNanos(), delay)) {
       return Optional.empty();
     }
-    return Optional.of(new Removal(symptom, owned, context.getNowNanos(), repetitionCount));
+    return Optional.of(new Removal(fault, owned, context.getNowNanos(), repetitionCount));
   }
 
-  private boolean isInherited(Symptom symptom, WorkerAssignment owned, Removal removal) {
-    return symptom.kind() == removal.symptom().kind()
-        && symptom.kind() != Symptom.Kind.UNREACHABLE
-        && symptom.sinceNanos() - removal.timeNanos()
+  private boolean isInherited(WorkerFault fault, WorkerAssignment owned, Removal removal) {
+    return fault.kind() == removal.fault().kind()
+        && fault.kind() != WorkerFault.Kind.UNREACHABLE
+        && fault.sinceNanos() - removal.timeNanos()
             < INHERITANCE_WINDOW_TIMEOUT_COUNT * config.unhealthyTimeout().toNanos()
         && (KeyGroupSets.decode(owned.getKeyGroups())
                 .intersects(KeyGroupSets.decode(removal.owned().getKeyGroups()))

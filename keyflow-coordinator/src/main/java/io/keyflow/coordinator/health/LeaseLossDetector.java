@@ -19,7 +19,7 @@ final class LeaseLossDetector {
   }
 
   /** Returns the oldest such loss. Call it in every step. */
-  Optional<Symptom> findSymptom(long nowNanos) {
+  Optional<WorkerFault> findFault(long nowNanos) {
     Map<WorkerSession, Long> previousTimesNanos = lossTimesNanos;
     lossTimesNanos = new LinkedHashMap<>();
     boolean isAnyLeaseHeld = false;
@@ -40,9 +40,9 @@ final class LeaseLossDetector {
         .min(Map.Entry.comparingByValue())
         .map(
             loss ->
-                new Symptom(
+                new WorkerFault(
                     loss.getKey(),
-                    Symptom.Kind.UNREACHABLE,
+                    WorkerFault.Kind.UNREACHABLE,
                     "gets no lease, because it does not reach a majority of the coordinators",
                     loss.getValue()));
   }

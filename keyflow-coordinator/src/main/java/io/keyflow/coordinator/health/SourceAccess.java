@@ -79,7 +79,7 @@ public final class SourceAccess implements LeaderComponent {
   }
 
   /** Returns whether a standby should wait for the outcome of its probes before it joins. */
-  public boolean isVerdictPending(WorkerSession standby) {
+  public boolean isStatePending(WorkerSession standby) {
     return !context
             .getLoop()
             .hasElapsed(standby.getResponsiveSinceNanos(), unhealthyTimeout.multipliedBy(2))

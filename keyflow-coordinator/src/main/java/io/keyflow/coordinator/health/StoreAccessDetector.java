@@ -11,7 +11,7 @@ import java.util.Optional;
 final class StoreAccessDetector {
   private final Membership membership;
   private final CheckpointController checkpoints;
-  private Optional<Symptom> checkpointFailure = Optional.empty();
+  private Optional<WorkerFault> checkpointFailure = Optional.empty();
 
   StoreAccessDetector(Membership membership, CheckpointController checkpoints) {
     this.membership = membership;
@@ -19,7 +19,7 @@ final class StoreAccessDetector {
   }
 
   /** Returns the member that alone keeps consecutive checkpoints from completing. */
-  Optional<Symptom> findSymptom(long nowNanos) {
+  Optional<WorkerFault> findFault(long nowNanos) {
     checkpointFailure =
         checkpoints
             .findRepeatedlyFailingWorker()
@@ -29,9 +29,9 @@ final class StoreAccessDetector {
                     checkpointFailure
                         .filter(known -> known.worker().equals(worker))
                         .orElse(
-                            new Symptom(
+                            new WorkerFault(
                                 worker,
-                                Symptom.Kind.STORE_ACCESS,
+                                WorkerFault.Kind.STORE_ACCESS,
                                 "is the only worker that does not acknowledge checkpoints",
                                 nowNanos)));
     return checkpointFailure;

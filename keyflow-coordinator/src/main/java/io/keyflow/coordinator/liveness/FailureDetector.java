@@ -12,8 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Keeps a {@link Verdict} on every worker, whether this coordinator leads or follows. A follower's
- * verdicts are its votes (L7), and a new leader starts with those that it formed as a follower.
+ * Keeps a {@link LivenessState} on every worker, whether this coordinator leads or follows. A
+ * follower's states are its votes (L7), and a new leader starts with those that it formed as a
+ * follower.
  *
  * <p>Thread ownership: confined to the control thread. It outlives terms. Invariant: time in which
  * this thread was stalled does not count as a worker's silence.
@@ -31,24 +32,24 @@ public final class FailureDetector {
   private final Transport transport;
   private final Scheduler scheduler;
   private final DetectionTimeouts timeouts;
-  private final Runnable verdictListener;
+  private final Runnable stateListener;
   private final Map<Long, WorkerLiveness> workers = new LinkedHashMap<>();
   private Scheduler.Cancellable timer = () -> {};
   private long nextUpdateNanos = Long.MAX_VALUE;
 
-  /** {@code verdictListener} runs after any verdict has changed. */
+  /** {@code stateListener} runs after any state has changed. */
   public FailureDetector(
       NodeEnvironment environment,
       Transport transport,
       Scheduler scheduler,
       RecoveryConfig config,
       Duration renewalInterval,
-      Runnable verdictListener) {
+      Runnable stateListener) {
     this.environment = environment;
     this.transport = transport;
     this.scheduler = scheduler;
     this.timeouts = new DetectionTimeouts(config, renewalInterval);
-    this.verdictListener = verdictListener;
+    this.stateListener = stateListener;
   }
 
   /**
@@ -99,7 +100,8 @@ public final class FailureDetector {
     Map<Long, Long> sequencesByIncarnation = new LinkedHashMap<>();
     workers.forEach(
         (incarnation, liveness) -> {
-          if (liveness.getVerdict() == Verdict.RESPONSIVE && liveness.getHeartbeatSequence() > 0) {
+          if (liveness.getState() == LivenessState.RESPONSIVE
+              && liveness.getHeartbeatSequence() > 0) {
             sequencesByIncarnation.put(incarnation, liveness.getHeartbeatSequence());
           }
         });
@@ -113,11 +115,11 @@ public final class FailureDetector {
 
   private void recordMessage(WorkerLiveness liveness) {
     if (liveness.recordMessage(getNowNanos())) {
-      verdictListener.run();
+      stateListener.run();
     }
   }
 
-  private void updateVerdicts() {
+  private void updateStates() {
     long startNanos = getNowNanos();
     long stallNanos = startNanos - nextUpdateNanos;
     long nextNanos = startNanos + MAX_UPDATE_INTERVAL_NANOS;
@@ -128,9 +130,9 @@ public final class FailureDetector {
       if (stallNanos >= MIN_STALL_NANOS) {
         liveness.discountStall(stallNanos, startNanos);
       }
-      hasChanged |= liveness.updateVerdict(startNanos);
-      if (liveness.getVerdict().isFailed()
-          && startNanos - liveness.getVerdictChangeNanos() > EXPIRY_NANOS) {
+      hasChanged |= liveness.updateState(startNanos);
+      if (liveness.getState().isFailed()
+          && startNanos - liveness.getStateChangeNanos() > EXPIRY_NANOS) {
         liveness.discardProbes();
         iterator.remove();
       } else {
@@ -140,7 +142,7 @@ public final class FailureDetector {
     nextUpdateNanos = Long.MAX_VALUE;
     requestUpdateAt(Math.max(nextNanos, startNanos + MIN_UPDATE_INTERVAL_NANOS));
     if (hasChanged) {
-      verdictListener.run();
+      stateListener.run();
     }
   }
 
@@ -150,7 +152,7 @@ public final class FailureDetector {
       timer.cancel();
       timer =
           scheduler.schedule(
-              Duration.ofNanos(Math.max(0, deadlineNanos - getNowNanos())), this::updateVerdicts);
+              Duration.ofNanos(Math.max(0, deadlineNanos - getNowNanos())), this::updateStates);
     }
   }
 

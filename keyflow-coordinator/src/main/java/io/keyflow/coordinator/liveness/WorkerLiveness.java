@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One coordinator's evidence about one incarnation, and its {@link Verdict}.
+ * One coordinator's evidence about one incarnation, and its {@link LivenessState}.
  *
  * <p>A silent worker's machine is probed until it accepts a connection, and then no more: the
  * accept queue of a paused process is finite, and a full one drops requests as a lost machine does.
@@ -21,10 +21,10 @@ public final class WorkerLiveness {
 
   private final DetectionTimeouts timeouts;
   private final ProbeRoute route;
-  private Verdict verdict = Verdict.RESPONSIVE;
+  private LivenessState state = LivenessState.RESPONSIVE;
   private @Nullable ProbeSeries probes;
   private long silenceStartNanos;
-  private long verdictChangeNanos;
+  private long stateChangeNanos;
   private long heartbeatSequence;
   private boolean isDisconnected;
 
@@ -32,16 +32,16 @@ public final class WorkerLiveness {
     this.timeouts = timeouts;
     this.route = route;
     this.silenceStartNanos = nowNanos;
-    this.verdictChangeNanos = nowNanos;
+    this.stateChangeNanos = nowNanos;
   }
 
-  public Verdict getVerdict() {
-    return verdict;
+  public LivenessState getState() {
+    return state;
   }
 
-  /** Returns when the verdict last changed, or when the worker became known. */
-  public long getVerdictChangeNanos() {
-    return verdictChangeNanos;
+  /** Returns when the state last changed, or when the worker became known. */
+  public long getStateChangeNanos() {
+    return stateChangeNanos;
   }
 
   /** Returns the time of the latest message, plus this coordinator's own stalls since. */
@@ -58,7 +58,7 @@ public final class WorkerLiveness {
     heartbeatSequence = sequence;
   }
 
-  /** Records a message from the worker, and returns whether the verdict has changed. */
+  /** Records a message from the worker, and returns whether the state has changed. */
   boolean recordMessage(long nowNanos) {
     if (probes != null) {
       recordGap(probes, nowNanos);
@@ -66,7 +66,7 @@ public final class WorkerLiveness {
     discardProbes();
     silenceStartNanos = nowNanos;
     isDisconnected = false;
-    return changeVerdict(Verdict.RESPONSIVE, nowNanos);
+    return changeState(LivenessState.RESPONSIVE, nowNanos);
   }
 
   void recordDisconnection() {
@@ -78,26 +78,27 @@ public final class WorkerLiveness {
     silenceStartNanos = Math.min(nowNanos, silenceStartNanos + stallNanos);
   }
 
-  /** Sends and reads probes, and returns whether the verdict has changed. */
-  boolean updateVerdict(long nowNanos) {
+  /** Sends and reads probes, and returns whether the state has changed. */
+  boolean updateState(long nowNanos) {
     if (isProbeDue(nowNanos)) {
       probes = route.findTarget().map(target -> new ProbeSeries(target, nowNanos)).orElse(null);
     }
     if (probes != null) {
       probes.pollProbes(nowNanos, timeouts.getProbeIntervalNanos());
     }
-    Verdict computed = computeVerdict(nowNanos);
-    if (probes != null && (computed == Verdict.EXITED || computed == Verdict.MACHINE_LOST)) {
+    LivenessState computed = computeState(nowNanos);
+    if (probes != null
+        && (computed == LivenessState.EXITED || computed == LivenessState.MACHINE_LOST)) {
       probes.closeProbes();
     }
     // A timeout that has grown since does not revive the worker.
-    return (computed.isFailed() || !verdict.isFailed()) && changeVerdict(computed, nowNanos);
+    return (computed.isFailed() || !state.isFailed()) && changeState(computed, nowNanos);
   }
 
-  /** Returns when {@link #updateVerdict} has work next, or {@code Long.MAX_VALUE}. */
+  /** Returns when {@link #updateState} has work next, or {@code Long.MAX_VALUE}. */
   long getNextUpdateNanos(long nowNanos) {
     long nextNanos = Long.MAX_VALUE;
-    if (probes != null && (probes.isOpen() || (isDisconnected && !verdict.isFailed()))) {
+    if (probes != null && (probes.isOpen() || (isDisconnected && !state.isFailed()))) {
       nextNanos =
           isDisconnected && probes.isOpen() && probes.getUnansweredCount() == 0
               ? nowNanos + REFUSAL_POLL_NANOS
@@ -127,40 +128,40 @@ public final class WorkerLiveness {
     }
     return isDisconnected
         && probes.isAccepted()
-        && !verdict.isFailed()
+        && !state.isFailed()
         && nowNanos - probes.getLastSendNanos() >= timeouts.getProbeIntervalNanos();
   }
 
-  private Verdict computeVerdict(long nowNanos) {
+  private LivenessState computeState(long nowNanos) {
     long silenceNanos = nowNanos - silenceStartNanos;
     int unansweredCount = 0;
     if (probes != null && !probes.isAccepted()) {
       // With an open connection, the refusal may be a firewall's, and counts as no answer.
       if (isDisconnected && probes.isRefused()) {
-        return Verdict.EXITED;
+        return LivenessState.EXITED;
       }
       unansweredCount = probes.getUnansweredCount();
-      if (verdict == Verdict.MACHINE_LOST
+      if (state == LivenessState.MACHINE_LOST
           || (unansweredCount >= MIN_UNANSWERED_PROBE_COUNT
               && probes.getLastSendNanos() - probes.getStartNanos()
                   >= timeouts.getProbeTimeoutNanos() - timeouts.getProbeIntervalNanos() / 2)) {
-        return Verdict.MACHINE_LOST;
+        return LivenessState.MACHINE_LOST;
       }
     }
     if (silenceNanos >= timeouts.getEvictionTimeoutNanos()) {
-      return Verdict.TIMED_OUT;
+      return LivenessState.TIMED_OUT;
     }
     return isDisconnected
             || unansweredCount > 0
             || silenceNanos >= timeouts.getSuspicionTimeoutNanos()
-        ? Verdict.SUSPECTED
-        : Verdict.RESPONSIVE;
+        ? LivenessState.SUSPECTED
+        : LivenessState.RESPONSIVE;
   }
 
   private void recordGap(ProbeSeries series, long nowNanos) {
     timeouts.recordMachineGap(
         nowNanos,
-        verdict == Verdict.MACHINE_LOST
+        state == LivenessState.MACHINE_LOST
             ? nowNanos - series.getStartNanos()
             : series.getUnansweredNanos());
     if (series.isAccepted()) {
@@ -168,12 +169,12 @@ public final class WorkerLiveness {
     }
   }
 
-  private boolean changeVerdict(Verdict newVerdict, long nowNanos) {
-    if (newVerdict == verdict) {
+  private boolean changeState(LivenessState newState, long nowNanos) {
+    if (newState == state) {
       return false;
     }
-    verdict = newVerdict;
-    verdictChangeNanos = nowNanos;
+    state = newState;
+    stateChangeNanos = nowNanos;
     return true;
   }
 }

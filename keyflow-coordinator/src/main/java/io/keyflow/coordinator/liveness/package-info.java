@@ -1,6 +1,6 @@
 /**
- * Each coordinator's own verdict on each worker, from heartbeats and from probes of its machine.
- * The entry point is {@link io.keyflow.coordinator.liveness.FailureDetector}.
+ * Each coordinator's own liveness state of each worker, from heartbeats and from probes of its
+ * machine. The entry point is {@link io.keyflow.coordinator.liveness.FailureDetector}.
  */
 @NullMarked
 package io.keyflow.coordinator.liveness;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import io.keyflow.coordinator.control.WorkerConnection;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.liveness.FailureDetector;
-import io.keyflow.coordinator.liveness.Verdict;
+import io.keyflow.coordinator.liveness.LivenessState;
 import io.keyflow.coordinator.liveness.WorkerLiveness;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Heartbeat;
@@ -194,7 +194,7 @@ public final class WorkerSession {
   public boolean isSuspected() {
     return terminationEvidence.isPresent()
         || (connection != null && !connection.isOpen())
-        || liveness.getVerdict() != Verdict.RESPONSIVE;
+        || liveness.getState() != LivenessState.RESPONSIVE;
   }
 
   /** Returns whether the worker has restored the current attempt and has not failed in it. */
@@ -234,7 +234,7 @@ public final class WorkerSession {
     responsiveSinceNanos =
         terminationEvidence.isPresent()
             ? context.getNowNanos()
-            : Math.max(responsiveSinceNanos, liveness.getVerdictChangeNanos());
+            : Math.max(responsiveSinceNanos, liveness.getStateChangeNanos());
     heartbeat = received;
 
     hasHeartbeatOnConnection = true;

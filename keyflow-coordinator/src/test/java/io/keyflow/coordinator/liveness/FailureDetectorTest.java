@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** One coordinator's verdicts with the default settings. All times are virtual. */
+/** One coordinator's states with the default settings. All times are virtual. */
 public class FailureDetectorTest {
   private static final Duration RENEWAL_INTERVAL = ofMillis(50);
   private static final WorkerDescriptor WORKER =
@@ -55,8 +55,8 @@ public class FailureDetectorTest {
 
     worker.loseMachine();
 
-    assertThat(waitForVerdict(Verdict.SUSPECTED)).isEqualTo(ofMillis(150));
-    assertThat(waitForVerdict(Verdict.MACHINE_LOST)).isEqualTo(ofMillis(150));
+    assertThat(waitForState(LivenessState.SUSPECTED)).isEqualTo(ofMillis(150));
+    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(150));
     assertThat(detector.findResponsiveWorkers()).isEmpty();
   }
 
@@ -64,8 +64,8 @@ public class FailureDetectorTest {
   void suspectsPausedProcessAfter500MillisAndGivesItUpAfter1100() {
     sendHeartbeats();
 
-    assertThat(waitForVerdict(Verdict.SUSPECTED)).isEqualTo(ofMillis(500));
-    assertThat(waitForVerdict(Verdict.TIMED_OUT)).isEqualTo(ofMillis(600));
+    assertThat(waitForState(LivenessState.SUSPECTED)).isEqualTo(ofMillis(500));
+    assertThat(waitForState(LivenessState.TIMED_OUT)).isEqualTo(ofMillis(600));
   }
 
   @Test
@@ -85,7 +85,7 @@ public class FailureDetectorTest {
     worker.killProcess();
     detector.recordDisconnection(WORKER.getIncarnation());
 
-    assertThat(waitForVerdict(Verdict.EXITED)).isLessThan(ofMillis(5));
+    assertThat(waitForState(LivenessState.EXITED)).isLessThan(ofMillis(5));
   }
 
   @Test
@@ -93,11 +93,11 @@ public class FailureDetectorTest {
     sendHeartbeats();
     detector.recordDisconnection(WORKER.getIncarnation());
     events.runFor(ofMillis(10));
-    assertThat(getVerdict()).isEqualTo(Verdict.SUSPECTED);
+    assertThat(getState()).isEqualTo(LivenessState.SUSPECTED);
 
     worker.killProcess();
 
-    assertThat(waitForVerdict(Verdict.EXITED)).isLessThan(ofMillis(25));
+    assertThat(waitForState(LivenessState.EXITED)).isLessThan(ofMillis(25));
   }
 
   @Test
@@ -106,7 +106,7 @@ public class FailureDetectorTest {
 
     network.rejectProbesFrom(coordinator.getHost());
 
-    assertThat(waitForVerdict(Verdict.MACHINE_LOST)).isEqualTo(ofMillis(300));
+    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(300));
   }
 
   @Test
@@ -114,13 +114,13 @@ public class FailureDetectorTest {
     network.getProbeLoss().activate();
     sendHeartbeats();
 
-    assertThat(waitForVerdict(Verdict.TIMED_OUT)).isEqualTo(ofMillis(1100));
+    assertThat(waitForState(LivenessState.TIMED_OUT)).isEqualTo(ofMillis(1100));
 
     network.getProbeLoss().deactivate();
     sendHeartbeatsFor(Duration.ofSeconds(10));
     worker.loseMachine();
 
-    assertThat(waitForVerdict(Verdict.MACHINE_LOST)).isEqualTo(ofMillis(300));
+    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(300));
   }
 
   @Test
@@ -129,7 +129,7 @@ public class FailureDetectorTest {
 
     network.getProbeLoss().activateFor(ofMillis(260));
 
-    assertThat(waitForVerdict(Verdict.TIMED_OUT)).isEqualTo(ofMillis(1100));
+    assertThat(waitForState(LivenessState.TIMED_OUT)).isEqualTo(ofMillis(1100));
   }
 
   @Test
@@ -139,7 +139,7 @@ public class FailureDetectorTest {
     coordinator.pauseFor(Duration.ofSeconds(5));
     events.runFor(ofMillis(5_050));
 
-    assertThat(getVerdict()).isEqualTo(Verdict.RESPONSIVE);
+    assertThat(getState()).isEqualTo(LivenessState.RESPONSIVE);
   }
 
   @Test
@@ -150,7 +150,7 @@ public class FailureDetectorTest {
 
     coordinator.pauseFor(ofMillis(500));
 
-    assertThat(waitForVerdict(Verdict.TIMED_OUT)).isGreaterThan(ofMillis(1_400));
+    assertThat(waitForState(LivenessState.TIMED_OUT)).isGreaterThan(ofMillis(1_400));
   }
 
   @Test
@@ -161,7 +161,7 @@ public class FailureDetectorTest {
 
     assertThat(detector.getMachineLossTimeout()).isBetween(ofMillis(400), ofMillis(420));
     interruptMachine(ofMillis(350));
-    assertThat(getVerdictAfterMachineGap(ofMillis(450))).isEqualTo(Verdict.SUSPECTED);
+    assertThat(getStateAfterMachineGap(ofMillis(450))).isEqualTo(LivenessState.SUSPECTED);
 
     sendHeartbeatsFor(Duration.ofMinutes(10).plusSeconds(1));
 
@@ -207,14 +207,14 @@ public class FailureDetectorTest {
   void waitsLongerForAPausedProcessOnlyAfterRepeatedLongPauses() {
     for (int pauseIndex = 0; pauseIndex < 3; pauseIndex++) {
       sendHeartbeats();
-      assertThat(waitForVerdict(Verdict.TIMED_OUT)).isEqualTo(ofMillis(1100));
+      assertThat(waitForState(LivenessState.TIMED_OUT)).isEqualTo(ofMillis(1100));
     }
     sendHeartbeats();
 
-    assertThat(waitForVerdict(Verdict.TIMED_OUT)).isEqualTo(ofMillis(1650));
+    assertThat(waitForState(LivenessState.TIMED_OUT)).isEqualTo(ofMillis(1650));
 
     sendHeartbeatsFor(Duration.ofSeconds(61));
-    assertThat(waitForVerdict(Verdict.TIMED_OUT)).isEqualTo(ofMillis(1100));
+    assertThat(waitForState(LivenessState.TIMED_OUT)).isEqualTo(ofMillis(1100));
   }
 
   @Test
@@ -238,7 +238,7 @@ public class FailureDetectorTest {
 
     events.runFor(Duration.ofSeconds(62));
 
-    assertThat(known.getVerdict()).isEqualTo(Verdict.TIMED_OUT);
+    assertThat(known.getState()).isEqualTo(LivenessState.TIMED_OUT);
     assertThat(detector.trackWorker(WORKER)).isNotSameAs(known);
   }
 
@@ -256,27 +256,27 @@ public class FailureDetectorTest {
   }
 
   private void interruptMachine(Duration duration) {
-    var _ = getVerdictAfterMachineGap(duration);
+    var _ = getStateAfterMachineGap(duration);
   }
 
   /** Drops all packets for {@code duration}, and then resumes the heartbeats. */
-  private Verdict getVerdictAfterMachineGap(Duration duration) {
+  private LivenessState getStateAfterMachineGap(Duration duration) {
     network.isolateHost(WORKER.getHost(), _ -> true, duration);
     events.runFor(duration);
-    Verdict verdict = getVerdict();
+    LivenessState state = getState();
     sendHeartbeats();
-    return verdict;
+    return state;
   }
 
-  private Verdict getVerdict() {
-    return detector.trackWorker(WORKER).getVerdict();
+  private LivenessState getState() {
+    return detector.trackWorker(WORKER).getState();
   }
 
-  /** Returns the time until {@code expected}, which must be the first verdict that is a failure. */
-  private Duration waitForVerdict(Verdict expected) {
+  /** Returns the time until {@code expected}, which must be the first state that is a failure. */
+  private Duration waitForState(LivenessState expected) {
     long elapsedMillis = 0;
-    for (; getVerdict() != expected; elapsedMillis++) {
-      assertThat(getVerdict()).isIn(Verdict.RESPONSIVE, Verdict.SUSPECTED);
+    for (; getState() != expected; elapsedMillis++) {
+      assertThat(getState()).isIn(LivenessState.RESPONSIVE, LivenessState.SUSPECTED);
       events.runFor(ofMillis(1));
     }
     return ofMillis(elapsedMillis);

@@ -7,7 +7,7 @@ import io.keyflow.coordinator.membership.WorkerSession;
  *
  * @param description completes a sentence that starts with the worker's name
  */
-public record Symptom(WorkerSession worker, Kind kind, String description, long sinceNanos) {
+public record WorkerFault(WorkerSession worker, Kind kind, String description, long sinceNanos) {
   /** The kinds of evidence. */
   public enum Kind {
     HUNG,

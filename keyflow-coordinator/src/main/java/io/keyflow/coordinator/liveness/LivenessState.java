@@ -1,7 +1,7 @@
 package io.keyflow.coordinator.liveness;
 
 /** What one coordinator concludes about a worker. Any heartbeat restores {@link #RESPONSIVE}. */
-public enum Verdict {
+public enum LivenessState {
   RESPONSIVE,
   /**
    * Its connection has closed, its machine has left a probe unanswered, or it has been silent for
