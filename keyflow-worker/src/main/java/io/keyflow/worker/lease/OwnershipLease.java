@@ -13,7 +13,8 @@ import java.util.function.BinaryOperator;
 /**
  * This incarnation's lease for its current attempt.
  *
- * <p>Thread ownership: the control thread, except for {@link #isHeld}, which any thread may call.
+ * <p>Thread ownership: the liveness thread requests and applies grants, and the control thread
+ * releases. They share no lock (S1). Any thread may call {@link #isHeld}.
  *
  * <p>Invariants: a grant runs from the time at which its request was sent, and the lease lasts
  * while the grants of a majority of coordinators do (L1). The attempt never decreases, and a grant
@@ -45,7 +46,11 @@ public final class OwnershipLease {
   private long renewalRequestNanos;
   private long lastSequence;
   private long firstSequenceOfAttempt = 1;
+
+  /** Refers to the attempt of the latest request, which may have been released since. */
   private volatile Validity validity = new Validity(0, 0);
+
+  private volatile long currentAttempt;
 
   public OwnershipLease(Clock clock) {
     this.clock = clock;
@@ -55,15 +60,24 @@ public final class OwnershipLease {
    * Releases the lease of every attempt below {@code attempt}, which becomes the current attempt.
    */
   public void releaseAttemptsBelow(long attempt) {
+    if (attempt > currentAttempt) {
+      currentAttempt = attempt;
+    }
+  }
+
+  /** Returns the attempt of the latest request. The leases of all lower attempts are released. */
+  public long getRequestedAttempt() {
+    return validity.attempt;
+  }
+
+  /** Returns the sequence number of a new request. Call it before the request is sent. */
+  public long startRequest() {
+    long attempt = currentAttempt;
     if (attempt > validity.attempt) {
       validity = new Validity(attempt, 0);
       grantsByCoordinator.clear();
       firstSequenceOfAttempt = lastSequence + 1;
     }
-  }
-
-  /** Returns the sequence number of a new request. Call it before the request is sent. */
-  public long startRequest() {
     lastSequence++;
     requestTimesNanos[(int) (lastSequence % TRACKED_REQUEST_COUNT)] = clock.getElapsedNanos();
     return lastSequence;
@@ -95,13 +109,16 @@ public final class OwnershipLease {
 
   /** Returns when the lease of the current attempt ends or ended, or 0 if there has been none. */
   public long getDeadlineNanos() {
-    return validity.deadlineNanos;
+    Validity current = validity;
+    return current.attempt == currentAttempt ? current.deadlineNanos : 0;
   }
 
   /** Reads the clock on every call, so the result does not depend on a timer (L4). */
   public boolean isHeld(long attempt) {
     Validity current = validity;
-    return current.attempt == attempt && clock.getElapsedNanos() < current.deadlineNanos;
+    return current.attempt == attempt
+        && clock.getElapsedNanos() < current.deadlineNanos
+        && attempt == currentAttempt;
   }
 
   private void renewLease(Grant majorityGrant) {
