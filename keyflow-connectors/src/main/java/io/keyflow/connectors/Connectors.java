@@ -42,7 +42,7 @@ public final class Connectors {
    */
   public static Source createSource(String uri, Map<String, String> kafkaOptions) {
     if (uri.startsWith(KAFKA_PREFIX)) {
-      return new KafkaSource(uri.substring(KAFKA_PREFIX.length()), kafkaOptions);
+      return new KafkaSource(parseTopic(uri), kafkaOptions);
     }
     return new JsonLinesSource(parsePath(uri, "kafka:TOPIC, file:///PATH or a path"));
   }
@@ -55,26 +55,38 @@ public final class Connectors {
    */
   public static Sink createSink(String uri, Map<String, String> kafkaOptions) {
     if (!uri.startsWith(KAFKA_PREFIX)) {
-      throw new IllegalArgumentException("Sink URI is '%s', expected kafka:TOPIC".formatted(uri));
+      throw new IllegalArgumentException(
+          "Sink URI is '%s', expected kafka:TOPIC".formatted(maskCredentials(uri)));
     }
-    return new KafkaSink(uri.substring(KAFKA_PREFIX.length()), kafkaOptions);
+    return new KafkaSink(parseTopic(uri), kafkaOptions);
   }
 
   private static Path parsePath(String uri, String expectedForms) {
-    // A URI such as s3a://ID:SECRET@BUCKET holds credentials.
-    String message =
-        "URI is '%s', expected %s"
-            .formatted(uri.replaceFirst("://[^/].*@", "://***@"), expectedForms);
+    String maskedUri = maskCredentials(uri);
+    String message = "URI is '%s', expected %s".formatted(maskedUri, expectedForms);
     if (uri.startsWith(FILE_PREFIX)) {
       try {
         return Path.of(URI.create(uri));
       } catch (IllegalArgumentException e) {
-        throw new IllegalArgumentException(message + ": " + e.getMessage(), e);
+        // The cause quotes the whole URI.
+        throw maskedUri.equals(uri)
+            ? new IllegalArgumentException(message + ": " + e.getMessage(), e)
+            : new IllegalArgumentException(message);
       }
     }
     if (uri.isEmpty() || uri.matches("[A-Za-z][A-Za-z0-9+.-]+:.*")) {
       throw new IllegalArgumentException(message);
     }
     return Path.of(uri);
+  }
+
+  /** Masking changes only a name that is invalid, and that the error message then quotes. */
+  private static String parseTopic(String uri) {
+    return maskCredentials(uri).substring(KAFKA_PREFIX.length());
+  }
+
+  /** A URI such as {@code s3a://ID:SECRET@BUCKET} holds credentials, with any characters. */
+  private static String maskCredentials(String uri) {
+    return uri.replaceFirst("(?s)^([^:]*:/*).*@", "$1***@");
   }
 }

@@ -22,7 +22,8 @@ public interface Codec<T> {
   void writeJson(T value, JsonWriter output);
 
   /**
-   * Reads one JSON value. A custom codec needs this only as the format of a source.
+   * Reads one JSON value. A custom codec needs this as the format of a source, and for a replay of
+   * the events that its stage has rejected.
    *
    * @throws DecodeException if the input is not valid JSON of this type
    */

@@ -79,6 +79,19 @@ public final class EncodedEvent<T> {
     }
 
     @Override
+    public EncodedEvent<T> readJson(JsonReader input) {
+      var encoded = new ByteWriter();
+      codec.encode(codec.readJson(input), encoded);
+      return new EncodedEvent<>(codec, encoded.getArray(), 0, encoded.getPosition());
+    }
+
+    /** An event is invalidated after its call, whatever its type. */
+    @Override
+    public boolean hasImmutableValues() {
+      return false;
+    }
+
+    @Override
     public Schema getSchema() {
       return codec.getSchema();
     }

@@ -30,6 +30,14 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: see {@link SinkPublisher}.
  */
 final class KafkaSinkPublisher implements SinkPublisher {
+  /**
+   * The producer sizes a large record's batch with this much spare capacity for a key and a value.
+   */
+  private static final int MAX_SPARE_BATCH_BYTES = 10;
+
+  /** Lower than any usual {@code max.message.bytes}. */
+  private static final int LARGE_RECORD_BYTES = 16 << 10;
+
   private record RefusedRecord(long index, Exception refusal) {}
 
   private final TopicClient topic;
@@ -37,6 +45,8 @@ final class KafkaSinkPublisher implements SinkPublisher {
   private final SinkProgress progress;
   private final KafkaProducer<byte[], byte[]> producer;
   private RefusalFinder refusals = new RefusalFinder(this::probeRecord);
+  private final boolean isUncompressed;
+  private boolean hasUnflushedLargeRecord;
   private boolean isInitialized;
   private long lastPublishedId;
 
@@ -45,6 +55,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
       throws IOException {
     this.topic = topic;
     this.topicName = topicName;
+    this.isUncompressed = "none".equals(properties.get(ProducerConfig.COMPRESSION_TYPE_CONFIG));
     this.progress = new SinkProgress(topicName, transactionalId, properties);
     Map<String, Object> producerProperties = new HashMap<>(properties);
     producerProperties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
@@ -106,6 +117,8 @@ final class KafkaSinkPublisher implements SinkPublisher {
       batch.forEachNullableRecord(
           (key, value) -> {
             long index = nextIndex[0]++;
+            isolateLargeRecords(
+                (key == null ? 0 : key.length) + (value == null ? 0 : value.length));
             checkSend(
                 producer.send(
                     new ProducerRecord<>(topicName, key, value),
@@ -125,6 +138,18 @@ final class KafkaSinkPublisher implements SinkPublisher {
       producer.abortTransaction();
       return firstRefused.get();
     }
+  }
+
+  /**
+   * Keeps the next record out of a large record's batch. If the broker refused that batch, the
+   * producer would split it into the same batch until its timeout, and never name the record.
+   */
+  private void isolateLargeRecords(int nextRecordBytes) {
+    if (hasUnflushedLargeRecord && nextRecordBytes <= MAX_SPARE_BATCH_BYTES) {
+      producer.flush();
+      hasUnflushedLargeRecord = false;
+    }
+    hasUnflushedLargeRecord |= isUncompressed && nextRecordBytes >= LARGE_RECORD_BYTES;
   }
 
   private @Nullable Exception probeRecord(byte @Nullable [] key, byte @Nullable [] value) {

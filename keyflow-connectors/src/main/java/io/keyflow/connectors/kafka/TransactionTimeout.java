@@ -53,6 +53,11 @@ final class TransactionTimeout {
       }
 
       @Override
+      public void fenceEarlierPublishers() throws IOException {
+        delegate.fenceEarlierPublishers();
+      }
+
+      @Override
       public void close() throws IOException {
         delegate.close();
       }

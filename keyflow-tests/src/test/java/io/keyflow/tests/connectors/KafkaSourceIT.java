@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.api.connector.RecordHandler;
+import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
@@ -36,13 +37,14 @@ import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-class KafkaSourceIT implements RecordHandler {
+class KafkaSourceIT implements RecordHandler, SourceContract {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static KafkaBroker broker;
 
   private final List<String> values = new ArrayList<>();
   private String topicName;
   private TopicEditor topic;
+  private Source source;
   private SplitEnumerator enumerator;
   private SourceReader reader;
   private SplitPosition firstSplit;
@@ -62,7 +64,7 @@ class KafkaSourceIT implements RecordHandler {
     topicName = test.getTestMethod().orElseThrow().getName();
     broker.createTopic(topicName, 2);
     topic = new TopicEditor(broker.getBootstrapServers(), topicName);
-    var source =
+    source =
         new KafkaSource(
             topicName,
             Map.of(
@@ -79,6 +81,16 @@ class KafkaSourceIT implements RecordHandler {
     reader.close();
     enumerator.close();
     topic.close();
+  }
+
+  @Override
+  public Source getSource() {
+    return source;
+  }
+
+  @Override
+  public void appendToFirstSplit(List<String> appendedValues) throws Exception {
+    topic.appendValues(0, appendedValues);
   }
 
   @Test

@@ -1,6 +1,6 @@
 package io.keyflow.tests.jobs;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static io.keyflow.tests.connectors.SinkContract.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -12,6 +12,7 @@ import io.keyflow.api.connector.SinkPublisher;
 import io.keyflow.cli.local.KafkaBroker;
 import io.keyflow.connectors.kafka.KafkaSink;
 import io.keyflow.operators.SinkEdgeWriter;
+import io.keyflow.tests.connectors.SinkContract;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,7 +43,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the sink's contract against a real broker. */
-class KafkaSinkIT {
+class KafkaSinkIT implements SinkContract {
   private static KafkaBroker broker;
   private static String bootstrapServers;
   private static Admin admin;
@@ -321,6 +322,17 @@ class KafkaSinkIT {
     }
   }
 
+  @Override
+  public SinkPublisher createPublisher() throws IOException {
+    return createPublisher("a", Map.of("compression.type", "none"));
+  }
+
+  @Override
+  public String prepareRefusal() throws Exception {
+    createTopic(topic, Map.of("max.message.bytes", "150000"));
+    return "x".repeat(200_000);
+  }
+
   private SinkPublisher createPublisher(String clusterId, Map<String, String> settings)
       throws IOException {
     var properties = new HashMap<>(settings);
@@ -341,14 +353,6 @@ class KafkaSinkIT {
         .partitionResult(partition)
         .get()
         .offset();
-  }
-
-  private static SinkBatch createBatch(String... values) {
-    return consumer -> {
-      for (String value : values) {
-        consumer.accept(new byte[0], value.getBytes(UTF_8));
-      }
-    };
   }
 
   private static void createTopic(String name, Map<String, String> settings) throws Exception {
@@ -372,7 +376,8 @@ class KafkaSinkIT {
   /**
    * Appends an end marker, because the broker makes a committed transaction visible asynchronously.
    */
-  private void assertCommittedValues(String... expected) throws IOException {
+  @Override
+  public void assertCommittedValues(String... expected) throws IOException {
     try (SinkPublisher publisher = createPublisher("end", Map.of());
         var output = new CommittedOutput(bootstrapServers, topic)) {
       publisher.publish(1, createBatch("end"));
