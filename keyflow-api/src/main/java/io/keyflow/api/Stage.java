@@ -5,9 +5,12 @@ import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.function.TimerFunction;
 import io.keyflow.api.function.ViewFunction;
 import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.PagedState;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
+import io.keyflow.api.state.ListStateDescriptor;
+import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.state.StateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.LatePolicy;
@@ -58,12 +61,22 @@ public final class Stage<O> extends EventStream<O> {
 
   /** Adds a view that returns the value of a declared state. */
   public <V> Stage<O> withView(String viewName, ValueStateDescriptor<V> descriptor) {
-    if (!states.contains(descriptor)) {
-      throw new IllegalArgumentException(
-          "View '%s' reads undeclared state '%s'. Call withState first."
-              .formatted(viewName, descriptor.name()));
-    }
+    checkDeclared(viewName, descriptor);
     return withView(viewName, descriptor.codec(), state -> state.get(descriptor).get());
+  }
+
+  /** Adds a view that returns a declared list in pages of up to {@code pageSize}, oldest first. */
+  public <V> Stage<O> withPagedView(
+      String viewName, ListStateDescriptor<V> descriptor, int pageSize) {
+    checkDeclared(viewName, descriptor);
+    return withView(viewName, descriptor.elementCodec(), new PagedState<>(descriptor, pageSize));
+  }
+
+  /** Adds a view that returns a declared map in pages of about {@code pageSize}, in no order. */
+  public <V> Stage<O> withPagedView(
+      String viewName, MapStateDescriptor<?, V> descriptor, int pageSize) {
+    checkDeclared(viewName, descriptor);
+    return withView(viewName, descriptor.valueCodec(), new PagedState<>(descriptor, pageSize));
   }
 
   /**
@@ -123,6 +136,14 @@ public final class Stage<O> extends EventStream<O> {
     inputs.forEach(input -> guardedInputs.add(applyLatePolicy(input, latePolicy)));
     return new StageNode<>(
         name, guardedInputs, timerFunction, states, views, timeToLive, failurePolicy, outputs);
+  }
+
+  private void checkDeclared(String viewName, StateDescriptor descriptor) {
+    if (!states.contains(descriptor)) {
+      throw new IllegalArgumentException(
+          "View '%s' reads undeclared state '%s'. Call withState first."
+              .formatted(viewName, descriptor.name()));
+    }
   }
 
   private boolean hasEventTime() {

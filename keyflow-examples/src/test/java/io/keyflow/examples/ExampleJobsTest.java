@@ -176,6 +176,34 @@ class ExampleJobsTest {
     }
   }
 
+  @Test
+  void truckIndexFollowsParcelsAndHasPages() {
+    String loading = "{\"parcel_id\":\"p%d\",\"truck_id\":\"%s\",\"event_time\":%d}";
+    try (var harness = new JobHarness(new TruckIndexJob())) {
+      for (int index = 0; index < 500; index++) {
+        harness.sendRecord("loadings", loading.formatted(index, "A", 1));
+      }
+      harness.sendRecord("loadings", loading.formatted(7, "B", 2));
+
+      assertThat(harness.queryJson("count", "A")).contains("499");
+      assertThat(harness.queryJson("parcels", "B"))
+          .contains(
+              """
+              {"size":1,"first":true,"next_cursor":null,"items":[{"key":"p7","value":2}]}""");
+      String cursor =
+          harness
+              .queryJson("changes", "A")
+              .orElseThrow()
+              .replaceFirst(".*\"next_cursor\":\"(\\w+)\".*", "$1");
+      assertThat(harness.queryJson("changes", "A", cursor))
+          .contains(
+              """
+              {"size":501,"first":false,"next_cursor":null,"items":\
+              [{"truck_id":"A","parcel_id":"p7","loaded":false,"event_time":2}]}""");
+      assertThat(harness.queryJson("parcels", "C")).isEmpty();
+    }
+  }
+
   private static void sendMovement(JobHarness harness, String itemId, int quantity) {
     harness.sendRecord(
         "movements",

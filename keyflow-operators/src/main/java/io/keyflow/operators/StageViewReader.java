@@ -3,6 +3,7 @@ package io.keyflow.operators;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.CapacityExceededException;
 import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.graph.PagedState;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
 import io.keyflow.api.state.ListStateDescriptor;
@@ -42,10 +43,35 @@ final class StageViewReader implements ViewReader, StateReader {
 
   @Override
   public Result readView(int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength) {
-    View<?> view = views.get(viewIndex);
+    return readValue(views.get(viewIndex), keyGroup, key, keyOffset, keyLength, 0);
+  }
+
+  @Override
+  public Result readPage(int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor) {
+    return readValue(views.get(viewIndex), keyGroup, key, 0, keyLength, cursor);
+  }
+
+  @Override
+  public Runnable watchKey(int keyGroup, byte[] key, Runnable listener) {
+    return reader.watchKey(keyGroup, key, listener);
+  }
+
+  private Result readValue(
+      View<?> view, int keyGroup, byte[] key, int keyOffset, int keyLength, long cursor) {
     KeyReader.Result result;
     try {
-      result = reader.readKey(keyGroup, key, keyOffset, keyLength, () -> renderView(view));
+      if (view.function() instanceof PagedState<?> paged) {
+        int slot = slots.getSlot(paged.state());
+        result =
+            reader.readPage(keyGroup, key, keyOffset, keyLength, slot, cursor, paged.pageSize());
+        if (result == KeyReader.Result.FOUND) {
+          json.reset();
+          PageRenderer.renderPage(
+              reader.getPage(), paged.state(), view.codec(), new JsonWriter(json));
+        }
+      } else {
+        result = reader.readKey(keyGroup, key, keyOffset, keyLength, () -> renderView(view));
+      }
     } catch (CapacityExceededException _) {
       return Result.TOO_LARGE;
     }

@@ -30,6 +30,16 @@ public interface ViewReader {
    */
   Result readView(int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength);
 
+  /** Like {@link #readView}, from {@code cursor} if the view is paged. 0 selects the first page. */
+  default Result readPage(int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor) {
+    return readView(viewIndex, keyGroup, key, 0, keyLength);
+  }
+
+  /** See {@link io.keyflow.state.store.KeyReader#watchKey}. */
+  default Runnable watchKey(int keyGroup, byte[] key, Runnable listener) {
+    return () -> {};
+  }
+
   /** Bounds the state that each later read decodes, and the JSON that it renders. */
   default void setSizeLimit(int maxBytes) {}
 

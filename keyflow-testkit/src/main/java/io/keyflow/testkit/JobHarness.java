@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -115,10 +116,15 @@ public final class JobHarness implements AutoCloseable {
 
   /** Returns the {@code value} that a query would receive, or empty if the key is absent. */
   public Optional<String> queryJson(String viewName, String key) {
+    return queryJson(viewName, key, "0");
+  }
+
+  /** Returns the page of a paged view that follows the one with the {@code next_cursor}. */
+  public Optional<String> queryJson(String viewName, String key, String cursor) {
     for (StageRunner<?> stage : stages) {
       int viewIndex = stage.findViewIndex(viewName);
       if (viewIndex >= 0) {
-        return stage.readView(viewIndex, encodeUtf8(key));
+        return stage.readView(viewIndex, encodeUtf8(key), HexFormat.fromHexDigitsToLong(cursor));
       }
     }
     throw createUnknownNameError("view", viewName, graph.getViewNames());

@@ -72,9 +72,9 @@ final class StageRunner<O> implements AutoCloseable {
     return stage.views().stream().map(View::name).toList().indexOf(viewName);
   }
 
-  Optional<String> readView(int viewIndex, byte[] keyBytes) {
-    return switch (viewReader.readView(
-        viewIndex, RecordRouter.KEY_GROUP, keyBytes, 0, keyBytes.length)) {
+  Optional<String> readView(int viewIndex, byte[] keyBytes, long cursor) {
+    return switch (viewReader.readPage(
+        viewIndex, RecordRouter.KEY_GROUP, keyBytes, keyBytes.length, cursor)) {
       case FOUND ->
           Optional.of(new String(viewReader.getJsonArray(), 0, viewReader.getJsonLength(), UTF_8));
       case ABSENT -> Optional.empty();

@@ -30,10 +30,14 @@ final class EntryCopier {
   /** Appends the elements of a cell, or nothing if {@code entry} is the null address. */
   void copyCell(Cell cell, long entry, ByteWriter output) {
     if (entry != Memory.NULL) {
-      int length = lengthValidator.applyAsInt(cell.getLength(entry));
-      int offset = output.reserve(length);
-      cell.copyTo(entry, 0, length, output.getArray(), offset);
+      copyCellRange(cell, entry, 0, cell.getLength(entry), output);
     }
+  }
+
+  /** Appends {@code length} bytes of a cell, from the byte offset {@code position}. */
+  void copyCellRange(Cell cell, long entry, int position, int length, ByteWriter output) {
+    int offset = output.reserve(lengthValidator.applyAsInt(length));
+    cell.copyTo(entry, position, length, output.getArray(), offset);
   }
 
   /** Appends the elements of a value or a list, or the keys and values of a map. */

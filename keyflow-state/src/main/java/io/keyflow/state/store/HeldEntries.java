@@ -33,11 +33,14 @@ public final class HeldEntries {
   private final TableSchema schema;
   private final KeyGroupDirectory directory;
   private final ChangeTracker tracker;
+  private final KeyWatches watches;
   private final EntryChange change;
   private final EntryKey rootKey;
   private long sizeBytes;
 
-  HeldEntries(TableSchema schema, KeyGroupDirectory directory, ChangeTracker tracker) {
+  HeldEntries(
+      TableSchema schema, KeyGroupDirectory directory, ChangeTracker tracker, KeyWatches watches) {
+    this.watches = watches;
     this.schema = schema;
     this.directory = directory;
     this.tracker = tracker;
@@ -70,10 +73,12 @@ public final class HeldEntries {
 
   public void writeHeader(GroupedKey key, byte[] header) {
     writeValue(key, HeldIndex.HEADER_NAMESPACE, 0, header);
+    watches.reportChange(rootKey);
   }
 
   public void deleteHeader(GroupedKey key) {
     deleteValue(key, HeldIndex.HEADER_NAMESPACE, 0);
+    watches.reportChange(rootKey);
   }
 
   public byte @Nullable [] readEvent(GroupedKey key, long sequence) {

@@ -47,7 +47,9 @@ public final class KeyReader implements KeyState {
   private final TableSchema schema;
   private final KeyGroupLookup groups;
   private final ReadSection section;
+  private final KeyWatches watches;
   private final EntryCopier copier;
+  private final PageCopier pageCopier;
   private final EntryKey mapEntryKey;
   private final SlotCopy[] copies;
   private final ByteWriter mapValueCopy = new ByteWriter();
@@ -63,11 +65,13 @@ public final class KeyReader implements KeyState {
   private long version;
   private boolean hasConflict;
 
-  KeyReader(TableSchema schema, KeyGroupLookup groups, ExpiryClock clock) {
+  KeyReader(TableSchema schema, KeyGroupLookup groups, ExpiryClock clock, KeyWatches watches) {
+    this.watches = watches;
     this.schema = schema;
     this.groups = groups;
     section = new ReadSection(schema, groups, clock);
     copier = new EntryCopier(schema, length -> reserveBytes(length, 0));
+    pageCopier = new PageCopier(schema, section, copier);
     mapEntryKey = new EntryKey(schema);
     copies = new SlotCopy[schema.getLayout().slots().size()];
     Arrays.setAll(copies, _ -> new SlotCopy());
@@ -87,17 +91,9 @@ public final class KeyReader implements KeyState {
     readId++;
     try {
       for (runIndex = 0; ; runIndex++) {
-        budget.beginRun();
-        ReadSection.Outcome outcome = section.runCopy(this::copyInAdvance);
-        if (outcome != ReadSection.Outcome.VALID) {
-          return outcome == ReadSection.Outcome.BUSY ? Result.BUSY : Result.NOT_OWNED;
-        }
-        if (section.getHeldHeaderEntry() != Memory.NULL) {
-          return Result.HELD;
-        }
-        version = section.getVersion();
-        if (section.getEntry() == Memory.NULL) {
-          return Result.ABSENT;
+        Result outcome = startRun(this::copyInAdvance);
+        if (outcome != Result.FOUND) {
+          return outcome;
         }
         if (tryRun(function)) {
           return budget.isExceeded() ? Result.TOO_LARGE : Result.FOUND;
@@ -111,6 +107,46 @@ public final class KeyReader implements KeyState {
         valueByLookup.clear();
       }
     }
+  }
+
+  /**
+   * Like {@link #readKey}, for one page of a list or a map, which {@link #getPage} then returns.
+   *
+   * @param cursor that of the previous page, or 0
+   * @param pageSize the number of elements at which the page ends. A map's page can exceed it
+   *     slightly, or be empty before the end
+   */
+  public Result readPage(
+      int keyGroup, byte[] key, int offset, int length, int slot, long cursor, int pageSize) {
+    section.selectKey(keyGroup, key, offset, length);
+    runIndex = 0;
+    try {
+      return startRun(
+          () -> {
+            copyInAdvance();
+            if (section.getEntry() != Memory.NULL) {
+              pageCopier.copyPage(slot, cursor, pageSize);
+            }
+          });
+    } catch (ReadLimitException _) {
+      return Result.TOO_LARGE;
+    } finally {
+      section.resumeWriter();
+    }
+  }
+
+  /** Returns the page that the last {@link #readPage} found. */
+  public StoredPage getPage() {
+    return pageCopier.getPage();
+  }
+
+  /**
+   * Runs {@code listener} on the writer's thread whenever {@code key} may have changed, except by a
+   * rollback, until the returned action runs. A write that is concurrent with this call may be
+   * unreported. Any thread may call this.
+   */
+  public Runnable watchKey(int keyGroup, byte[] key, Runnable listener) {
+    return watches.addWatch(keyGroup, key, listener);
   }
 
   /** Adds a key that is about to be read to {@code prefetcher}. */
@@ -189,6 +225,19 @@ public final class KeyReader implements KeyState {
   public ByteReader readMapEntries(int slot) {
     ByteReader entries = readElements(slot);
     return new ByteReader(entries.readBytes(entries.getRemaining()));
+  }
+
+  private Result startRun(Runnable copy) {
+    budget.beginRun();
+    ReadSection.Outcome outcome = section.runCopy(copy);
+    if (outcome != ReadSection.Outcome.VALID) {
+      return outcome == ReadSection.Outcome.BUSY ? Result.BUSY : Result.NOT_OWNED;
+    }
+    if (section.getHeldHeaderEntry() != Memory.NULL) {
+      return Result.HELD;
+    }
+    version = section.getVersion();
+    return section.getEntry() == Memory.NULL ? Result.ABSENT : Result.FOUND;
   }
 
   private boolean tryRun(Runnable function) {

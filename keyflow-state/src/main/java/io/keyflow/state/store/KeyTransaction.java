@@ -32,6 +32,7 @@ public final class KeyTransaction implements KeyState {
   private final ExpiryClock heldClock;
   private final TimerWriter timerWriter;
   private final StateLimits limits;
+  private final KeyWatches watches;
   private final Runnable accessCheck;
   private final EntryCopier copier;
   private final EntryChange change;
@@ -54,12 +55,14 @@ public final class KeyTransaction implements KeyState {
       ExpiryClock clock,
       TimerWriter timerWriter,
       StateLimits limits,
+      KeyWatches watches,
       Runnable accessCheck) {
     this.schema = schema;
     this.tracker = tracker;
     this.clock = clock;
     this.timerWriter = timerWriter;
     this.limits = limits;
+    this.watches = watches;
     this.accessCheck = accessCheck;
     heldClock = new ExpiryClock(schema.getLayout());
     headerKey = new EntryKey(schema);
@@ -216,6 +219,7 @@ public final class KeyTransaction implements KeyState {
       writeState(hasState);
     }
     lock.endWrite();
+    watches.reportChange(key);
     if (entry != oldEntry || maps.length > 0) {
       Compaction.compactAfterWrite(group);
     }

@@ -61,6 +61,7 @@ public final class KeyedStore implements AutoCloseable {
   private final ExpiryClock clock;
   private final StateLimits limits;
   private final ChangeTracker tracker;
+  private final KeyWatches watches;
   private final HeldEntries heldEntries;
   private final FiringPrefetcher firingPrefetcher;
   private final Maintenance maintenance;
@@ -80,10 +81,12 @@ public final class KeyedStore implements AutoCloseable {
     snapshotter = new Snapshotter(schema, minUndoLimitBytes);
     clock = new ExpiryClock(schema.getLayout());
     tracker = new ChangeTracker(schema, undoLog, snapshotter);
-    heldEntries = new HeldEntries(schema, directory, tracker);
+    watches = new KeyWatches(schema, directory::findGroup, clock);
+    heldEntries = new HeldEntries(schema, directory, tracker, watches);
     timerWriter = new TimerWriter(schema, tracker, timerIndex, heldEntries);
     firingPrefetcher = new FiringPrefetcher(schema, directory, timerIndex, tracker);
-    transaction = new KeyTransaction(schema, tracker, clock, timerWriter, limits, () -> {});
+    transaction =
+        new KeyTransaction(schema, tracker, clock, timerWriter, limits, watches, () -> {});
     maintenance = new Maintenance(schema, directory, clock, this::getTransaction);
     prefetcher = new Prefetcher(schema);
     timerKey = new EntryKey(schema);
@@ -117,7 +120,8 @@ public final class KeyedStore implements AutoCloseable {
     TimerWriter previous = timerWriter;
     timerWriter = new TimerWriter(schema, tracker, timerIndex, heldEntries);
     timerWriter.adoptCommittedWrites(previous);
-    transaction = new KeyTransaction(schema, tracker, clock, timerWriter, limits, accessCheck);
+    transaction =
+        new KeyTransaction(schema, tracker, clock, timerWriter, limits, watches, accessCheck);
     return transaction;
   }
 
@@ -199,6 +203,7 @@ public final class KeyedStore implements AutoCloseable {
     undoLog.setLimitBytes(Math.max(minUndoLimitBytes, undoLimitBytes));
     snapshotter.setHistoryLimitBytes(
         Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_HISTORY_BYTE));
+    watches.runMaintenance();
     pageMaintenance.runStep(nowMillis, maintenance.getStateBytes());
     return continueSnapshot(SNAPSHOT_STEP_BYTES) || maintenance.runStep(nowMillis);
   }
@@ -269,6 +274,7 @@ public final class KeyedStore implements AutoCloseable {
     startInterval(checkpointId);
     clock.setSourceTime(Long.MIN_VALUE);
     maintenance.resetAfterRollback();
+    watches.recordRollback();
     pageMaintenance.delayAfterRollback();
     return isRolledBack;
   }
@@ -292,6 +298,7 @@ public final class KeyedStore implements AutoCloseable {
     snapshotter.addKeyGroup(group, restored.getChain(), lastCheckpointId);
     timerIndex.updateKeyGroup(group);
     directory.addGroup(group);
+    watches.recordAdoption(group.getId());
   }
 
   /**
@@ -397,7 +404,7 @@ public final class KeyedStore implements AutoCloseable {
 
   /** Creates a reader for one other thread. Any thread may call this. */
   public KeyReader createReader() {
-    return new KeyReader(schema, this::findReadableGroup, clock);
+    return new KeyReader(schema, this::findReadableGroup, clock, watches);
   }
 
   @Override

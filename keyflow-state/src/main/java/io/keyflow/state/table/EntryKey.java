@@ -123,6 +123,18 @@ public final class EntryKey {
         && schema.getLayout().isMapSlot(getNamespace());
   }
 
+  /** Returns whether {@code entry} belongs to the map in {@code slot} of this root key. */
+  public boolean ownsMapEntry(long entry, int slot) {
+    if (Entry.getKind(entry) != Entry.MAP_ENTRY) {
+      return false;
+    }
+    long keyAddress = schema.getShape(Entry.MAP_ENTRY).getKeyAddress(entry);
+    long trailerAddress = keyAddress + Entry.getKeyLength(entry) - CHILD_TRAILER_BYTES;
+    return readUint16(trailerAddress) == slot
+        && readUint16(trailerAddress + Character.BYTES) == length
+        && equalsBytesAt(keyAddress);
+  }
+
   /** Returns a root key as a string. */
   public String decodeText() {
     return new String(array, offset, length, UTF_8);
@@ -218,6 +230,10 @@ public final class EntryKey {
     if (ownArray.length < capacity) {
       ownArray = new byte[2 * capacity];
     }
+  }
+
+  private static int readUint16(long address) {
+    return (Memory.getByte(address) & 0xFF) | ((Memory.getByte(address + 1) & 0xFF) << Byte.SIZE);
   }
 
   private static long foldProduct(long value) {

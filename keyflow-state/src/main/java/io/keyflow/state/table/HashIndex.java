@@ -45,6 +45,10 @@ final class HashIndex {
     return size;
   }
 
+  int getCapacity() {
+    return capacity;
+  }
+
   long getSizeBytes() {
     return (long) capacity * Long.BYTES;
   }
@@ -309,7 +313,7 @@ final class HashIndex {
     return (index + 1) & (capacity - 1);
   }
 
-  private long getBucket(int index) {
+  long getBucket(int index) {
     return Memory.getLong(table + (long) index * Long.BYTES);
   }
 
@@ -329,15 +333,15 @@ final class HashIndex {
     return Math.max(MIN_CAPACITY, Integer.highestOneBit(entryCount + entryCount / 3) * 2);
   }
 
-  private static int getHomeIndex(int hash, int capacity) {
+  static int getHomeIndex(int hash, int capacity) {
     return (int) (((long) hash * capacity) >>> Entry.HASH_BITS);
   }
 
-  private static int getHash(long bucket) {
+  static int getHash(long bucket) {
     return (int) (bucket >>> HASH_SHIFT);
   }
 
-  private static long getEntry(long bucket) {
+  static long getEntry(long bucket) {
     return (bucket & (DIRTY_BIT - 1)) << Entry.ALIGNMENT_BITS;
   }
 }

@@ -76,7 +76,7 @@ class KeyReaderTest {
   void openWriteSectionMakesAReadBusy() {
     var group = new KeyGroup(0, test.factory.getSchema());
     var groupReader =
-        new KeyReader(group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT));
+        new KeyReader(group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null);
 
     group.getLock().beginWrite();
     assertThat(test.readKey(groupReader, "key", () -> {})).isEqualTo(KeyReader.Result.BUSY);

@@ -1,0 +1,162 @@
+package io.keyflow.state.store;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.state.memory.Memory;
+import io.keyflow.state.table.Cell;
+import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.IndexScan;
+import io.keyflow.state.table.MapField;
+import io.keyflow.state.table.TableSchema;
+import java.nio.ByteBuffer;
+import java.util.SplittableRandom;
+import java.util.zip.CRC32C;
+
+/**
+ * Copies one page of a list or a map, in time that does not depend on the state's size. A cursor
+ * has a check value in its high half and a position in its low half. If the check fails, the page
+ * is the first one, so a reader never skips an element without noticing.
+ *
+ * <ul>
+ *   <li>A map is read in the order of the key group's hash index, and the position is a hash. It
+ *       stays valid through all writes, but not under another worker's hash seed.
+ *   <li>In a list, the position is a byte offset. It stays valid while elements are only appended.
+ * </ul>
+ *
+ * <p>Thread ownership: one reader thread. {@link #copyPage} runs inside {@link
+ * ReadSection#runCopy}.
+ */
+final class PageCopier {
+  /** A page ends with the element that exceeds this size. */
+  private static final int MAX_PAGE_BYTES = 256 << 10;
+
+  /** Ends a page early if most entries of the key group belong to other keys. */
+  private static final int MAX_VISITS_PER_ENTRY = 32;
+
+  /** The bytes at the start of a list, and before a position, that a cursor's check covers. */
+  private static final int CHECKED_LIST_BYTES = 256;
+
+  private final TableSchema schema;
+  private final ReadSection section;
+  private final EntryCopier copier;
+  private final int mapCheck;
+  private final ByteWriter elements = new ByteWriter(0);
+  private int size;
+  private boolean isFirst;
+  private long nextCursor;
+
+  PageCopier(TableSchema schema, ReadSection section, EntryCopier copier) {
+    this.schema = schema;
+    this.section = section;
+    this.copier = copier;
+    mapCheck = new SplittableRandom(schema.getHashSeed()).nextInt();
+  }
+
+  void copyPage(int slot, long cursor, int pageSize) {
+    elements.reset();
+    if (schema.getLayout().isMapSlot(slot)) {
+      copyMapPage(schema.getMapField(slot), cursor, pageSize);
+    } else {
+      copyListPage(schema.getCell(slot), cursor, pageSize);
+    }
+  }
+
+  /** Returns the last page, which is valid until the next one. */
+  StoredPage getPage() {
+    return new StoredPage(
+        size,
+        isFirst,
+        nextCursor,
+        new ByteReader().wrap(elements.getArray(), 0, elements.getPosition()));
+  }
+
+  private void copyMapPage(MapField map, long cursor, int pageSize) {
+    size = map.getSize(section.getEntry());
+    int position = (int) cursor;
+    isFirst = position <= 0 || cursor != createCursor(mapCheck, position);
+    nextCursor = 0;
+    if (isFirst && size <= pageSize && tryCopyWholeMap(map)) {
+      return;
+    }
+    elements.reset();
+    var scan = new IndexScan(section.getGroup(), isFirst ? 0 : position);
+    EntryKey rootKey = section.getKey();
+    long remainingVisitCount = (long) pageSize * MAX_VISITS_PER_ENTRY;
+    int entryCount = 0;
+    for (long entry = scan.findNextEntry(); entry != Memory.NULL; entry = scan.findNextEntry()) {
+      section.validateLength(0);
+      if (rootKey.ownsMapEntry(entry, map.getSlot())) {
+        copyMapEntry(entry);
+        entryCount++;
+      }
+      if (entryCount >= pageSize || isPageFull() || --remainingVisitCount <= 0) {
+        scan.requestStop();
+      }
+    }
+    nextCursor = scan.hasEnded() ? 0 : createCursor(mapCheck, scan.getNextHash());
+  }
+
+  private boolean tryCopyWholeMap(MapField map) {
+    long entry = map.getFirstEntry(section.getEntry());
+    for (; entry != Memory.NULL && !isPageFull(); entry = MapField.getNextEntry(entry)) {
+      copyMapEntry(entry);
+    }
+    return entry == Memory.NULL;
+  }
+
+  private void copyMapEntry(long entry) {
+    byte[] mapKey = copier.copyMapKey(entry, section.getKey());
+    Elements.writeElement(elements, mapKey, 0, mapKey.length);
+    copier.copyCell(schema.getMapValueCell(), entry, elements);
+  }
+
+  private boolean isPageFull() {
+    return elements.getPosition() >= MAX_PAGE_BYTES;
+  }
+
+  private void copyListPage(Cell list, long cursor, int pageSize) {
+    long entry = section.getEntry();
+    size = list.getCount(entry);
+    int listBytes = list.getLength(entry);
+    int position = (int) cursor;
+    isFirst = position <= 0 || position > listBytes || cursor != createListCursor(list, position);
+    int start = isFirst ? 0 : position;
+    int end = start;
+    for (int count = 0;
+        count < pageSize && end < listBytes && end - start < MAX_PAGE_BYTES;
+        count++) {
+      end = skipElement(list, end);
+    }
+    copier.copyCellRange(list, entry, start, end - start, elements);
+    nextCursor = end < listBytes ? createListCursor(list, end) : 0;
+  }
+
+  private int skipElement(Cell list, int position) {
+    try {
+      return list.skipElement(section.getEntry(), position);
+    } catch (IllegalStateException e) {
+      section.validateLength(
+          0); // A length that a concurrent write has changed only ends the attempt.
+      throw e;
+    }
+  }
+
+  /** Any write of the key may have shifted a full list, so its check covers the key's version. */
+  private long createListCursor(Cell list, int position) {
+    int length = Math.min(position, CHECKED_LIST_BYTES);
+    ByteBuffer checked = ByteBuffer.allocate(2 * length + Integer.BYTES + Long.BYTES);
+    list.copyTo(section.getEntry(), 0, length, checked.array(), 0);
+    list.copyTo(section.getEntry(), position - length, length, checked.array(), length);
+    checked
+        .position(2 * length)
+        .putInt(position)
+        .putLong(size == list.getMaxCount() ? section.getVersion() : 0);
+    var checksum = new CRC32C();
+    checksum.update(checked.array());
+    return createCursor((int) checksum.getValue(), position);
+  }
+
+  private static long createCursor(int check, int position) {
+    return ((long) check << Integer.SIZE) | position;
+  }
+}
