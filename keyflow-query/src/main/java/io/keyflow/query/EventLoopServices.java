@@ -10,9 +10,11 @@ import io.keyflow.query.execution.ViewWatchdog;
 import io.keyflow.query.http.HttpConnection;
 import io.keyflow.query.limits.BufferBudget;
 import io.keyflow.query.resp.RespService;
+import io.keyflow.query.witness.LeaseConfirmer;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.netty.channel.Channel;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The objects that one event loop's connections share, so that a query needs no other thread.
@@ -35,13 +37,16 @@ final class EventLoopServices implements AutoCloseable {
   private final ConnectionScheduler scheduler;
   private final RespService respService;
   private final BufferBudget bufferBudget;
+  private final @Nullable LeaseConfirmer confirmer;
 
-  EventLoopServices(Shared shared, ReplaceableEventLoop eventLoop) {
+  EventLoopServices(
+      Shared shared, ReplaceableEventLoop eventLoop, @Nullable LeaseConfirmer confirmer) {
     QueryConfig config = shared.config();
     this.shared = shared;
+    this.confirmer = confirmer;
     this.scheduler =
         new ConnectionScheduler(
-            eventLoop::executeAfterIo, shared.executorFactory(), shared.readPool());
+            eventLoop::executeAfterIo, shared.executorFactory(), shared.readPool(), confirmer);
     shared.watchdog().addEventLoop(scheduler, eventLoop::startThread);
     this.respService =
         new RespService(scheduler, shared.locations(), shared.security()::authenticate, eventLoop);
@@ -68,6 +73,9 @@ final class EventLoopServices implements AutoCloseable {
   }
 
   void publishStatusChange() {
+    if (confirmer != null) {
+      confirmer.applyTable(shared.locations().getCurrentTable());
+    }
     respService.publishStatusChange();
   }
 

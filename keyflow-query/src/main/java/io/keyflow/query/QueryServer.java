@@ -4,6 +4,7 @@ import io.keyflow.http.AccessPolicy;
 import io.keyflow.http.HttpRoute;
 import io.keyflow.http.HttpRouter;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.QueryMetrics;
@@ -14,8 +15,12 @@ import io.keyflow.query.execution.ViewWatchdog;
 import io.keyflow.query.http.StandardRoutes;
 import io.keyflow.query.limits.ConnectionRefusal;
 import io.keyflow.query.resp.RespService;
+import io.keyflow.query.witness.ClockResponder;
+import io.keyflow.query.witness.ConfirmerFactory;
+import io.keyflow.routing.BootId;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.config.NodeConfig;
+import io.keyflow.runtime.process.SystemClock;
 import io.keyflow.runtime.process.ThreadScheduling;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -29,6 +34,7 @@ import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.socket.DatagramChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.GlobalEventExecutor;
@@ -84,6 +90,7 @@ public final class QueryServer implements AutoCloseable {
   private final SocketApi.KeepAliveOptions keepAliveOptions;
   private final Optional<ChannelOption<Long>> maxUnsentBytesOption;
   private final Class<? extends ServerChannel> serverChannelType;
+  private final Supplier<DatagramChannel> datagramChannelFactory;
   private final EventLoopGroup eventLoops;
   private final ChannelGroup channels =
       new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, /* stayClosed= */ true);
@@ -91,6 +98,7 @@ public final class QueryServer implements AutoCloseable {
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("http-handler", true));
   private final Map<EventExecutor, EventLoopServices> servicesByLoop = new ConcurrentHashMap<>();
   private volatile @Nullable SocketAddress respAddress;
+  private volatile @Nullable ClockResponder clockResponder;
 
   private QueryServer(QueryConfig config, ReadPool readPool, ViewWatchdog watchdog) {
     this.readPool = readPool;
@@ -102,6 +110,7 @@ public final class QueryServer implements AutoCloseable {
                 config.getEffectiveThreadCount(), new DefaultThreadFactory("loop-owner", true));
     eventLoops = created.group();
     serverChannelType = created.serverChannelType();
+    datagramChannelFactory = created.datagramChannelFactory();
     keepAliveOptions = created.keepAliveOptions();
     maxUnsentBytesOption = created.maxUnsentBytesOption();
   }
@@ -121,6 +130,7 @@ public final class QueryServer implements AutoCloseable {
       QueryBackend backend,
       List<HttpRoute> routes)
       throws IOException {
+    WitnessedLease lease = backend.getWitnessedLease();
     return startServer(
         config,
         node,
@@ -128,6 +138,7 @@ public final class QueryServer implements AutoCloseable {
         registry,
         backend,
         routes,
+        lease == null ? null : new ConfirmerFactory(lease, node, node.listenHost(), registry),
         (server, acceptor) -> server.startListeners(node, acceptor));
   }
 
@@ -137,7 +148,8 @@ public final class QueryServer implements AutoCloseable {
       NodeConfig node,
       NodeSecurity security,
       MeterRegistry registry,
-      QueryBackend backend)
+      QueryBackend backend,
+      ConfirmerFactory confirmers)
       throws IOException {
     return startServer(
         config,
@@ -146,6 +158,7 @@ public final class QueryServer implements AutoCloseable {
         registry,
         backend,
         List.of(),
+        confirmers,
         (server, acceptor) ->
             server.startRespListener(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), acceptor));
@@ -163,6 +176,7 @@ public final class QueryServer implements AutoCloseable {
       MeterRegistry registry,
       QueryBackend backend,
       List<HttpRoute> routes,
+      @Nullable ConfirmerFactory confirmers,
       ListenerStarter listenerStarter)
       throws IOException {
     var metrics = new QueryMetrics(registry);
@@ -214,7 +228,8 @@ public final class QueryServer implements AutoCloseable {
               metrics,
               loopExecutorFactory,
               readPool,
-              watchdog));
+              watchdog),
+          confirmers);
       if (!backend.getViewNames().isEmpty()) {
         watchdog.startSampling();
       }
@@ -264,6 +279,7 @@ public final class QueryServer implements AutoCloseable {
         .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .awaitUninterruptibly();
     handlerExecutor.shutdownNow();
+    Optional.ofNullable(clockResponder).ifPresent(ClockResponder::close);
     servicesByLoop.values().forEach(EventLoopServices::close);
     watchdog.close();
     readPool.close();
@@ -275,12 +291,22 @@ public final class QueryServer implements AutoCloseable {
     }
   }
 
-  private void createServices(EventLoopServices.Shared shared) {
-    for (EventExecutor eventLoop : eventLoops) {
+  private void createServices(
+      EventLoopServices.Shared shared, @Nullable ConfirmerFactory confirmers) {
+    for (EventExecutor executor : eventLoops) {
+      var eventLoop = (ReplaceableEventLoop) executor;
       servicesByLoop.put(
           eventLoop,
           eventLoop
-              .submit(() -> new EventLoopServices(shared, (ReplaceableEventLoop) eventLoop))
+              .submit(
+                  () ->
+                      new EventLoopServices(
+                          shared,
+                          eventLoop,
+                          confirmers == null
+                              ? null
+                              : confirmers.createConfirmer(
+                                  eventLoop, datagramChannelFactory.get())))
               .syncUninterruptibly()
               .getNow());
     }
@@ -301,7 +327,9 @@ public final class QueryServer implements AutoCloseable {
   }
 
   private void startListeners(NodeConfig node, ConnectionAcceptor acceptor) throws IOException {
-    startRespListener(resolveEndpoint(node.getListenAddress().getRespEndpoint()), acceptor);
+    InetSocketAddress address = resolveEndpoint(node.getListenAddress().getRespEndpoint());
+    startRespListener(address, acceptor);
+    clockResponder = ClockResponder.start(address, new SystemClock(), BootId.LOCAL);
     var _ =
         bindListener(
             "HTTP",

@@ -1,11 +1,21 @@
 package io.keyflow.query;
 
+import io.keyflow.query.backend.LeaseTerm;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.WitnessedLease;
+import io.keyflow.query.witness.ClockResponder;
+import io.keyflow.query.witness.ConfirmerFactory;
+import io.keyflow.routing.BootId;
+import io.keyflow.routing.Endpoint;
+import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.config.NodeConfig;
+import io.keyflow.runtime.process.SystemClock;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -34,6 +44,12 @@ public final class QueryWarmUp {
   /** Keeps a job's further views, which may be expensive, to a small part of the queries. */
   private static final int PIPELINES_PER_FURTHER_VIEW = 8;
 
+  private static final String LOOPBACK_HOST = InetAddress.getLoopbackAddress().getHostAddress();
+  private static final Clock CLOCK = new SystemClock();
+
+  /** The warm-up's client and witness act as other machines, so that their code is compiled. */
+  private static final long OTHER_BOOT_ID = BootId.LOCAL + 1;
+
   private final QueryBackend backend;
   private final Supplier<List<String>> keySamples;
   private final List<String> viewNames;
@@ -60,9 +76,16 @@ public final class QueryWarmUp {
     String token = UUID.randomUUID().toString();
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     var warmUp = new QueryWarmUp(backend, keySamples);
-    try (var server =
-        QueryServer.startOnLoopback(
-            config, node, security.withOnlyToken(token), registry, backend)) {
+    try (var witness =
+            ClockResponder.start(new InetSocketAddress(LOOPBACK_HOST, 0), CLOCK, OTHER_BOOT_ID);
+        var server =
+            QueryServer.startOnLoopback(
+                config,
+                node,
+                security.withOnlyToken(token),
+                registry,
+                backend,
+                new ConfirmerFactory(createLease(witness), node, LOOPBACK_HOST, registry))) {
       while (warmUp.canContinue()) {
         try (var connection = new WarmUpConnection(server.getRespAddress(), security)) {
           warmUp.sendQueries(connection, token);
@@ -77,6 +100,13 @@ public final class QueryWarmUp {
     }
   }
 
+  private static WitnessedLease createLease(ClockResponder witness) {
+    return new WitnessedLease(
+        CLOCK,
+        () -> new LeaseTerm(CLOCK.getElapsedNanos(), Long.MAX_VALUE),
+        List.of(new Endpoint(LOOPBACK_HOST, witness.getPort())));
+  }
+
   private boolean canContinue() {
     return backend.isReady() && !viewNames.isEmpty();
   }
@@ -84,6 +114,7 @@ public final class QueryWarmUp {
   /** Sends what a Java client sends, and the reads of a Redis client. */
   private void sendQueries(WarmUpConnection connection, String token) throws IOException {
     connection.addCommand("HELLO", "3", "AUTH", "default", token);
+    connection.addCommand(List.of("KF.WITNESS"), OTHER_BOOT_ID, System.nanoTime());
     connection.addCommand("KF.LOCATIONS");
     connection.addCommand("KF.WATCH");
     var _ = connection.executeCommands();
@@ -99,7 +130,8 @@ public final class QueryWarmUp {
         if (position == 1) {
           connection.addCommand("HGET", takeKey(), viewName);
         } else {
-          connection.addCommand("KF.GET", takeKey(), viewName, clusterId);
+          connection.addCommand(
+              List.of("KF.GET", takeKey(), viewName, clusterId), System.nanoTime());
         }
       }
       if (!connection.executeCommands()) {

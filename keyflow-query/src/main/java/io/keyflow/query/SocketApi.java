@@ -8,14 +8,18 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.nio.NioChannelOption;
+import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 
 /** The system interface through which the query server uses its sockets. */
@@ -28,6 +32,7 @@ public enum SocketApi {
   record EventLoops(
       EventLoopGroup group,
       Class<? extends ServerChannel> serverChannelType,
+      Supplier<DatagramChannel> datagramChannelFactory,
       KeepAliveOptions keepAliveOptions,
       Optional<ChannelOption<Long>> maxUnsentBytesOption) {}
 
@@ -52,6 +57,7 @@ public enum SocketApi {
         ? new EventLoops(
             groupFactory.apply(HalfCloseEpollHandler.createFactory()),
             EpollServerSocketChannel.class,
+            EpollDatagramChannel::new,
             new KeepAliveOptions(
                 EpollChannelOption.TCP_KEEPIDLE,
                 EpollChannelOption.TCP_KEEPINTVL,
@@ -60,6 +66,7 @@ public enum SocketApi {
         : new EventLoops(
             groupFactory.apply(NioIoHandler.newFactory()),
             NioServerSocketChannel.class,
+            NioDatagramChannel::new,
             new KeepAliveOptions(
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
                 NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),

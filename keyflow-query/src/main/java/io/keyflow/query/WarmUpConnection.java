@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * The RESP connection of a {@link QueryWarmUp}. It is a blocking socket, so that Netty's code is
@@ -46,10 +48,20 @@ final class WarmUpConnection implements AutoCloseable {
   }
 
   void addCommand(String... arguments) {
-    commands.writeBytes(("*" + arguments.length + "\r\n").getBytes(UTF_8));
+    addCommand(List.of(arguments));
+  }
+
+  /** Adds a command whose last arguments are binary 64-bit integers. */
+  void addCommand(List<String> arguments, long... numbers) {
+    commands.writeBytes(("*" + (arguments.size() + numbers.length) + "\r\n").getBytes(UTF_8));
     for (String argument : arguments) {
       commands.writeBytes(
           ("$" + argument.getBytes(UTF_8).length + "\r\n" + argument + "\r\n").getBytes(UTF_8));
+    }
+    for (long number : numbers) {
+      commands.writeBytes("$8\r\n".getBytes(UTF_8));
+      commands.writeBytes(ByteBuffer.allocate(Long.BYTES).putLong(number).array());
+      commands.writeBytes("\r\n".getBytes(UTF_8));
     }
     commandCount++;
   }

@@ -15,14 +15,19 @@ import java.util.stream.IntStream;
 /**
  * Reserves blocks of consecutive free loopback ports, by default below Linux's ephemeral range.
  *
- * <p>A node binds its TCP ports seconds after they are chosen, and releases them while it restarts.
- * So this process reserves each by binding the UDP port of the same number until it exits. The
- * kernel makes that reservation exclusive among all allocators on the machine. Thread-safe.
+ * <p>A node binds its ports seconds after they are chosen, and releases them while it restarts. So
+ * this process reserves each by binding a UDP port at a fixed distance until it exits. The kernel
+ * makes that reservation exclusive among all allocators on the machine. Thread-safe.
  */
 public final class PortAllocator {
   static final int PORTS_PER_NODE = 4;
   private static final int MIN_PORT = 20_000;
   private static final int MAX_PORT = 31_000;
+
+  /** Nodes bind UDP ports too, so the default range is reserved through the range below it. */
+  private static final int RESERVATION_DISTANCE = 12_000;
+
+  private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
 
   /** Keeps the sockets reachable, because the garbage collector would close them. */
   private static final List<DatagramSocket> RESERVATIONS = new ArrayList<>();
@@ -43,10 +48,11 @@ public final class PortAllocator {
     throw new CommandException("No free ports at or above " + minPort);
   }
 
-  /** Probes the TCP ports last, because a probe would make their owner's bind fail. */
+  /** Probes the node's own ports last, because a probe would make their owner's bind fail. */
   static synchronized boolean tryReserveBlock(int firstPort) {
     List<DatagramSocket> sockets =
         IntStream.range(firstPort, firstPort + PORTS_PER_NODE)
+            .map(PortAllocator::getReservationPort)
             .mapToObj(PortAllocator::tryBindUdpPort)
             .flatMap(Optional::stream)
             .toList();
@@ -55,6 +61,12 @@ public final class PortAllocator {
     }
     sockets.forEach(DatagramSocket::close);
     return false;
+  }
+
+  private static int getReservationPort(int port) {
+    return port - RESERVATION_DISTANCE >= FIRST_UNPRIVILEGED_PORT
+        ? port - RESERVATION_DISTANCE
+        : port + RESERVATION_DISTANCE;
   }
 
   private static Optional<DatagramSocket> tryBindUdpPort(int port) {
@@ -86,7 +98,8 @@ public final class PortAllocator {
   }
 
   private static boolean canBind(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+        var _ = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
       return true;
     } catch (IOException _) {
       return false;

@@ -3,6 +3,7 @@ package io.keyflow.cli.local;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,9 @@ class PortAllocatorTest {
   void leavesReservedPortAvailableToItsNode() throws IOException {
     int port = PortAllocator.reserveFreeBlock();
 
-    try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+    try (var listener = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
+        var datagrams = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
+      assertThat(datagrams.getLocalPort()).isEqualTo(port);
       assertThat(listener.getLocalPort()).isEqualTo(port);
     }
   }

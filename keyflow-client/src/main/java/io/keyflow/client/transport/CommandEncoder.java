@@ -1,6 +1,7 @@
 package io.keyflow.client.transport;
 
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 
 /** Encodes a command as a RESP array of bulk strings. */
 final class CommandEncoder {
@@ -15,6 +16,11 @@ final class CommandEncoder {
       writeDecimal(output.writeByte('$'), argument.length);
       output.writeShort(CRLF).writeBytes(argument).writeShort(CRLF);
     }
+  }
+
+  /** Returns {@code value} as a binary argument of 8 bytes, in big-endian order. */
+  static byte[] encodeLong(long value) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(value).array();
   }
 
   private static void writeDecimal(ByteBuf output, int value) {

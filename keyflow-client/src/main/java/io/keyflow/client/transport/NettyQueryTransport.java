@@ -55,7 +55,14 @@ public final class NettyQueryTransport implements QueryTransport, Timers {
   public void readKey(
       Endpoint node, String clusterId, byte[] viewName, byte[] key, ReadListener listener) {
     var handler = new ReplyHandler(reply -> deliverReadReply(reply, listener), listener);
-    getConnection(node).sendCommand(handler, GET, key, viewName, clusterId.getBytes(UTF_8));
+    NodeConnection connection = getConnection(node);
+    byte[] encodedClusterId = clusterId.getBytes(UTF_8);
+    if (connection.isWitness()) {
+      byte[] reading = CommandEncoder.encodeLong(System.nanoTime());
+      connection.sendCommand(handler, GET, key, viewName, encodedClusterId, reading);
+    } else {
+      connection.sendCommand(handler, GET, key, viewName, encodedClusterId);
+    }
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.keyflow.client.transport;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.keyflow.routing.BootId;
 import io.keyflow.routing.Endpoint;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -36,6 +39,8 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   /** How often a silent connection to a host name checks that the name still has its address. */
   private static final int ADDRESS_CHECK_INTERVAL_SECONDS = 1;
 
+  private static final byte[] WITNESS = "KF.WITNESS".getBytes(US_ASCII);
+
   private final EventLoop eventLoop;
   private final Runnable closeListener;
   private final Queue<ReplyHandler> pendingHandlers = new ArrayDeque<>();
@@ -51,6 +56,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   private boolean silenceCheckScheduled;
   private int silentSeconds;
   private int silenceCheckSeconds = MAX_SILENCE_SECONDS;
+  private boolean isWitness;
   private boolean closed;
 
   NodeConnection(EventLoop eventLoop, Runnable closeListener) {
@@ -64,12 +70,18 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
       silenceCheckSeconds = ADDRESS_CHECK_INTERVAL_SECONDS;
     }
     sendCommand(new ReplyHandler(reply -> {}, this::close), connector.getHelloCommand());
+    offerClock();
     HostResolver.resolveHost(node.host())
         .thenAcceptAsync(addresses -> connect(addresses, node.port(), connector), eventLoop);
   }
 
   StatusSubscriptions getSubscriptions() {
     return subscriptions;
+  }
+
+  /** Returns whether the node confirms its lease by the clock readings in this client's reads. */
+  boolean isWitness() {
+    return isWitness;
   }
 
   void sendCommand(ReplyHandler handler, byte[]... arguments) {
@@ -132,6 +144,16 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
       }
     }
     closeAfterException(failure);
+  }
+
+  /** A node that declines, or does not know the command, finds another witness (L11). */
+  private void offerClock() {
+    sendCommand(
+        new ReplyHandler(
+            reply -> isWitness = reply.getText().equals("1"), (cause, retryable) -> {}),
+        WITNESS,
+        CommandEncoder.encodeLong(BootId.LOCAL),
+        CommandEncoder.encodeLong(System.nanoTime()));
   }
 
   private void connect(List<InetAddress> addresses, int port, Connector connector) {

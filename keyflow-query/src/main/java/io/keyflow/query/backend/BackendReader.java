@@ -26,6 +26,9 @@ public interface BackendReader extends AutoCloseable {
   /** Loads the state of the added keys into the processor's cache, with overlapping misses. */
   default void prefetchKeys() {}
 
+  /** Counts a query that the server refused without a read. */
+  default void countRefusal() {}
+
   /** Releases the reader when its thread ends. */
   @Override
   default void close() {}

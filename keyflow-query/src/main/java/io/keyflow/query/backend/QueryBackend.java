@@ -40,6 +40,11 @@ public interface QueryBackend {
   /** Returns the job's view names, the default view first. Never changes. */
   List<String> getViewNames();
 
+  /** Returns the lease that a witness must confirm, or null if none must. Never changes. */
+  default @Nullable WitnessedLease getWitnessedLease() {
+    return null;
+  }
+
   /** Receives one message for each view whose reads now time out, are refused or take long. */
   default void setViewProblems(List<String> messages) {}
 

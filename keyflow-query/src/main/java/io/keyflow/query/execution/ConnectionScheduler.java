@@ -1,11 +1,14 @@
 package io.keyflow.query.execution;
 
+import io.keyflow.query.witness.InputConfirmation;
+import io.keyflow.query.witness.LeaseConfirmer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives turns to the connections that have requests, after each I/O phase of their event loop.
@@ -30,6 +33,7 @@ public final class ConnectionScheduler {
   private final Executor afterIoExecutor;
   private final Supplier<QueryExecutor> executorFactory;
   private final ReadPool pool;
+  private final @Nullable LeaseConfirmer confirmer;
   private final Queue<Turn> interactiveTurns = new ArrayDeque<>();
   private final Queue<Turn> bulkTurns = new ArrayDeque<>();
   private final List<Turn> group = new ArrayList<>();
@@ -44,18 +48,39 @@ public final class ConnectionScheduler {
    *
    * @param afterIoExecutor runs a task after the loop's current or next I/O phase
    * @param executorFactory called on each thread that runs the loop
+   * @param confirmer null if the node's answers need no witness
    */
   public ConnectionScheduler(
-      Executor afterIoExecutor, Supplier<QueryExecutor> executorFactory, ReadPool pool) {
+      Executor afterIoExecutor,
+      Supplier<QueryExecutor> executorFactory,
+      ReadPool pool,
+      @Nullable LeaseConfirmer confirmer) {
     this.afterIoExecutor = afterIoExecutor;
     this.executorFactory = executorFactory;
     this.pool = pool;
+    this.confirmer = confirmer;
     executor = executorFactory.get();
   }
 
   /** Returns the executor of the loop's current thread. Any thread may call this method. */
   public QueryExecutor getExecutor() {
     return executor;
+  }
+
+  /** Tells {@code listener}, at once or later, whether it may send state unasked (L11). */
+  public void confirmLease(LeaseConfirmer.Listener listener) {
+    if (confirmer == null || !confirmer.needsWitness()) {
+      listener.onResult(true);
+    } else {
+      confirmer.confirmLease(listener);
+      scheduleIteration();
+    }
+  }
+
+  @Nullable InputConfirmation createInputConfirmation(Runnable resultListener) {
+    return confirmer == null
+        ? null
+        : new InputConfirmation(confirmer, this::scheduleIteration, resultListener);
   }
 
   ReadPool getPool() {
@@ -88,6 +113,10 @@ public final class ConnectionScheduler {
     } else {
       interactiveTurns.add(new Turn(connection, NOT_MEASURED));
     }
+    scheduleIteration();
+  }
+
+  private void scheduleIteration() {
     if (!iterationScheduled) {
       iterationScheduled = true;
       afterIoExecutor.execute(iterationTask);
@@ -113,6 +142,9 @@ public final class ConnectionScheduler {
       pool.finishRead(ownExecutor);
       ownExecutor.close();
       throw e;
+    }
+    if (confirmer != null) {
+      confirmer.flushRequest();
     }
     iterationScheduled = !bulkTurns.isEmpty() || !interactiveTurns.isEmpty();
     if (iterationScheduled) {

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable request for one key of one view. It has one owner thread at a time. */
 public final class Query {
+  /** Stands for a query without a reading of its client's clock. */
+  static final long NO_READING = Long.MIN_VALUE;
+
   private int viewIndex;
   private byte[] key = new byte[0];
   private int keyLength;
@@ -18,10 +21,12 @@ public final class Query {
   private @Nullable String keyError;
   private int requestBytes;
   private boolean expectsStatus;
+  private long clientReadingNanos = NO_READING;
 
   /** Selects a view, and copies and validates the key at {@code offset}. */
   public void setTarget(int viewIndex, ByteBuf buffer, int offset, int length) {
     this.viewIndex = viewIndex;
+    clientReadingNanos = NO_READING;
     if (length > KeyGroups.MAX_KEY_BYTES) {
       keyLength = 0;
       keyError =
@@ -45,6 +50,15 @@ public final class Query {
   public void setRequest(int requestBytes, boolean expectsStatus) {
     this.requestBytes = requestBytes;
     this.expectsStatus = expectsStatus;
+  }
+
+  /** Attaches a reading that the client took after the query began, until the next target. */
+  public void setClientReadingNanos(long readingNanos) {
+    clientReadingNanos = readingNanos;
+  }
+
+  long getClientReadingNanos() {
+    return clientReadingNanos;
   }
 
   public Query createCopy() {

@@ -123,9 +123,10 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
    * Executes a query on an event loop, unless {@code waitStartNanos} is more than the maximum queue
    * delay ago. Returns false if the query must run in the {@link ReadPool} instead.
    *
+   * @param isLeaseConfirmed false redirects or refuses a valid query (L11)
    * @throws ReadAbandonedError if the event loop has moved to another thread during the read
    */
-  boolean tryExecuteQuery(Query query, long waitStartNanos) {
+  boolean tryExecuteQuery(Query query, long waitStartNanos, boolean isLeaseConfirmed) {
     hasExceededSize = false;
     if (!hasKnownView(query)) {
       outcome = reject(Outcome.INVALID, "Unknown view. The job's views are " + viewNames + ".");
@@ -136,6 +137,9 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
           reject(
               Outcome.OVERLOADED,
               "The query waited longer than query.max-queue-delay. Retry with backoff.");
+    } else if (!isLeaseConfirmed) {
+      reader.countRefusal();
+      outcome = redirectOrRefuse(query.getKeyGroup());
     } else if (slowViewDetector.isSlowView(query.getViewIndex())
         || slowViewDetector.isSlowKey(query)) {
       return false;

@@ -3,12 +3,16 @@ package io.keyflow.query.execution;
 import io.keyflow.query.limits.ConnectionFailures;
 import io.keyflow.query.limits.ConnectionSlot;
 import io.keyflow.query.limits.ConnectionSlot.Rank;
+import io.keyflow.query.witness.InputConfirmation;
+import io.keyflow.query.witness.InputConfirmation.Decision;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +21,11 @@ import org.jspecify.annotations.Nullable;
  * The flow control of a connection whose requests are answered in order, in the turns of a {@link
  * ConnectionScheduler}. A subclass supplies the protocol.
  *
- * <p>A connection gets no turn while its client does not read the replies, or while another thread
- * computes the next reply. The socket is not read while it has a backlog of complete requests. A
- * pipeline of any length therefore takes bounded memory. A reply from the {@link ReadPool} is sent
- * one chunk per turn, so its size delays no other connection.
+ * <p>A connection gets no turn while its client does not read the replies, while another thread
+ * computes the next reply, or while the next query waits for a witness (L11). The socket is not
+ * read while it has a backlog of complete requests. A pipeline of any length therefore takes
+ * bounded memory. A reply from the {@link ReadPool} is sent one chunk per turn, so its size delays
+ * no other connection.
  *
  * <p>Thread ownership: confined to the channel's event loop.
  */
@@ -31,6 +36,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
 
   private final ConnectionScheduler scheduler;
   private final ConnectionSlot slot;
+  private final @Nullable InputConfirmation confirmation;
 
   /** The read whose envelope is being sent, and the size of the part that is written. */
   private @Nullable PooledRead sendingRead;
@@ -44,13 +50,16 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   private boolean turnQueued;
   private boolean turnRunning;
   private boolean awaitingResult;
+  private boolean awaitingWitness;
   private boolean inputShutDown;
   private boolean closing;
 
+  @SuppressWarnings("this-escape") // The listener is first called after a turn.
   protected ScheduledConnection(Channel channel, ConnectionScheduler scheduler) {
     this.channel = channel;
     this.scheduler = scheduler;
     slot = ConnectionSlot.getSlot(channel);
+    confirmation = scheduler.createInputConfirmation(this::resumeAfterWitness);
   }
 
   /** Adds the queries that the next {@link #answerRequests} is going to execute. */
@@ -70,6 +79,9 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   /** Returns whether the unanswered input is more than a short pipeline. */
   protected abstract boolean hasBacklog();
 
+  /** Returns the size of the unanswered input, in the unit of {@link #onInput}. */
+  protected abstract int getInputSize();
+
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
     updateFlowControl(true);
@@ -79,7 +91,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputShutDown = true;
-      onInput();
+      onInput(0);
     }
   }
 
@@ -105,8 +117,20 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
   }
 
+  /** Returns whether the client's clock now confirms the lease for this connection's queries. */
+  public final boolean registerWitness(long bootId, long readingNanos) {
+    return confirmation != null
+        && channel.remoteAddress() instanceof InetSocketAddress remote
+        && channel.localAddress() instanceof InetSocketAddress local
+        && confirmation.registerClient(
+            bootId, !Objects.equals(remote.getAddress(), local.getAddress()), readingNanos);
+  }
+
   /** Requests a turn for the input that the subclass has just stored. */
-  protected final void onInput() {
+  protected final void onInput(int addedSize) {
+    if (confirmation != null) {
+      confirmation.addInput(addedSize);
+    }
     boolean hadRequest = mayHaveRequest;
     mayHaveRequest = true;
     if (hadRequest) {
@@ -134,12 +158,21 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
 
   /**
    * Executes the query of the next request. If this returns false or throws {@link
-   * ReadAbandonedError}, the result is passed to {@link #startDeferredReply} later.
+   * ReadAbandonedError}, the result is passed to {@link #startDeferredReply} later. Only a query
+   * that waits for a witness has no result: a later turn executes it again.
    */
   protected final boolean tryExecuteQuery(Query query, long waitStartNanos) {
     QueryExecutor executor = getExecutor();
     slot.recordActivity(Rank.HAS_READ_STATE, executor.getClockNanos());
-    if (executor.tryExecuteQuery(query, waitStartNanos)) {
+    Decision decision =
+        confirmation == null || isConfirmedByClient(confirmation, query)
+            ? Decision.READ
+            : confirmation.checkQuery(getInputSize());
+    if (decision == Decision.WAIT) {
+      awaitingWitness = true;
+      return false;
+    }
+    if (executor.tryExecuteQuery(query, waitStartNanos, decision == Decision.READ)) {
       return true;
     }
     ReadPool pool = scheduler.getPool();
@@ -237,8 +270,18 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     updateFlowControl(true);
   }
 
+  private static boolean isConfirmedByClient(InputConfirmation confirmation, Query query) {
+    long readingNanos = query.getClientReadingNanos();
+    return readingNanos != Query.NO_READING && confirmation.applyClientReading(readingNanos);
+  }
+
+  private void resumeAfterWitness() {
+    awaitingWitness = false;
+    requestTurn(hasBacklog());
+  }
+
   private boolean canTakeTurn() {
-    return !closing && !awaitingResult && channel.isWritable();
+    return !closing && !awaitingResult && !awaitingWitness && channel.isWritable();
   }
 
   private <T> void resumeTurns(T result, Consumer<T> consumer, Runnable discardListener) {

@@ -127,7 +127,7 @@ public final class HttpConnection extends ScheduledConnection
       requests.add(request);
       meter.addRequest(request);
       recordValidToken(request);
-      onInput();
+      onInput(1);
     }
   }
 
@@ -223,6 +223,11 @@ public final class HttpConnection extends ScheduledConnection
   @Override
   protected void flushReplies() {
     channel.flush();
+  }
+
+  @Override
+  protected int getInputSize() {
+    return requests.size();
   }
 
   @Override

@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
 /** The supported commands, the most frequent first. */
 enum Command {
   GET(2, 2, 1),
-  KF_GET(4, 4, 1),
+  KF_GET(4, 5, 1),
   HGET(3, 3, 1),
   KF_WATCH(1, 1, 0),
+  KF_WITNESS(3, 3, 0),
   KF_LOCATIONS(1, 1, 0),
   PING(1, 2, 0),
   CLUSTER(2, 3, 0),

@@ -17,6 +17,7 @@ final class ReadCommands {
   private static final int KEY_INDEX = 1;
   private static final int VIEW_INDEX = 2;
   private static final int CLUSTER_ID_INDEX = 3;
+  private static final int CLOCK_INDEX = 4;
 
   private final QueryExecutor executor;
   private final LocationService locations;
@@ -29,8 +30,9 @@ final class ReadCommands {
   }
 
   /**
-   * Adds the query of {@code GET key}, {@code HGET key view} or {@code KF.GET key view cluster-id}
-   * to {@code batch}. Returns false for any other request, and for the ID of another cluster.
+   * Adds the query of {@code GET key}, {@code HGET key view} or {@code KF.GET key view cluster-id
+   * [clock]} to {@code batch}. Returns false for any other request, and for the ID of another
+   * cluster.
    */
   boolean collectQuery(RespRequest request, QueryBatch batch) {
     Command command = Command.find(request);
@@ -49,6 +51,9 @@ final class ReadCommands {
     Query query = batch.addQuery();
     query.setTarget(viewIndex, buffer, request.getOffset(KEY_INDEX), request.getLength(KEY_INDEX));
     query.setRequest(request.getSizeBytes(), command == Command.KF_GET);
+    if (command == Command.KF_GET && request.hasBinaryLong(CLOCK_INDEX)) {
+      query.setClientReadingNanos(request.getBinaryLong(CLOCK_INDEX));
+    }
     return true;
   }
 

@@ -87,12 +87,13 @@ final class RespConnection extends ScheduledConnection
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    int addedBytes = ((ByteBuf) message).readableBytes();
     input =
         ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(context.alloc(), input, (ByteBuf) message);
     if (isClosing()) {
       releaseInput();
     } else {
-      onInput();
+      onInput(addedBytes);
     }
   }
 
@@ -182,6 +183,11 @@ final class RespConnection extends ScheduledConnection
     if (writer.getBufferedBytes() > 0) {
       var _ = channel.writeAndFlush(writer.takeBuffer(), channel.voidPromise());
     }
+  }
+
+  @Override
+  protected int getInputSize() {
+    return input.readableBytes();
   }
 
   @Override

@@ -64,6 +64,15 @@ final class RespRequest {
     return lengths[Objects.checkIndex(argumentIndex, argumentCount)];
   }
 
+  /** Returns whether the argument exists and has the size of a binary 64-bit integer. */
+  boolean hasBinaryLong(int argumentIndex) {
+    return argumentIndex < argumentCount && getLength(argumentIndex) == Long.BYTES;
+  }
+
+  long getBinaryLong(int argumentIndex) {
+    return buffer.getLong(getOffset(argumentIndex));
+  }
+
   String getText(int argumentIndex) {
     return buffer.toString(getOffset(argumentIndex), getLength(argumentIndex), UTF_8);
   }

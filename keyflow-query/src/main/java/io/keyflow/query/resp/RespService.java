@@ -79,6 +79,7 @@ public final class RespService {
             throw new IllegalStateException(command + " must be collected as a query");
         case KF_GET -> readCommands.refuseOtherCluster(writer);
         case KF_WATCH -> executeWatch(connection, writer);
+        case KF_WITNESS -> executeWitness(connection, request, writer);
         case KF_LOCATIONS -> clusterCommands.executeLocations(writer);
         case CLUSTER -> clusterCommands.executeCluster(request, writer);
         case PING, ECHO -> session.executePing(request);
@@ -94,6 +95,18 @@ public final class RespService {
           connection.closeAfterReplies();
         }
       }
+    }
+  }
+
+  /** {@code KF.WITNESS boot-id clock}. */
+  private static void executeWitness(
+      RespConnection connection, RespRequest request, RespWriter writer) {
+    if (request.hasBinaryLong(1) && request.hasBinaryLong(2)) {
+      boolean isWitness =
+          connection.registerWitness(request.getBinaryLong(1), request.getBinaryLong(2));
+      writer.writeInteger(isWitness ? 1 : 0);
+    } else {
+      writer.writeError("ERR", "syntax error; expected KF.WITNESS boot-id clock, of 8 bytes each");
     }
   }
 

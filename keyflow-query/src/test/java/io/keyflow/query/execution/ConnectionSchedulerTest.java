@@ -61,7 +61,8 @@ class ConnectionSchedulerTest {
     return new ConnectionScheduler(
         taskRunner.eventLoop(),
         () -> executorFactory.apply(ReadLimits.MAX_SMALL_READ_BYTES),
-        new ReadPool(node.getViewNames(), limits, detector, metrics, executorFactory));
+        new ReadPool(node.getViewNames(), limits, detector, metrics, executorFactory),
+        null);
   }
 
   /** Answers one request per turn. */
@@ -75,7 +76,7 @@ class ConnectionSchedulerTest {
 
     void receiveRequests(String... received) {
       requests.addAll(List.of(received));
-      onInput();
+      onInput(received.length);
     }
 
     @Override
@@ -102,6 +103,11 @@ class ConnectionSchedulerTest {
 
     @Override
     protected void flushReplies() {}
+
+    @Override
+    protected int getInputSize() {
+      return requests.size();
+    }
 
     @Override
     protected boolean hasBacklog() {

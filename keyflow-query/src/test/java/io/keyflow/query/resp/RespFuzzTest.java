@@ -66,7 +66,8 @@ class RespFuzzTest {
         new ConnectionScheduler(
             channel.eventLoop(),
             () -> executorFactory.apply(LIMITS.maxReadBytes()),
-            new ReadPool(backend.getViewNames(), LIMITS, detector, METRICS, executorFactory));
+            new ReadPool(backend.getViewNames(), LIMITS, detector, METRICS, executorFactory),
+            null);
     new RespService(scheduler, locations, _ -> Permission.READ, channel.eventLoop())
         .addConnection(channel, Duration.ofDays(1));
     for (int offset = 0; offset < input.length && channel.isOpen(); offset += packetSize) {

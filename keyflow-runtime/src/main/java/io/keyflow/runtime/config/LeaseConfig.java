@@ -17,7 +17,15 @@ public record LeaseConfig(
     @Setting(
             description =
                 "The most by which two machines' clocks diverge during `lease.timeout`. By default, 5% of it.")
-        Optional<Duration> maxClockDrift) {
+        Optional<Duration> maxClockDrift,
+    // Saves the round trip of RESP and HTTP queries. It is off because a paused virtual machine
+    // would answer after its replacement; turn it on for physical machines. See
+    // journal/lease-witness.md.
+    @Setting(
+            defaultValue = "false",
+            description =
+                "Answers queries without a [witness](leases.md#witnesses), which saves RESP and HTTP clients a round trip between nodes. Safe only on a machine that no hypervisor pauses or migrates.")
+        boolean trustLocalClock) {
   /** Below the timeout for a paused process, whose eviction then never waits for its lease. */
   public static final Duration MAX_LENGTHENED_DURATION = Duration.ofSeconds(1);
 

@@ -7,7 +7,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** A scheduler on a single-threaded executor. */
-record ExecutorScheduler(ScheduledExecutorService executor) implements Scheduler {
+public record ExecutorScheduler(ScheduledExecutorService executor) implements Scheduler {
   @Override
   public void execute(Runnable task) {
     executor.execute(FatalErrors.guardTask(task));

@@ -122,7 +122,14 @@ public final class WorkerController {
             environment, scheduler, store, graph, metrics::getStateBytes, link::sendToLeader);
     warmUp = new StandbyWarmUp(environment.getClock(), scheduler, settings, graph, dataflow);
     sourceProbes = new SourceProbes(environment, scheduler, sources, store);
-    queryBackend = new WorkerQueryBackend(graph, dataflow, serving);
+    queryBackend =
+        new WorkerQueryBackend(
+            graph,
+            dataflow,
+            serving,
+            settings.lease().trustLocalClock()
+                ? null
+                : serving.createWitnessedLease(settings.coordinators()));
     var context =
         new ControlContext(
             environment, scheduler, settings, link, heartbeats, serving, lifecycle, dataflow);

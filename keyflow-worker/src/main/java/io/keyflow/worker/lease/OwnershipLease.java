@@ -1,12 +1,14 @@
 package io.keyflow.worker.lease;
 
 import io.keyflow.protocol.control.LeaseGrant;
+import io.keyflow.query.backend.LeaseTerm;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.GapHistory;
 import io.keyflow.runtime.config.LeaseConfig;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 
@@ -14,7 +16,7 @@ import java.util.function.BinaryOperator;
  * This incarnation's lease for its current attempt.
  *
  * <p>Thread ownership: the liveness thread requests and applies grants, and the control thread
- * releases. They share no lock (S1). Any thread may call {@link #isHeld}.
+ * releases. They share no lock (S1). Any thread may call {@link #isHeld} and {@link #getTerm}.
  *
  * <p>Invariants: a grant runs from the time at which its request was sent, and the lease lasts
  * while the grants of a majority of coordinators do (L1). The attempt never decreases, and a grant
@@ -34,7 +36,7 @@ public final class OwnershipLease {
 
   private record Grant(long requestNanos, long deadlineNanos) {}
 
-  private record Validity(long attempt, long deadlineNanos) {}
+  private record Validity(long attempt, LeaseTerm term) {}
 
   private static final Comparator<Grant> LATEST_FIRST =
       Comparator.comparingLong(Grant::deadlineNanos).reversed();
@@ -48,7 +50,7 @@ public final class OwnershipLease {
   private long firstSequenceOfAttempt = 1;
 
   /** Refers to the attempt of the latest request, which may have been released since. */
-  private volatile Validity validity = new Validity(0, 0);
+  private volatile Validity validity = new Validity(0, LeaseTerm.NONE);
 
   private volatile long currentAttempt;
 
@@ -74,7 +76,7 @@ public final class OwnershipLease {
   public long startRequest() {
     long attempt = currentAttempt;
     if (attempt > validity.attempt) {
-      validity = new Validity(attempt, 0);
+      validity = new Validity(attempt, LeaseTerm.NONE);
       grantsByCoordinator.clear();
       firstSequenceOfAttempt = lastSequence + 1;
     }
@@ -95,11 +97,11 @@ public final class OwnershipLease {
         grant.getCoordinatorName(),
         new Grant(requestNanos, requestNanos + grant.getDurationNanos()),
         BinaryOperator.minBy(LATEST_FIRST));
-    grantsByCoordinator.values().stream()
-        .sorted(LATEST_FIRST)
-        .skip(grant.getCoordinatorCount() / 2)
-        .findFirst()
-        .ifPresent(this::renewLease);
+    int majorityCount = grant.getCoordinatorCount() / 2 + 1;
+    if (grantsByCoordinator.size() >= majorityCount) {
+      renewLease(
+          grantsByCoordinator.values().stream().sorted(LATEST_FIRST).limit(majorityCount).toList());
+    }
   }
 
   /** Returns how long repeated late renewals have recently needed the lease to last, or 0. */
@@ -109,31 +111,40 @@ public final class OwnershipLease {
 
   /** Returns when the lease of the current attempt ends or ended, or 0 if there has been none. */
   public long getDeadlineNanos() {
+    return getTerm().deadlineNanos();
+  }
+
+  /** Returns the latest lease of the current attempt, which may have expired. */
+  public LeaseTerm getTerm() {
     Validity current = validity;
-    return current.attempt == currentAttempt ? current.deadlineNanos : 0;
+    return current.attempt == currentAttempt ? current.term : LeaseTerm.NONE;
   }
 
   /** Reads the clock on every call, so the result does not depend on a timer (L4). */
   public boolean isHeld(long attempt) {
     Validity current = validity;
     return current.attempt == attempt
-        && clock.getElapsedNanos() < current.deadlineNanos
+        && clock.getElapsedNanos() < current.term.deadlineNanos()
         && attempt == currentAttempt;
   }
 
-  private void renewLease(Grant majorityGrant) {
+  private void renewLease(List<Grant> majority) {
+    Grant majorityGrant = majority.getLast();
     Validity current = validity;
-    if (majorityGrant.deadlineNanos <= current.deadlineNanos) {
+    if (majorityGrant.deadlineNanos <= current.term.deadlineNanos()) {
       return;
     }
     long nowNanos = clock.getElapsedNanos();
     long gapNanos = nowNanos - renewalRequestNanos;
-    if (current.deadlineNanos != 0
+    if (current.term.deadlineNanos() != 0
         && gapNanos > MIN_GAP_NANOS
         && gapNanos < LeaseConfig.MAX_LENGTHENED_DURATION.toNanos()) {
       gaps.recordGap(nowNanos, gapNanos);
     }
     renewalRequestNanos = majorityGrant.requestNanos;
-    validity = new Validity(current.attempt, majorityGrant.deadlineNanos);
+    // With grants of different durations, the first to end need not be the first requested.
+    long requestNanos = majority.stream().mapToLong(Grant::requestNanos).min().orElseThrow();
+    validity =
+        new Validity(current.attempt, new LeaseTerm(requestNanos, majorityGrant.deadlineNanos));
   }
 }

@@ -1,12 +1,15 @@
 package io.keyflow.worker.serving;
 
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.LeaseGrant;
+import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.lease.OwnershipLease;
 import io.keyflow.worker.shuffle.Progress;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -105,6 +108,12 @@ public final class ServingState {
 
   boolean isJobSuspended() {
     return isJobSuspended;
+  }
+
+  /** Returns the lease as the query server confirms it with a witness (L11). */
+  public WitnessedLease createWitnessedLease(List<NodeAddress> coordinators) {
+    return new WitnessedLease(
+        clock, lease::getTerm, coordinators.stream().map(NodeAddress::getRespEndpoint).toList());
   }
 
   public boolean isReady() {

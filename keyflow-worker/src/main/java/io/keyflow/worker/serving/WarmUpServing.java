@@ -46,7 +46,7 @@ public final class WarmUpServing {
     serving.setLocationTable(table);
     serving.recordLeaderContact();
     serving.startServing(ATTEMPT, keyGroups);
-    backend = new WorkerQueryBackend(graph, dataflow, serving);
+    backend = new WorkerQueryBackend(graph, dataflow, serving, null);
   }
 
   public QueryBackend getBackend() {

@@ -4,6 +4,7 @@ import io.keyflow.api.graph.JobGraph;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.worker.dataflow.Dataflow;
 import java.util.List;
@@ -14,12 +15,18 @@ public final class WorkerQueryBackend implements QueryBackend {
   private final JobGraph graph;
   private final Dataflow dataflow;
   private final ServingState serving;
+  private final @Nullable WitnessedLease witnessedLease;
   private volatile List<WaitCondition> viewConditions = List.of();
 
-  public WorkerQueryBackend(JobGraph graph, Dataflow dataflow, ServingState serving) {
+  public WorkerQueryBackend(
+      JobGraph graph,
+      Dataflow dataflow,
+      ServingState serving,
+      @Nullable WitnessedLease witnessedLease) {
     this.graph = graph;
     this.dataflow = dataflow;
     this.serving = serving;
+    this.witnessedLease = witnessedLease;
   }
 
   @Override
@@ -41,6 +48,11 @@ public final class WorkerQueryBackend implements QueryBackend {
   @Override
   public boolean passesReadinessProbe() {
     return serving.isReady() || (serving.isJobSuspended() && serving.hasRecentLeaderContact());
+  }
+
+  @Override
+  public @Nullable WitnessedLease getWitnessedLease() {
+    return witnessedLease;
   }
 
   @Override
