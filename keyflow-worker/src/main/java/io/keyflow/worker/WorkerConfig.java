@@ -35,7 +35,7 @@ public record WorkerConfig(
     @Setting(
             defaultValue = "0B",
             description =
-                "Limit of this worker's resident memory. The cgroup and the machine limit it too. 0B: only they do.")
+                "Limit of this worker's resident memory. Its cgroup limits it too. 0B: the cgroup does, or else the free memory of the machine.")
         ByteSize memoryLimit,
     @Setting(
             defaultValue = "1.35",

@@ -11,7 +11,7 @@ public record MemoryLimits(long allocatableBytes, long stateCapacityBytes, Strin
   static final String CONFIGURED_CAPACITY = "worker.state-capacity";
 
   /** The JVM grows to at least this size once it has compiled and run the job. */
-  private static final long MIN_JVM_BYTES = 256 << 20;
+  static final long MIN_JVM_BYTES = 256 << 20;
 
   /** The growth of the heap and of network buffers between two samples. */
   private static final long JVM_HEADROOM_BYTES = 32 << 20;
@@ -28,22 +28,31 @@ public record MemoryLimits(long allocatableBytes, long stateCapacityBytes, Strin
    * Divides the memory of a process.
    *
    * @param jvmBytes its present resident memory outside the allocator
+   * @param lastingJvmBytes the part of {@code jvmBytes} that is not a temporary growth of the heap
    * @param configuredCapacityBytes {@code worker.state-capacity}; 0 derives it
    */
   static MemoryLimits divideMemory(
-      long processBytes, String origin, long jvmBytes, long configuredCapacityBytes) {
-    long allocatableBytes =
-        Math.max(
-            MIN_ALLOCATABLE_BYTES,
-            processBytes - Math.max(MIN_JVM_BYTES, jvmBytes) - JVM_HEADROOM_BYTES);
+      long processBytes,
+      String origin,
+      long jvmBytes,
+      long lastingJvmBytes,
+      long configuredCapacityBytes) {
+    long allocatableBytes = subtractJvm(processBytes, jvmBytes);
+    long lastingBytes = subtractJvm(processBytes, lastingJvmBytes);
     if (configuredCapacityBytes == 0) {
       return new MemoryLimits(
-          allocatableBytes, allocatableBytes / ALLOCATABLE_BYTES_PER_STATE_BYTE, origin);
+          allocatableBytes, lastingBytes / ALLOCATABLE_BYTES_PER_STATE_BYTE, origin);
     }
-    long maxStateBytes = (long) (allocatableBytes * MAX_STATE_SHARE);
+    long maxStateBytes = (long) (lastingBytes * MAX_STATE_SHARE);
     return configuredCapacityBytes <= maxStateBytes
         ? new MemoryLimits(allocatableBytes, configuredCapacityBytes, CONFIGURED_CAPACITY)
         : new MemoryLimits(allocatableBytes, maxStateBytes, origin);
+  }
+
+  private static long subtractJvm(long processBytes, long jvmBytes) {
+    return Math.max(
+        MIN_ALLOCATABLE_BYTES,
+        processBytes - Math.max(MIN_JVM_BYTES, jvmBytes) - JVM_HEADROOM_BYTES);
   }
 
   /** Returns the capacity as the control protocol states it, with 0 for no limit. */

@@ -28,6 +28,7 @@ public final class MemoryMonitor implements WorkerMemory {
 
   private final WorkerConfig config;
   private final SystemMemory system = new SystemMemory(Path.of("/"));
+  private final JvmSize jvmSize = new JvmSize(System::gc);
   private int workerCount;
   private boolean hasReadFailed;
   private volatile MemoryLimits limits;
@@ -68,7 +69,9 @@ public final class MemoryMonitor implements WorkerMemory {
     long allocatorBytes = StateMemory.getResidentBytes();
     SystemMemory.Sample sample;
     try {
-      sample = system.readSample(workerCount);
+      sample =
+          system.readSample(
+              workerCount, config.memoryLimit().bytes() > 0 || config.stateCapacity().bytes() > 0);
     } catch (IOException | RuntimeException e) {
       if (!hasReadFailed) {
         LOG.warn("Cannot read the memory limit; the previous one stays in force: {}", e.toString());
@@ -78,20 +81,21 @@ public final class MemoryMonitor implements WorkerMemory {
     }
     // Pages that were taken or released during the reading must not count as the JVM's.
     allocatorBytes = Math.max(allocatorBytes, StateMemory.getResidentBytes());
-    limits = computeLimits(config, sample, sample.residentBytes() - allocatorBytes);
+    long jvmBytes = sample.residentBytes() - allocatorBytes;
+    limits = computeLimits(config, sample, jvmBytes, jvmSize.recordSample(jvmBytes));
     StateMemory.setMaxPrefaultedBytes(limits.stateCapacityBytes());
   }
 
   static MemoryLimits computeLimits(
-      WorkerConfig config, SystemMemory.Sample sample, long jvmBytes) {
+      WorkerConfig config, SystemMemory.Sample sample, long jvmBytes, long lastingJvmBytes) {
     long configuredBytes = config.memoryLimit().bytes();
     long capacityBytes = config.stateCapacity().bytes();
     MemoryLimits limits =
         configuredBytes > 0 && configuredBytes < sample.limitBytes()
             ? MemoryLimits.divideMemory(
-                configuredBytes, "worker.memory-limit", jvmBytes, capacityBytes)
+                configuredBytes, "worker.memory-limit", jvmBytes, lastingJvmBytes, capacityBytes)
             : MemoryLimits.divideMemory(
-                sample.limitBytes(), sample.origin(), jvmBytes, capacityBytes);
+                sample.limitBytes(), sample.origin(), jvmBytes, lastingJvmBytes, capacityBytes);
     return capacityBytes == 0
         ? limits
         : limits.limitAllocation(

@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads from Linux how much memory this process can have: what it holds, plus its share of what is
- * free in the tightest of its cgroups and the machine. The page cache counts as free. Other
- * processes, a changed limit and a move to another cgroup all take effect with the next reading.
+ * free in its innermost cgroup with a limit, or else in the machine. What other processes use
+ * outside that cgroup does not count, and the page cache counts as free. A changed limit and a move
+ * to another cgroup all take effect with the next reading.
  *
  * <p>Thread ownership: confined to one thread.
  */
@@ -30,6 +31,9 @@ final class SystemMemory {
   private record Version(List<String> limitFiles, String anonymousKey, String sharedKey) {}
 
   private record Cgroup(Version version, Path mountPoint, Path directory) {}
+
+  /** A cgroup with a limit, or the machine. */
+  private record Scope(String name, long totalBytes, long usedBytes, int workerCount) {}
 
   private static final Version V1 =
       new Version(List.of("memory.limit_in_bytes"), "total_rss", "total_shmem");
@@ -51,14 +55,19 @@ final class SystemMemory {
     this.root = root;
   }
 
-  /** Takes a reading for one of {@code workerCount} workers on this machine. */
-  Sample readSample(int workerCount) throws IOException {
+  /**
+   * Takes a reading for one of {@code workerCount} workers on this machine.
+   *
+   * @param hasConfiguredLimit whether the operator has reserved memory for this worker, so that
+   *     only the processes of its own cgroup can take it
+   */
+  Sample readSample(int workerCount, boolean hasConfiguredLimit) throws IOException {
     long residentBytes = findValue(readLines("proc/self/status"), "VmRSS:") << 10;
     List<String> machine = readLines("proc/meminfo");
     long machineBytes = findValue(machine, "MemTotal:") << 10;
     long usedBytes = machineBytes - (findValue(machine, "MemAvailable:") << 10);
-    List<Sample> samples = new ArrayList<>();
-    samples.add(shareMemory("the machine", machineBytes, usedBytes, residentBytes, workerCount));
+    List<Scope> innermostFirst = new ArrayList<>();
+    boolean countsOtherProcesses = !hasConfiguredLimit;
     Cgroup own = findCgroup();
     if (own != null) {
       for (Path directory = own.directory();
@@ -67,34 +76,43 @@ final class SystemMemory {
         long limitBytes = readLimit(own, directory);
         if (limitBytes < machineBytes) {
           List<String> statistics = Files.readAllLines(directory.resolve("memory.stat"));
-          samples.add(
-              shareMemory(
+          countsOtherProcesses |= directory.equals(own.directory());
+          innermostFirst.add(
+              new Scope(
                   "the cgroup",
                   limitBytes,
                   findValue(statistics, own.version().anonymousKey())
                       + findValue(statistics, own.version().sharedKey()),
-                  residentBytes,
                   directory.equals(own.directory())
                       ? Math.clamp(countProcesses(directory), 1, workerCount)
                       : workerCount));
         }
       }
     }
+    innermostFirst.add(new Scope("the machine", machineBytes, usedBytes, workerCount));
+    List<Sample> samples = new ArrayList<>();
+    if (countsOtherProcesses) {
+      samples.add(shareMemory(innermostFirst.getFirst(), residentBytes));
+    }
+    for (Scope scope : innermostFirst) {
+      samples.add(shareMemory(new Scope(scope.name(), scope.totalBytes(), 0, 1), residentBytes));
+    }
     return samples.stream().min(Comparator.comparingLong(Sample::limitBytes)).orElseThrow();
   }
 
-  private static Sample shareMemory(
-      String scope, long totalBytes, long usedBytes, long residentBytes, int workerCount) {
+  private static Sample shareMemory(Scope scope, long residentBytes) {
     long usableBytes =
-        totalBytes - Math.min(totalBytes / LIMIT_BYTES_PER_MARGIN_BYTE, MAX_MARGIN_BYTES);
+        scope.totalBytes()
+            - Math.min(scope.totalBytes() / LIMIT_BYTES_PER_MARGIN_BYTE, MAX_MARGIN_BYTES);
     return new Sample(
         residentBytes,
-        Math.min(usableBytes, residentBytes + (usableBytes - usedBytes) / workerCount),
+        Math.min(
+            usableBytes, residentBytes + (usableBytes - scope.usedBytes()) / scope.workerCount()),
         "the memory of %s (%d MiB%s)"
             .formatted(
-                scope,
-                totalBytes >> 20,
-                workerCount > 1 ? " for %d workers".formatted(workerCount) : ""));
+                scope.name(),
+                scope.totalBytes() >> 20,
+                scope.workerCount() > 1 ? " for %d workers".formatted(scope.workerCount()) : ""));
   }
 
   /** Returns the process's cgroup with the memory controller, or null if none is mounted. */

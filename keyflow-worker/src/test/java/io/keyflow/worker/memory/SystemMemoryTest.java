@@ -27,9 +27,10 @@ class SystemMemoryTest {
 
   @Test
   void sharesTheFreeMemoryOfTheMachineBetweenItsWorkers() throws IOException {
-    assertThat(system.readSample(1).limitBytes()).isEqualTo((300 + 12_000 - 800) * MIB);
-    assertThat(system.readSample(4).limitBytes()).isEqualTo((300 + (12_000 - 800) / 4) * MIB);
-    assertThat(system.readSample(4).origin()).contains("machine", "16000 MiB for 4 workers");
+    assertThat(system.readSample(1, false).limitBytes()).isEqualTo((300 + 12_000 - 800) * MIB);
+    assertThat(system.readSample(4, false).limitBytes())
+        .isEqualTo((300 + (12_000 - 800) / 4) * MIB);
+    assertThat(system.readSample(4, false).origin()).contains("machine", "16000 MiB for 4 workers");
   }
 
   @Test
@@ -38,8 +39,8 @@ class SystemMemoryTest {
     writeFile("proc/self/mountinfo", V2_MOUNT);
     writeV2Cgroup("cgroup2", "" + 1000 * MIB, 300, "7");
 
-    assertThat(system.readSample(4).limitBytes()).isEqualTo(950 * MIB);
-    assertThat(system.readSample(4).origin()).contains("cgroup (1000 MiB)");
+    assertThat(system.readSample(4, false).limitBytes()).isEqualTo(950 * MIB);
+    assertThat(system.readSample(4, false).origin()).contains("cgroup (1000 MiB)");
   }
 
   @Test
@@ -48,10 +49,29 @@ class SystemMemoryTest {
     writeFile("proc/self/mountinfo", V2_MOUNT);
     writeV2Cgroup("cgroup2/slice/worker", "max", 300, "7");
     writeV2Cgroup("cgroup2/slice", "" + 2000 * MIB, 1500, "");
-    assertThat(system.readSample(2).limitBytes()).isEqualTo((300 + 200) * MIB);
+    assertThat(system.readSample(2, false).limitBytes()).isEqualTo((300 + 200) * MIB);
 
     writeV2Cgroup("cgroup2/slice", "" + 4000 * MIB, 1500, "");
-    assertThat(system.readSample(2).limitBytes()).isEqualTo((300 + 1150) * MIB);
+    assertThat(system.readSample(2, false).limitBytes()).isEqualTo((300 + 1150) * MIB);
+  }
+
+  @Test
+  void keepsTheLimitOfAContainerWhenOtherContainersFillTheNode() throws IOException {
+    writeFile("proc/meminfo", "MemTotal: 16384000 kB\nMemAvailable: 204800 kB");
+    writeFile("proc/self/cgroup", "0::/pods/worker");
+    writeFile("proc/self/mountinfo", V2_MOUNT);
+    writeV2Cgroup("cgroup2/pods/worker", "" + 4000 * MIB, 300, "7");
+    writeV2Cgroup("cgroup2/pods", "" + 15_000 * MIB, 14_900, "");
+
+    assertThat(system.readSample(2, false).limitBytes()).isEqualTo(3800 * MIB);
+    assertThat(system.readSample(2, true).limitBytes()).isEqualTo(3800 * MIB);
+  }
+
+  @Test
+  void ignoresOtherProcessesOfTheMachineWithAConfiguredLimit() throws IOException {
+    writeFile("proc/meminfo", "MemTotal: 16384000 kB\nMemAvailable: 204800 kB");
+
+    assertThat(system.readSample(4, true).limitBytes()).isEqualTo((16_000 - 800) * MIB);
   }
 
   @Test
@@ -61,10 +81,10 @@ class SystemMemoryTest {
         "proc/self/mountinfo", V2_MOUNT + "\n40 36 0:36 / /memory rw - cgroup cgroup rw,memory");
     writeV1Cgroup("memory", V1_UNLIMITED, V1_UNLIMITED);
     writeV1Cgroup("memory/small", "" + 600 * MIB, "" + 600 * MIB);
-    assertThat(system.readSample(1).origin()).contains("machine");
+    assertThat(system.readSample(1, false).origin()).contains("machine");
 
     writeFile("proc/self/cgroup", "4:memory:/small\n0::/");
-    assertThat(system.readSample(1).limitBytes()).isEqualTo(570 * MIB);
+    assertThat(system.readSample(1, false).limitBytes()).isEqualTo(570 * MIB);
   }
 
   @Test
@@ -74,7 +94,7 @@ class SystemMemoryTest {
         "proc/self/mountinfo", "40 36 0:36 /pod/container /memory ro - cgroup cgroup rw,memory");
     writeV1Cgroup("memory", V1_UNLIMITED, "" + 800 * MIB);
 
-    assertThat(system.readSample(1).limitBytes()).isEqualTo(760 * MIB);
+    assertThat(system.readSample(1, false).limitBytes()).isEqualTo(760 * MIB);
   }
 
   private void writeV2Cgroup(String directory, String limit, long usedMib, String processes)
