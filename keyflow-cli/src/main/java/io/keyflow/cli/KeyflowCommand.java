@@ -1,5 +1,8 @@
 package io.keyflow.cli;
 
+import io.keyflow.runtime.SafeText;
+import java.util.stream.Collectors;
+import io.keyflow.cli.logging.EscapingLogProvider;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.cli.admin.CheckpointsCommand;
@@ -58,8 +61,14 @@ public final class KeyflowCommand {
   private KeyflowCommand() {}
 
   public static void main(String[] arguments) {
-    AddressCache.limitCacheDuration();
-    System.exit(createCommandLine().execute(arguments));
+    EscapingLogProvider.installProvider();
+ AddressCache.limitCacheDuration();
+    int exitCode = createCommandLine().execute(arguments);
+    if (exitCode == ExitCode.OK && System.out.checkError()) {
+      System.err.println("Error: The command has run, but its standard output could not be written.");
+      exitCode = ExitCode.SOFTWARE;
+    }
+    System.exit(exitCode);
   }
 
   public static CommandLine createCommandLine() {
@@ -79,16 +88,14 @@ public final class KeyflowCommand {
         .setExecutionExceptionHandler((exception, command, _) -> reportFailure(exception, command));
   }
 
-  private static int reportFailure(Exception exception, CommandLine command) throws Exception {
-    int exitCode =
+  private static int reportFailure(Exception exception, CommandLine command) {
+    // Only the first line starts in the first column, so that quoted text cannot pass for another error.
+    String message =
         switch (exception) {
-          case ConfigException _ -> ExitCode.USAGE;
-          case CommandException _, UncheckedIOException _ -> ExitCode.SOFTWARE;
-          default -> throw exception;
+          case ConfigException _, CommandException _, UncheckedIOException _ ->
+              String.valueOf(exception.getMessage()).lines().map(SafeText::escapeLine).collect(Collectors.joining("\n  "));
+          default -> SafeText.formatStackTrace(exception);
         };
-    command
-        .getErr()
-        .println("Error: " + TerminalText.escapeControls(String.valueOf(exception.getMessage())));
-    return exitCode;
-  }
+    command.getErr().println("Error: " + message);
+    return exception instanceof ConfigException ? ExitCode.USAGE : ExitCode.SOFTWARE; }
 }

@@ -1,23 +1,23 @@
 package io.keyflow.cli;
 
+import io.keyflow.runtime.SafeText;
+import tools.jackson.databind.JsonNode;
+import io.keyflow.server.Json;
 import java.util.List;
 import java.util.regex.Pattern;
 
 /** Formats text, which may come from users' data, for a terminal. */
 public final class TerminalText {
-  private static final Pattern CONTROL_CHARACTER = Pattern.compile("[\\p{Cc}&&[^\\n]]");
-
   private TerminalText() {}
 
-  /** Replaces control characters other than the line feed by their Unicode escapes. */
-  public static String escapeControls(String text) {
-    return CONTROL_CHARACTER
-        .matcher(text)
-        .replaceAll(match -> "\\\\u%04x".formatted((int) text.charAt(match.start())));
+  /** Returns indented JSON. It escapes the control characters that JSON permits in strings too. */
+  public static String formatJson(JsonNode document) {
+    return SafeText.escapeControls(Json.MAPPER.writeValueAsString(document));
   }
 
-  /** Aligns {@code rows}, which have equal lengths, in columns. */
-  public static String formatTable(List<List<String>> rows) {
+  /** Aligns {@code rawRows}, which have equal lengths, in columns. */
+  public static String formatTable(List<List<String>> rawRows) {
+    List<List<String>> rows = rawRows.stream().map(row -> row.stream().map(SafeText::escapeLine).toList()).toList();
     int[] widths = new int[rows.getFirst().size()];
     for (List<String> row : rows) {
       for (int column = 0; column < widths.length; column++) {
@@ -30,7 +30,7 @@ public final class TerminalText {
       for (int column = 0; column < widths.length; column++) {
         line.append(row.get(column)).repeat(' ', widths[column] - row.get(column).length() + 2);
       }
-      table.append(escapeControls(line.toString().replace('\n', ' ').stripTrailing())).append('\n');
+      table.append(line.toString().stripTrailing()).append('\n');
     }
     return table.toString();
   }

@@ -1,5 +1,6 @@
 package io.keyflow.bench.command;
 
+import io.keyflow.runtime.SafeText;
 import io.keyflow.bench.check.Violations;
 import io.keyflow.cli.TerminalText;
 
@@ -12,7 +13,7 @@ final class ViolationPrinter {
     violations
         .examples()
         .forEach(
-            example -> System.out.println("VIOLATION " + TerminalText.escapeControls(example)));
+            example -> System.out.println("VIOLATION " + SafeText.escapeLine(example)));
     System.out.println("violation_count=" + violations.countAll());
     return violations.countAll() == 0 ? 0 : 1;
   }

@@ -25,7 +25,7 @@ abstract class ReportCommand implements Runnable {
     try (var client = new AdminClient(clusterOptions.resolveAccess())) {
       client.waitForLeader();
       JsonNode report = fetchReport(client);
-      System.out.print(json ? Json.MAPPER.writeValueAsString(report) + "\n" : formatReport(report));
+      System.out.print(json ? TerminalText.formatJson(report) + "\n" : formatReport(report));
     }
   }
 

@@ -1,5 +1,6 @@
 package io.keyflow.cli.admin;
 
+import io.keyflow.runtime.SafeText;
 import io.keyflow.cli.TerminalText;
 import java.util.List;
 import java.util.Locale;
@@ -91,7 +92,7 @@ public final class StatusCommand extends ReportCommand {
           "\n%s: %s\n"
               .formatted(
                   reason.path("code").asString(),
-                  TerminalText.escapeControls(reason.path("message").asString())));
+                  SafeText.escapeLine(reason.path("message").asString())));
     }
     return text.toString();
   }

@@ -1,5 +1,6 @@
 package io.keyflow.cli.data;
 
+import io.keyflow.runtime.SafeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.cli.CommandException;
@@ -38,7 +39,7 @@ public final class GetCommand implements Runnable {
   public void run() {
     try (KeyflowClient client = clusterOptions.resolveAccess().createClient()) {
       for (var answer : client.getRawView(view).getAll(keys, timeout)) {
-        System.out.println(TerminalText.escapeControls(new String(answer.getEnvelope(), UTF_8)));
+        System.out.println(SafeText.escapeControls(new String(answer.getEnvelope(), UTF_8)));
       }
     } catch (KeyflowException | IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);

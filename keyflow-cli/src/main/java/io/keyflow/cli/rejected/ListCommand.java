@@ -1,5 +1,6 @@
 package io.keyflow.cli.rejected;
 
+import io.keyflow.runtime.SafeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.cli.TerminalText;
@@ -98,7 +99,7 @@ final class ListCommand implements Runnable {
         // JSON permits DEL and the C1 controls in strings, which a terminal would interpret.
         text.append(printedCount++ == 0 ? "{\"records\":[\n" : ",\n")
             .append(
-                TerminalText.escapeControls(
+                SafeText.escapeControls(
                     Json.MAPPER
                         .writer()
                         .without(SerializationFeature.INDENT_OUTPUT)

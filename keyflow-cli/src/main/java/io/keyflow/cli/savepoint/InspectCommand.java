@@ -1,5 +1,7 @@
 package io.keyflow.cli.savepoint;
 
+import io.keyflow.runtime.SafeText;
+import io.keyflow.api.Job;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.DecodeException;
@@ -83,7 +85,7 @@ public final class InspectCommand implements Runnable {
               "Verifying checkpoint " + manifest.getCheckpointId(),
               () -> scanState(new CheckpointReader(store, manifest)));
       (isExportingToStandardOutput() ? System.err : System.out)
-          .println(TerminalText.escapeControls(describeCheckpoint(manifest, storedBytes)));
+          .println(SafeText.escapeControls(describeCheckpoint(manifest, storedBytes)));
     } catch (IOException | UncheckedIOException | DecodeException | CorruptBlockException e) {
       Throwable cause = e instanceof UncheckedIOException ? requireNonNull(e.getCause()) : e;
       throw new CommandException(

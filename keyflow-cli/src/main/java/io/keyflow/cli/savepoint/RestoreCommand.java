@@ -1,5 +1,6 @@
 package io.keyflow.cli.savepoint;
 
+import io.keyflow.runtime.SafeText;
 import io.keyflow.cli.TerminalText;
 import io.keyflow.cli.admin.ClusterOptions;
 import io.keyflow.coordinator.savepoint.RestoreRequest;
@@ -57,10 +58,10 @@ public final class RestoreCommand implements Runnable {
   public void run() {
     JsonNode result = RemoteOperation.runOperation(clusterOptions, "/v1/restore", createRequest());
     for (JsonNode range : result.path("skipped_input")) {
-      System.out.println("Skipped input of " + TerminalText.escapeControls(range.asString()));
+      System.out.println("Skipped input of " + SafeText.escapeLine(range.asString()));
     }
     for (JsonNode range : result.path("reread_input")) {
-      System.out.println("Reading again from " + TerminalText.escapeControls(range.asString()));
+      System.out.println("Reading again from " + SafeText.escapeLine(range.asString()));
     }
     System.out.printf(
         "Restored %s as checkpoint %d. `keyflow status` shows when the job serves it.%n",

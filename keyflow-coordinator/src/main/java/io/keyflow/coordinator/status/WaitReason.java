@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.status;
 
+import io.keyflow.runtime.SafeText;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,10 @@ import org.jspecify.annotations.Nullable;
  * @param message names the cause, the values and the corrective action
  */
 public record WaitReason(Code code, @Nullable String worker, String message) {
+  public WaitReason {
+    message = SafeText.escapeLine(message);
+  }
+
   /** Creates a reason that concerns no particular worker. */
   public WaitReason(Code code, String message) {
     this(code, null, message);

@@ -1,5 +1,10 @@
 package io.keyflow.runtime.events;
 
+import io.keyflow.runtime.SafeText;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
+import tools.jackson.databind.module.SimpleModule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -31,6 +36,17 @@ public final class FileEventLog implements EventLog {
   private static final int MAX_QUEUED_EVENT_COUNT = 16_384;
   private static final long ROTATION_SIZE_BYTES = 256L << 20;
 
+  private static final JsonMapper JSON =
+      JsonMapper.builder().addModule(new SimpleModule().addSerializer(String.class, new TextSerializer())).build();
+
+  /** A tool such as {@code jq -r} prints the strings of an event as they are. */
+  private static final class TextSerializer extends ValueSerializer<String> {
+    @Override
+    public void serialize(String text, JsonGenerator generator, SerializationContext context) {
+      generator.writeString(SafeText.escapeLine(text));
+    }
+  }
+
   private final Path file;
   private final String nodeName;
   private final Executor writer =
@@ -57,7 +73,7 @@ public final class FileEventLog implements EventLog {
     event.put("sequence", nextSequence++);
     event.put("type", type);
     event.putAll(new TreeMap<String, Object>(fields));
-    writer.execute(() -> appendLine(JsonMapper.shared().writeValueAsString(event)));
+    writer.execute(() -> appendLine(JSON.writeValueAsString(event)));
   }
 
   private void appendLine(String line) {
