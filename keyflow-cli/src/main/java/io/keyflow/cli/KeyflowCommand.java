@@ -1,8 +1,5 @@
 package io.keyflow.cli;
 
-import io.keyflow.runtime.SafeText;
-import java.util.stream.Collectors;
-import io.keyflow.cli.logging.EscapingLogProvider;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.cli.admin.CheckpointsCommand;
@@ -12,6 +9,7 @@ import io.keyflow.cli.data.GetCommand;
 import io.keyflow.cli.data.ProduceCommand;
 import io.keyflow.cli.init.InitCommand;
 import io.keyflow.cli.local.LocalCommand;
+import io.keyflow.cli.logging.EscapingLogProvider;
 import io.keyflow.cli.node.CoordinatorCommand;
 import io.keyflow.cli.node.WorkerCommand;
 import io.keyflow.cli.rejected.RejectedCommand;
@@ -20,11 +18,13 @@ import io.keyflow.cli.savepoint.RestoreCommand;
 import io.keyflow.cli.savepoint.ResumeCommand;
 import io.keyflow.cli.savepoint.SavepointCommand;
 import io.keyflow.protocol.NodeAddress;
+import io.keyflow.runtime.SafeText;
 import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.runtime.config.SettingValues;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ServiceLoader;
+import java.util.stream.Collectors;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -62,10 +62,11 @@ public final class KeyflowCommand {
 
   public static void main(String[] arguments) {
     EscapingLogProvider.installProvider();
- AddressCache.limitCacheDuration();
+    AddressCache.limitCacheDuration();
     int exitCode = createCommandLine().execute(arguments);
     if (exitCode == ExitCode.OK && System.out.checkError()) {
-      System.err.println("Error: The command has run, but its standard output could not be written.");
+      System.err.println(
+          "Error: The command has run, but its standard output could not be written.");
       exitCode = ExitCode.SOFTWARE;
     }
     System.exit(exitCode);
@@ -89,13 +90,18 @@ public final class KeyflowCommand {
   }
 
   private static int reportFailure(Exception exception, CommandLine command) {
-    // Only the first line starts in the first column, so that quoted text cannot pass for another error.
+    // Only the first line starts in the first column, so that quoted text cannot pass for another
+    // error.
     String message =
         switch (exception) {
           case ConfigException _, CommandException _, UncheckedIOException _ ->
-              String.valueOf(exception.getMessage()).lines().map(SafeText::escapeLine).collect(Collectors.joining("\n  "));
+              String.valueOf(exception.getMessage())
+                  .lines()
+                  .map(SafeText::escapeLine)
+                  .collect(Collectors.joining("\n  "));
           default -> SafeText.formatStackTrace(exception);
         };
     command.getErr().println("Error: " + message);
-    return exception instanceof ConfigException ? ExitCode.USAGE : ExitCode.SOFTWARE; }
+    return exception instanceof ConfigException ? ExitCode.USAGE : ExitCode.SOFTWARE;
+  }
 }

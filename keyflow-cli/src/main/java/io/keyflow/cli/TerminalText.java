@@ -1,10 +1,9 @@
 package io.keyflow.cli;
 
 import io.keyflow.runtime.SafeText;
-import tools.jackson.databind.JsonNode;
 import io.keyflow.server.Json;
 import java.util.List;
-import java.util.regex.Pattern;
+import tools.jackson.databind.JsonNode;
 
 /** Formats text, which may come from users' data, for a terminal. */
 public final class TerminalText {
@@ -17,7 +16,8 @@ public final class TerminalText {
 
   /** Aligns {@code rawRows}, which have equal lengths, in columns. */
   public static String formatTable(List<List<String>> rawRows) {
-    List<List<String>> rows = rawRows.stream().map(row -> row.stream().map(SafeText::escapeLine).toList()).toList();
+    List<List<String>> rows =
+        rawRows.stream().map(row -> row.stream().map(SafeText::escapeLine).toList()).toList();
     int[] widths = new int[rows.getFirst().size()];
     for (List<String> row : rows) {
       for (int column = 0; column < widths.length; column++) {

@@ -47,6 +47,9 @@ public interface HeldEvents {
   /** Returns the time up to which no input is held, or {@code Long.MAX_VALUE} if none is. */
   long getReadUpToLimitMillis();
 
+  /** Makes the items that threw an exception due, because a restart may have removed the cause. */
+  void retryExceptions();
+
   /** Schedules retries of the abandoned calls, because they have returned after all. */
   void scheduleAbandonedItems();
 

@@ -26,7 +26,13 @@ final class HeldKey {
     }
   }
 
-  private static final int FORMAT_VERSION = 1;
+  /** A {@link #retryJobMillis}: an operator has asked for a retry. */
+  static final long RETRY_NOW = Long.MIN_VALUE;
+
+  /** A {@link #retryJobMillis}: the whole delay, which may be infinite, remains. */
+  static final long UNSCHEDULED = Long.MAX_VALUE;
+
+  private static final int FORMAT_VERSION = 2;
   private static final int MAX_CAUSE_LENGTH = 500;
   private static final int MAX_CAUSE_DEPTH = 16;
 
@@ -67,6 +73,9 @@ final class HeldKey {
   /** The source time of the latest item that has been tried, on which timers' TTL runs. */
   long sourceTime;
 
+  /** The job time at which the failed item is retried, by whichever worker owns the key (S2). */
+  long retryJobMillis = UNSCHEDULED;
+
   long getEventCount() {
     return nextSequence - firstSequence;
   }
@@ -97,15 +106,16 @@ final class HeldKey {
     output.writeLong(watermarkLimit);
     output.writeLong(readUpToMillis);
     output.writeLong(sourceTime);
+    output.writeLong(retryJobMillis);
     return output.toByteArray();
   }
 
   static HeldKey fromBytes(byte[] bytes) {
     var input = new ByteReader(bytes);
     int version = input.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new DecodeException(
-          "A held key has format version %d, expected %d".formatted(version, FORMAT_VERSION));
+          "A held key has format version %d, expected 1 to %d".formatted(version, FORMAT_VERSION));
     }
     var header = new HeldKey();
     header.cause = input.readString();
@@ -122,6 +132,7 @@ final class HeldKey {
     header.watermarkLimit = input.readLong();
     header.readUpToMillis = input.readLong();
     header.sourceTime = input.readLong();
+    header.retryJobMillis = version == 1 ? UNSCHEDULED : input.readLong();
     return header;
   }
 

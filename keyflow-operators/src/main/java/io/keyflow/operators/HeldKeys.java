@@ -2,6 +2,8 @@ package io.keyflow.operators;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.evolution.JobSchema;
@@ -18,6 +20,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,11 +109,9 @@ final class HeldKeys<O> implements HeldEvents {
       writeRejection(key, header, item);
       return;
     }
-    HeldEntries entries = getEntries();
     storeItem(key, header, item);
-    entries.writeHeader(key, header.toBytes());
+    scheduleRetry(key, header);
     indexKey(key, header);
-    schedule.scheduleRetry(key, nowNanos, RetrySchedule.getDelayNanos(header));
   }
 
   /** Completes the call of a held item as failed. Returns false if none is in progress. */
@@ -180,14 +181,20 @@ final class HeldKeys<O> implements HeldEvents {
   }
 
   @Override
+  public void retryExceptions() {
+    rebuildIndexes(true);
+  }
+
+  @Override
   public void scheduleAbandonedItems() {
     rebuildIndexesIfInvalid();
     for (GroupedKey key : keysByFailedItemId.values()) {
       HeldKey header = readHeader(key);
-      if (header.failureKind == HeldKey.FailureKind.ABANDONED_CALL) {
+      if (header.failureKind == HeldKey.FailureKind.ABANDONED_CALL
+          && header.retryJobMillis != HeldKey.RETRY_NOW
+          && !header.isFailedItemRejected) {
         header.failureKind = HeldKey.FailureKind.TIMEOUT;
-        getEntries().writeHeader(key, header.toBytes());
-        schedule.scheduleRetry(key, nowNanos, RetrySchedule.getDelayNanos(header));
+        scheduleRetry(key, header);
       }
     }
   }
@@ -223,27 +230,32 @@ final class HeldKeys<O> implements HeldEvents {
 
   @Override
   public boolean retryItem(String id) {
-    rebuildIndexesIfInvalid();
-    GroupedKey key = keysByFailedItemId.get(id);
-    if (key != null) {
-      schedule.markReady(key);
-    }
-    return key != null;
+    return markItemReady(id, header -> header.retryJobMillis = HeldKey.RETRY_NOW);
   }
 
   @Override
   public boolean rejectItem(String id, boolean rejectsLaterFailures) {
-    if (!retryItem(id)) {
-      return false;
+    return markItemReady(
+        id,
+        header -> {
+          if (rejectsLaterFailures && !header.isFailedItemRejected) {
+            header.rejectionEndSequence = header.nextSequence;
+          }
+          header.isFailedItemRejected = true;
+        });
+  }
+
+  /** Stores an operator's request. The item is listed until the request has had its effect. */
+  private boolean markItemReady(String id, Consumer<HeldKey> request) {
+    rebuildIndexesIfInvalid();
+    GroupedKey key = keysByFailedItemId.get(id);
+    if (key != null) {
+      HeldKey header = readHeader(key);
+      request.accept(header);
+      getEntries().writeHeader(key, header.toBytes());
+      schedule.markReady(key);
     }
-    GroupedKey key = requireNonNull(keysByFailedItemId.remove(id));
-    HeldKey header = readHeader(key);
-    header.isFailedItemRejected = true;
-    if (rejectsLaterFailures) {
-      header.rejectionEndSequence = header.nextSequence;
-    }
-    getEntries().writeHeader(key, header.toBytes());
-    return true;
+    return key != null;
   }
 
   private @Nullable Throwable callFunction(Call started, HeldItem.Clocks clocks) {
@@ -287,10 +299,32 @@ final class HeldKeys<O> implements HeldEvents {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
-    getEntries().writeHeader(key, header.toBytes());
-    keysByFailedItemId.put(header.id, key);
-    schedule.scheduleRetry(key, nowNanos, RetrySchedule.getDelayNanos(header));
+    scheduleRetry(key, header);
+    if (header.failureCount == 1) {
+      keysByFailedItemId.put(header.id, key);
+    }
     return Outcome.FAILURE;
+  }
+
+  /** Schedules the retry after a failure, and stores the header. */
+  private void scheduleRetry(GroupedKey key, HeldKey header) {
+    long delayNanos = RetrySchedule.getDelayNanos(header);
+    header.retryJobMillis =
+        delayNanos == RetrySchedule.NEVER
+            ? HeldKey.UNSCHEDULED
+            : operator.getJobTimeMillis() + NANOSECONDS.toMillis(delayNanos);
+    getEntries().writeHeader(key, header.toBytes());
+    schedule.scheduleRetry(key, nowNanos, delayNanos);
+  }
+
+  private long computeRemainingDelayNanos(HeldKey header) {
+    long delayNanos = RetrySchedule.getDelayNanos(header);
+    return header.retryJobMillis == HeldKey.UNSCHEDULED
+        ? delayNanos
+        : Math.clamp(
+            MILLISECONDS.toNanos(header.retryJobMillis - operator.getJobTimeMillis()),
+            0,
+            delayNanos);
   }
 
   /** Removes an item that has been applied or rejected. Its call or rejection deleted a timer. */
@@ -464,11 +498,14 @@ final class HeldKeys<O> implements HeldEvents {
     return store.getHeldEntries();
   }
 
-  /** Only a call that timed out in this same job waits; the others may work now. */
   private void rebuildIndexesIfInvalid() {
-    if (areIndexesValid) {
-      return;
+    if (!areIndexesValid) {
+      rebuildIndexes(false);
     }
+  }
+
+  /** Continues the stored retry schedules, except those of another job, which may work now. */
+  private void rebuildIndexes(boolean areExceptionsDue) {
     areIndexesValid = true;
     schedule.clear();
     keysByFailedItemId.clear();
@@ -478,13 +515,15 @@ final class HeldKeys<O> implements HeldEvents {
     for (GroupedKey key : store.getHeldEntries().scanKeys()) {
       HeldKey header = readHeader(key);
       indexKey(key, header);
-      if (header.failureCount == 0 || header.isFailedItemRejected) {
+      if (header.failureCount == 0
+          || header.isFailedItemRejected
+          || header.retryJobMillis == HeldKey.RETRY_NOW) {
         schedule.markReady(key);
-      } else if (header.failureKind == HeldKey.FailureKind.EXCEPTION
+      } else if ((areExceptionsDue && header.failureKind == HeldKey.FailureKind.EXCEPTION)
           || !header.jobFingerprint.equals(jobFingerprint)) {
         schedule.scheduleRetry(key, nowNanos, 0);
       } else {
-        schedule.scheduleRetry(key, nowNanos, RetrySchedule.getDelayNanos(header));
+        schedule.scheduleRetry(key, nowNanos, computeRemainingDelayNanos(header));
       }
     }
   }
@@ -493,7 +532,7 @@ final class HeldKeys<O> implements HeldEvents {
     keyCount++;
     keyCountsByReadUpToMillis.merge(header.readUpToMillis, 1, Integer::sum);
     keyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
-    if (header.failureCount > 0 && !header.isFailedItemRejected) {
+    if (header.failureCount > 0) {
       keysByFailedItemId.put(header.id, key);
     }
   }

@@ -332,6 +332,10 @@ final class StageOperator<O> implements KeyedOperator {
     return caller;
   }
 
+  long getJobTimeMillis() {
+    return jobTimeMillis;
+  }
+
   HeldItem.Clocks getClocks() {
     return new HeldItem.Clocks(watermark, store.getSourceTime(), processingTime);
   }

@@ -7,11 +7,15 @@ import java.util.concurrent.CompletionException;
 public final class Failures {
   private Failures() {}
 
-  /** Returns the message without secrets, with the exception's type if the message is absent or only a path. */
+  /**
+   * Returns the message without secrets, with the exception's type if the message is absent or only
+   * a path.
+   */
   public static String describeFailure(Throwable failure) {
     Throwable cause = unwrapFailure(failure);
     String message = cause.getMessage();
-    return SafeText.maskSecrets(message == null || cause instanceof FileSystemException ? cause.toString() : message);
+    return SafeText.maskSecrets(
+        message == null || cause instanceof FileSystemException ? cause.toString() : message);
   }
 
   /**

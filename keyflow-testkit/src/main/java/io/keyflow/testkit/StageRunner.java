@@ -98,6 +98,7 @@ final class StageRunner<O> implements AutoCloseable {
       operator.rollBack(checkpointId);
       operator.dropKeyGroup(RecordRouter.KEY_GROUP);
       operator.adoptKeyGroup(keyGroup);
+      getHeldEvents().retryExceptions();
     }
   }
 

@@ -1,8 +1,7 @@
 package io.keyflow.bench.command;
 
-import io.keyflow.runtime.SafeText;
 import io.keyflow.bench.check.Violations;
-import io.keyflow.cli.TerminalText;
+import io.keyflow.runtime.SafeText;
 
 /** The final output of the commands that check the promises. */
 final class ViolationPrinter {
@@ -12,8 +11,7 @@ final class ViolationPrinter {
   static int printViolations(Violations.Summary violations) {
     violations
         .examples()
-        .forEach(
-            example -> System.out.println("VIOLATION " + SafeText.escapeLine(example)));
+        .forEach(example -> System.out.println("VIOLATION " + SafeText.escapeLine(example)));
     System.out.println("violation_count=" + violations.countAll());
     return violations.countAll() == 0 ? 0 : 1;
   }

@@ -1,7 +1,6 @@
 package io.keyflow.cli.admin;
 
 import io.keyflow.cli.TerminalText;
-import io.keyflow.server.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -1,7 +1,6 @@
 package io.keyflow.cli.admin;
 
 import io.keyflow.runtime.SafeText;
-import io.keyflow.cli.TerminalText;
 import java.util.List;
 import java.util.Locale;
 import picocli.CommandLine.Command;

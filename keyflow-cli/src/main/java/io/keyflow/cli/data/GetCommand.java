@@ -1,13 +1,12 @@
 package io.keyflow.cli.data;
 
-import io.keyflow.runtime.SafeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.cli.CommandException;
-import io.keyflow.cli.TerminalText;
 import io.keyflow.cli.admin.ClusterOptions;
 import io.keyflow.client.KeyflowClient;
 import io.keyflow.client.KeyflowException;
+import io.keyflow.runtime.SafeText;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,10 +6,15 @@ import org.slf4j.IMarkerFactory;
 import org.slf4j.spi.MDCAdapter;
 import org.slf4j.spi.SLF4JServiceProvider;
 
-/** Wraps every logger of the class path's provider, and so of every library, in an {@link EscapingLogger}. */
+/**
+ * Wraps every logger of the class path's provider, and so of every library, in an {@link
+ * EscapingLogger}.
+ */
 public final class EscapingLogProvider implements SLF4JServiceProvider {
   private final SLF4JServiceProvider delegate =
-      ServiceLoader.load(SLF4JServiceProvider.class, EscapingLogProvider.class.getClassLoader()).findFirst().orElseThrow();
+      ServiceLoader.load(SLF4JServiceProvider.class, EscapingLogProvider.class.getClassLoader())
+          .findFirst()
+          .orElseThrow();
 
   /** Must precede the creation of the first logger. */
   public static void installProvider() {

@@ -3,10 +3,10 @@ package io.keyflow.cli.logging;
 import io.keyflow.runtime.SafeText;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.helpers.LegacyAbstractLogger;
-import org.slf4j.helpers.MessageFormatter;
 import org.slf4j.Marker;
 import org.slf4j.event.Level;
+import org.slf4j.helpers.LegacyAbstractLogger;
+import org.slf4j.helpers.MessageFormatter;
 
 /**
  * Passes each message to another logger as one line without secrets and control characters. Only a
@@ -54,8 +54,15 @@ final class EscapingLogger extends LegacyAbstractLogger {
 
   @Override
   protected void handleNormalizedLoggingCall(
-      Level level, @Nullable Marker marker, @Nullable String pattern, Object @Nullable [] arguments, @Nullable Throwable failure) {
-    String line = SafeText.escapeLine(String.valueOf(MessageFormatter.basicArrayFormat(pattern, arguments)));
-    delegate.atLevel(level).log("{}", failure == null ? line : line + "\n" + SafeText.formatStackTrace(failure));
+      Level level,
+      @Nullable Marker marker,
+      @Nullable String pattern,
+      Object @Nullable [] arguments,
+      @Nullable Throwable failure) {
+    String line =
+        SafeText.escapeLine(String.valueOf(MessageFormatter.basicArrayFormat(pattern, arguments)));
+    delegate
+        .atLevel(level)
+        .log("{}", failure == null ? line : line + "\n" + SafeText.formatStackTrace(failure));
   }
 }

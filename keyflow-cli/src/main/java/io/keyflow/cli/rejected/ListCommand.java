@@ -1,11 +1,11 @@
 package io.keyflow.cli.rejected;
 
-import io.keyflow.runtime.SafeText;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.cli.TerminalText;
 import io.keyflow.cli.admin.AdminClient;
 import io.keyflow.cli.admin.ClusterOptions;
+import io.keyflow.runtime.SafeText;
 import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.server.Json;
 import java.net.URLEncoder;

@@ -1,7 +1,5 @@
 package io.keyflow.cli.savepoint;
 
-import io.keyflow.runtime.SafeText;
-import io.keyflow.api.Job;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.DecodeException;
@@ -16,6 +14,7 @@ import io.keyflow.cli.TerminalText;
 import io.keyflow.connectors.Connectors;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.runtime.Failures;
+import io.keyflow.runtime.SafeText;
 import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.server.config.ConfigFile;
 import io.keyflow.server.config.KeyflowConfig;

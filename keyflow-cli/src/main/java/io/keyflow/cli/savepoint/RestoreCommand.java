@@ -1,9 +1,8 @@
 package io.keyflow.cli.savepoint;
 
-import io.keyflow.runtime.SafeText;
-import io.keyflow.cli.TerminalText;
 import io.keyflow.cli.admin.ClusterOptions;
 import io.keyflow.coordinator.savepoint.RestoreRequest;
+import io.keyflow.runtime.SafeText;
 import io.keyflow.runtime.config.ConfigException;
 import java.util.Optional;
 import picocli.CommandLine.Command;

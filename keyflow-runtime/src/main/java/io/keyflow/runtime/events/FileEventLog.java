@@ -1,14 +1,10 @@
 package io.keyflow.runtime.events;
 
-import io.keyflow.runtime.SafeText;
-import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.SerializationContext;
-import tools.jackson.databind.ValueSerializer;
-import tools.jackson.databind.module.SimpleModule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import io.keyflow.runtime.SafeText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +18,11 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.SerializationContext;
+import tools.jackson.databind.ValueSerializer;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.module.SimpleModule;
 
 /**
  * Appends events to {@value #FILE_NAME} on a background thread. Each line has {@code time_ms},
@@ -37,7 +37,9 @@ public final class FileEventLog implements EventLog {
   private static final long ROTATION_SIZE_BYTES = 256L << 20;
 
   private static final JsonMapper JSON =
-      JsonMapper.builder().addModule(new SimpleModule().addSerializer(String.class, new TextSerializer())).build();
+      JsonMapper.builder()
+          .addModule(new SimpleModule().addSerializer(String.class, new TextSerializer()))
+          .build();
 
   /** A tool such as {@code jq -r} prints the strings of an event as they are. */
   private static final class TextSerializer extends ValueSerializer<String> {

@@ -253,6 +253,24 @@ class DataflowSourceFailureTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void holdsABadRecordAlthoughEveryAttemptIsShorterThanTheHoldDelay() {
+    startJob(1, Map.of());
+    isFailing = id -> id == 3;
+    appendEvents(0, 0, 6);
+
+    for (int round = 0; round < 4; round++) {
+      cluster.startAttempt(round % 2 == 0 ? cluster.members.reversed() : cluster.members);
+      cluster.advanceMillis(4000);
+      cluster.takeCheckpoint();
+    }
+
+    assertThat(listOutputIds()).containsExactly(0L, 1L, 2L, 4L, 5L);
+    isFailing = _ -> false;
+    cluster.advanceMillis(5000);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(6);
+  }
+
   private List<HeldEvent> submitRequest(HeldEventsRequest.Builder request) {
     List<HeldEventsResponse> responses = new ArrayList<>();
     cluster

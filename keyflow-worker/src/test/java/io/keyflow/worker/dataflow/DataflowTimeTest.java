@@ -182,6 +182,41 @@ record DataflowTimeTest(String exchange) {
     }
   }
 
+  @Test
+  void ignoresAnIdlePartitionAlthoughEveryAttemptIsShorterThanTheIdleTimeout() {
+    try (TestCluster cluster = startCluster(new TimerJob(TimeDomain.EVENT_TIME))) {
+      appendEvent(cluster, 0, KEY, 1000);
+      for (int round = 0; round < 4; round++) {
+        cluster.startAttempt(cluster.members.reversed());
+        appendEvent(cluster, 0, OTHER_KEY, 5000);
+        cluster.advanceMillis(4000);
+        cluster.takeCheckpoint();
+      }
+
+      assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void waitsForAPartitionThatWasIdleInTheCheckpointUntilItIsFoundEmptyAgain() {
+    try (TestCluster cluster = startCluster(DataflowTimeTest::definePunctualCounter)) {
+      appendEvent(cluster, 0, KEY, 1000);
+      cluster.advanceMillis(15_000);
+      cluster.takeCheckpoint();
+      cluster.source.stallSplit(1);
+      cluster.advanceMillis(100);
+      cluster.startAttempt(cluster.members.reversed());
+
+      appendEvent(cluster, 1, KEY, 2000);
+      appendEvent(cluster, 0, KEY, 9000);
+      cluster.advanceMillis(5000);
+      cluster.source.resumeSplit(1);
+      cluster.advanceMillis(1000);
+
+      assertThat(cluster.readCount(0, KEY)).isEqualTo(3);
+    }
+  }
+
   private static void definePunctualCounter(JobBuilder job) {
     countEvents(
             "first",

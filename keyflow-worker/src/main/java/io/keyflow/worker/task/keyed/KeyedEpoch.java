@@ -51,7 +51,7 @@ final class KeyedEpoch<O> {
   private final HeldEventDriver heldEventDriver;
   private final StageWatermark.Builder clocks;
   private final MemoryQuota.Account memoryAccount;
-  private final WatermarkGate watermarkGate = new WatermarkGate();
+  private final WatermarkGate watermarkGate;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
   private boolean isProgressPending = true;
   private boolean isInputCaughtUp;
@@ -70,7 +70,13 @@ final class KeyedEpoch<O> {
     this.input = plan.input();
     this.output = output;
     heldEvents = operator.getHeldEvents();
-    heldEventDriver = new HeldEventDriver(heldEvents, clock);
+    AttemptSchedules schedules = task.selectSchedules(epoch.jobClock());
+    heldEventDriver = schedules.heldEventDriver();
+    watermarkGate = schedules.watermarkGate();
+    advanceMonotonicTimes();
+    if (epoch.isRecovery()) {
+      heldEvents.retryExceptions();
+    }
     this.clocks = plan.clocks().toBuilder();
     statistics.setStateStatistics(operator.getStatistics());
     this.memoryAccount = epoch.memoryQuota().openAccount(statistics.getStateStatistics());
@@ -105,6 +111,12 @@ final class KeyedEpoch<O> {
     }
   }
 
+  private void advanceMonotonicTimes() {
+    long nowNanos = clock.getElapsedNanos();
+    operator.advanceJobTime(epoch.jobClock().convertToJobMillis(nowNanos));
+    heldEvents.advanceTime(nowNanos);
+  }
+
   private boolean isFull() {
     return !output.hasCredit();
   }
@@ -112,9 +124,7 @@ final class KeyedEpoch<O> {
   private long runOperator() {
     long wallMillis = clock.getWallMillis();
     operator.advanceProcessingTime(wallMillis);
-    long nowNanos = clock.getElapsedNanos();
-    operator.advanceJobTime(epoch.jobClock().convertToJobMillis(nowNanos));
-    heldEvents.advanceTime(nowNanos);
+    advanceMonotonicTimes();
     boolean isMemoryFull = checkMemory();
     if (hasOverrunMemory) {
       return Tasklet.WAIT_FOR_WAKE_UP;
@@ -248,6 +258,10 @@ final class KeyedEpoch<O> {
     statistics.advanceReadUpTo(readUpToNanos);
     heldEventDriver.setReadUpToNanos(readUpToNanos);
     isProgressPending = true;
+    if (readUpToNanos == Progress.UNKNOWN_TIME && progress.eventTime().millis() == Long.MIN_VALUE) {
+      return; // A sender that has not reported in this epoch must not cancel the pending
+              // watermarks.
+    }
     long watermarkMillis =
         watermarkGate.admitWatermark(progress.eventTime(), clock.getElapsedNanos());
     if (watermarkMillis > clocks.getEventTimeMillis()) {

@@ -19,6 +19,7 @@ import io.keyflow.worker.shuffle.ShuffleConfig;
 import io.keyflow.worker.task.FailureSettings;
 import io.keyflow.worker.task.HeldEventHandler;
 import io.keyflow.worker.task.HeldEventMessages;
+import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.transfer.Transfers;
@@ -69,6 +70,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   private StageOutput<O> output;
   private @Nullable KeyedTaskPlan plan;
   private @Nullable KeyedEpoch<O> current;
+  private @Nullable AttemptSchedules schedules;
 
   public KeyedTask(Definition<O> definition) {
     this.definition = definition;
@@ -88,6 +90,18 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
 
   public KeyedTaskStatistics getStatistics() {
     return statistics;
+  }
+
+  /** Returns the schedules of the attempt that has {@code jobClock}, and discards any others. */
+  AttemptSchedules selectSchedules(JobClock jobClock) {
+    if (schedules == null || !schedules.jobClock().equals(jobClock)) {
+      schedules =
+          new AttemptSchedules(
+              jobClock,
+              new WatermarkGate(),
+              new HeldEventDriver(operator.getHeldEvents(), definition.clock()));
+    }
+    return schedules;
   }
 
   /** Returns whether the task holds so much that input must pause. Any thread may call this. */

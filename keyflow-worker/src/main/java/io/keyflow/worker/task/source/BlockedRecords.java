@@ -30,6 +30,38 @@ final class BlockedRecords {
   private @Nullable HeldRecord droppedSample;
   private int probeCount;
 
+  /**
+   * The record that blocked the split in the previous epoch, until the reader delivers its content.
+   */
+  private @Nullable HeldRecord expectedHead;
+
+  void setExpectedHead(@Nullable HeldRecord record) {
+    expectedHead = record;
+  }
+
+  boolean hasExpectedHead() {
+    return expectedHead != null;
+  }
+
+  /**
+   * Returns whether the record at {@code offset} must wait for a retry instead of being processed.
+   */
+  boolean blocksRecord(long offset) {
+    return !isEmpty() || (expectedHead != null && expectedHead.getOffset() == offset);
+  }
+
+  /** Forgets an expected record that the reader has passed, as after a compaction. */
+  void advanceTo(long readerOffset) {
+    if (expectedHead != null && readerOffset > expectedHead.getOffset()) {
+      expectedHead = null;
+    }
+  }
+
+  /** Returns the record that blocks the split, without its content unless {@link #hasHead}. */
+  @Nullable HeldRecord findFailedHead() {
+    return hasHead() && getHead().getFailureCount() > 0 ? getHead() : expectedHead;
+  }
+
   boolean isEmpty() {
     return !hasHead() && !isDropping();
   }
@@ -61,7 +93,11 @@ final class BlockedRecords {
       droppedSample = record;
       dropRecord(record.getOffset());
     } else {
-      queue.add(record);
+      queue.add(
+          expectedHead != null && expectedHead.getOffset() == record.getOffset()
+              ? expectedHead.toBuilder().mergeFrom(record).build()
+              : record);
+      expectedHead = null;
       queuedBytes += measureRecord(record);
     }
   }

@@ -64,10 +64,13 @@ final class CatchUpTracker {
         initialNanos =
             Math.min(initialNanos, clock.convertToElapsedNanos(position.getUnreadSinceMillis()));
       }
+      var lag = new SplitLag(startNanos, initialNanos, position.hasReadUpToMillis());
+      lag.restoreEnds(
+          position.getUnreadEndsList(), initialNanos, startNanos - unconfirmedLag.toNanos());
       splits.add(
           new TrackedSplit(
               states.get(index),
-              new SplitLag(startNanos, initialNanos, position.hasReadUpToMillis()),
+              lag,
               position.hasRegainOffset() ? position.getRegainOffset() : Long.MIN_VALUE));
     }
     splits.forEach(this::addRecordTime);
@@ -136,10 +139,13 @@ final class CatchUpTracker {
     long nowNanos = clock.getElapsedNanos();
     List<SplitPosition> positions = new ArrayList<>();
     for (TrackedSplit split : splits) {
-      SplitPosition.Builder position = split.state.createPosition().toBuilder();
+      SplitPosition.Builder position = split.state.createPosition().toBuilder().clearUnreadEnds();
       long boundMillis = wallMillis - NANOSECONDS.toMillis(nowNanos - split.lag.getReadUpToNanos());
       if (split.lag.isKnown()) {
-        position.setReadUpToMillis(boundMillis).clearUnreadSinceMillis();
+        position
+            .setReadUpToMillis(boundMillis)
+            .clearUnreadSinceMillis()
+            .addAllUnreadEnds(split.lag.listUnreadEnds(nowNanos));
       } else {
         position.setUnreadSinceMillis(boundMillis);
       }

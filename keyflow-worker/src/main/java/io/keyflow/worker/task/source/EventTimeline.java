@@ -1,5 +1,11 @@
 package io.keyflow.worker.task.source;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.keyflow.protocol.manifest.WatermarkProgress;
+import java.util.List;
+
 /**
  * Follows the event timestamps of one split, and separates those that it trusts from jumps. A
  * timestamp more than {@code maxStepMillis} after its predecessors is a jump: the end of a gap in
@@ -49,7 +55,7 @@ final class EventTimeline {
   void addTimestamp(long timestamp, long extraStepMillis) {
     if (timestamp > headMillis) {
       if (timestamp > headMillis + maxStepMillis + extraStepMillis) {
-        addJump();
+        addJump(readingNanos);
       }
       headMillis = timestamp;
     } else if (jumpCount > 0 && timestamp + maxDisorderMillis >= origins[0]) {
@@ -74,20 +80,37 @@ final class EventTimeline {
     }
   }
 
-  /** Continues from stored values. The delay of a pending jump starts again. */
-  void restoreTimes(long trustedMillis, long newHeadMillis) {
+  /**
+   * Continues from stored values. Without {@code jumps}, the delay of a pending jump starts again.
+   */
+  void restoreTimes(long trustedMillis, long newHeadMillis, List<WatermarkProgress.Jump> jumps) {
     trustTimestamp(trustedMillis);
     if (newHeadMillis > headMillis) {
-      addJump();
+      for (WatermarkProgress.Jump jump : jumps) {
+        headMillis = Math.max(headMillis, jump.getOriginMillis());
+        addJump(readingNanos - Math.min(MILLISECONDS.toNanos(jump.getAgeMillis()), jumpDelayNanos));
+      }
+      if (jumps.isEmpty()) {
+        addJump(readingNanos);
+      }
       headMillis = newHeadMillis;
     }
   }
 
-  private void addJump() {
+  void writeJumps(WatermarkProgress.Builder progress) {
+    for (int index = 0; index < jumpCount; index++) {
+      progress
+          .addJumpsBuilder()
+          .setOriginMillis(origins[index])
+          .setAgeMillis(NANOSECONDS.toMillis(readingNanos - jumpNanos[index]));
+    }
+  }
+
+  private void addJump(long startReadingNanos) {
     if (jumpCount == 0
-        || readingNanos - jumpNanos[jumpCount - 1] > jumpDelayNanos / ENTRIES_PER_DELAY) {
+        || startReadingNanos - jumpNanos[jumpCount - 1] > jumpDelayNanos / ENTRIES_PER_DELAY) {
       origins[jumpCount] = headMillis;
-      jumpNanos[jumpCount++] = readingNanos;
+      jumpNanos[jumpCount++] = startReadingNanos;
     }
   }
 

@@ -28,6 +28,10 @@ final class FailedRecords<T> {
       " Repair what the job's code depends on, deploy a fixed job, or use `keyflow rejected set-aside`.";
 
   private record FailedRecord(SourceRetrier<?> retrier, HeldRecord record, boolean isBlocking) {
+    boolean hasContent() {
+      return !isBlocking || retrier.getSplit().getBlockedRecords().hasHead();
+    }
+
     HeldEvent createMessage(String id) {
       SplitState split = retrier.getSplit();
       HeldEvent.Builder message =
@@ -104,7 +108,8 @@ final class FailedRecords<T> {
       }
       if (request.getAction() == HeldEventsRequest.Action.ACTION_RETRY) {
         failed.retrier.requestRetry(failed.record);
-      } else if (request.getAction() == HeldEventsRequest.Action.ACTION_REJECT) {
+      } else if (request.getAction() == HeldEventsRequest.Action.ACTION_REJECT
+          && failed.hasContent()) {
         failed.retrier.rejectRecord(failed.record);
         if (failed.isBlocking && request.getRejectsLaterFailures()) {
           failed.retrier.rejectLaterFailures();

@@ -83,7 +83,12 @@ final class SourceEpoch<T> {
           declaration == null
               ? null
               : new SplitWatermark(declaration, definition.config().timeJumpDelay(), startNanos);
-      splits.add(new SplitState(position, epoch.splits().getNumber(position.getId()), watermark));
+      splits.add(
+          new SplitState(
+              position,
+              epoch.splits().getNumber(position.getId()),
+              watermark,
+              new SplitRetrySchedule(clock, definition.jobFingerprint(), epoch.isRecovery())));
     }
     output = new TaskOutput<>(definition.node().outputs(), channelsByStage, epoch.outputQuota());
     var caller = new SourceCaller<>(definition, output, task.getCallGuard());

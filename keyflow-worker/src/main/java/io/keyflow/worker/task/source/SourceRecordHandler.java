@@ -171,7 +171,7 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
       }
       failure = split.getRedelivery().getFailure(recordOffset);
       BlockedRecords blocked = split.getBlockedRecords();
-      if (!blocked.isEmpty()) {
+      if (blocked.blocksRecord(recordOffset)) {
         if (blocked.needsCopy()) {
           blockRecord(
               splitIndex,

@@ -27,9 +27,6 @@ final class SourceRetrier<T> {
   private static final long MAX_HELD_DELAY_NANOS = 60_000_000_000L;
   private static final int MAX_PROBE_COUNT = 32;
 
-  /** Another timeout of the same code would stop all splits of the task for its duration. */
-  private static final long FIRST_TIMEOUT_DELAY_NANOS = 30_000_000_000L;
-
   private static final long LATER_TIMEOUT_DELAY_NANOS = 3_600_000_000_000L;
 
   /** A cache can serve other records through an outage, so their success proves less. */
@@ -47,22 +44,13 @@ final class SourceRetrier<T> {
   private final SplitState split;
   private final BlockedRecords blocked;
   private final List<HeldRecord> held;
+  private final SplitRetrySchedule schedule;
   private final long maxHeldBytes;
   private final Runnable heldChangeListener;
   private SourceCaller<T> caller;
 
   /** Completes the call in progress, on this thread or on the one that replaces it. */
   private @Nullable Consumer<@Nullable Throwable> callCompletion;
-
-  private long blockedOffset = Long.MIN_VALUE;
-  private long blockedSinceNanos;
-  private long headDueNanos = Long.MIN_VALUE;
-  private boolean isHeadRetryRequested;
-  private long heldDueNanos = Long.MIN_VALUE;
-  private long timeoutDueNanos;
-  private long rejectionEndOffset = Long.MIN_VALUE;
-  private int heldIndex;
-  private int heldPassCount;
 
   /** {@code heldChangeListener} runs when a record is added to the held ones or removed. */
   SourceRetrier(
@@ -79,7 +67,7 @@ final class SourceRetrier<T> {
     this.held = split.getHeldRecords();
     this.caller = caller;
     this.heldChangeListener = heldChangeListener;
-    timeoutDueNanos = clock.getElapsedNanos() + FIRST_TIMEOUT_DELAY_NANOS;
+    this.schedule = split.getRetrySchedule();
     maxHeldBytes =
         task.getDefinition().config().maxHeldSize().bytes() / epoch.splits().getSplitCount();
   }
@@ -116,7 +104,7 @@ final class SourceRetrier<T> {
 
   /** Returns the record that blocks the split, or null. */
   @Nullable HeldRecord getFailedHead() {
-    return blocked.hasHead() && blocked.getHead().getFailureCount() > 0 ? blocked.getHead() : null;
+    return blocked.findFailedHead();
   }
 
   boolean hasCapacityFor(HeldRecord record) {
@@ -129,17 +117,17 @@ final class SourceRetrier<T> {
     int index = held.indexOf(record);
     if (index >= 0) {
       held.set(index, record.toBuilder().clearJobFingerprint().build());
-      heldIndex = 0;
-      heldDueNanos = Long.MIN_VALUE;
+      schedule.heldIndex = 0;
+      schedule.heldDueNanos = Long.MIN_VALUE;
     } else {
-      isHeadRetryRequested = true;
-      headDueNanos = Long.MIN_VALUE;
+      schedule.isHeadRetryRequested = true;
+      schedule.headDueNanos = Long.MIN_VALUE;
     }
   }
 
   /** Makes the records that have been delivered so far be rejected if they fail. */
   void rejectLaterFailures() {
-    rejectionEndOffset = split.getReaderOffset();
+    schedule.rejectionEndOffset = split.getReaderOffset();
   }
 
   /** Moves a held or blocking record to the rejected records. */
@@ -154,17 +142,17 @@ final class SourceRetrier<T> {
   }
 
   private boolean isHeldDue(long nowNanos) {
-    return !held.isEmpty() && nowNanos >= heldDueNanos;
+    return !held.isEmpty() && nowNanos >= schedule.heldDueNanos;
   }
 
   private boolean isHeadDue(long nowNanos) {
-    return blocked.hasHead() && nowNanos >= headDueNanos;
+    return blocked.hasHead() && nowNanos >= schedule.headDueNanos;
   }
 
   private void retryHead(long startNanos) {
-    if (blocked.getHead().getOffset() != blockedOffset) {
-      blockedOffset = blocked.getHead().getOffset();
-      blockedSinceNanos = startNanos;
+    if (blocked.getHead().getOffset() != schedule.blockedOffset) {
+      schedule.blockedOffset = blocked.getHead().getOffset();
+      schedule.blockedSinceNanos = startNanos;
       blocked.replaceHead(
           blocked.getHead().toBuilder().setFirstFailureMillis(clock.getWallMillis()).build());
     }
@@ -172,11 +160,11 @@ final class SourceRetrier<T> {
     boolean doOthersSucceed = mayHold(head, startNanos) && probeLaterRecords(startNanos);
     if (head.getFailureKind() == FailureKind.FAILURE_KIND_ABANDONED_CALL
         && task.getAbandonedThreadCount() > 0
-        && !isHeadRetryRequested) {
+        && !schedule.isHeadRetryRequested) {
       holdOrDeferHead(doOthersSucceed, startNanos);
       return;
     }
-    isHeadRetryRequested = false;
+    schedule.isHeadRetryRequested = false;
     processRecord(
         head,
         failure -> {
@@ -189,7 +177,8 @@ final class SourceRetrier<T> {
             return;
           }
           blocked.replaceHead(addFailure(head, failure));
-          if (head.getOffset() < rejectionEndOffset || isRejectedByPolicy(blocked.getHead())) {
+          if (head.getOffset() < schedule.rejectionEndOffset
+              || isRejectedByPolicy(blocked.getHead())) {
             rejectRecord(blocked.getHead());
           } else if (head.getFailureCount() > 0) { // The first retry is immediate.
             holdOrDeferHead(doOthersSucceed, startNanos);
@@ -202,7 +191,7 @@ final class SourceRetrier<T> {
       return false;
     }
     long delayNanos = task.getDefinition().config().holdDelay().toNanos();
-    return nowNanos - blockedSinceNanos
+    return nowNanos - schedule.blockedSinceNanos
         >= switch (head.getFailureKind()) {
           case FAILURE_KIND_NETWORK -> NETWORK_HOLD_DELAY_FACTOR * delayNanos;
           case FAILURE_KIND_TIMEOUT, FAILURE_KIND_ABANDONED_CALL -> 0;
@@ -236,16 +225,16 @@ final class SourceRetrier<T> {
     long nowNanos = clock.getElapsedNanos();
     if (doOthersSucceed) {
       if (held.isEmpty()) {
-        heldIndex = 0;
-        heldPassCount = 0;
-        timeoutDueNanos = nowNanos + FIRST_TIMEOUT_DELAY_NANOS;
-        heldDueNanos = nowNanos + MAX_BLOCKED_DELAY_NANOS;
+        schedule.heldIndex = 0;
+        schedule.heldPassCount = 0;
+        schedule.timeoutDueNanos = nowNanos + SplitRetrySchedule.FIRST_TIMEOUT_DELAY_NANOS;
+        schedule.heldDueNanos = nowNanos + MAX_BLOCKED_DELAY_NANOS;
       }
       held.add(head.toBuilder().setJobFingerprint(task.getDefinition().jobFingerprint()).build());
       heldChangeListener.run();
       removeHead();
     } else {
-      headDueNanos =
+      schedule.headDueNanos =
           nowNanos
               + Math.max(
                   computeDelayNanos(head.getFailureCount() - 2, MAX_BLOCKED_DELAY_NANOS),
@@ -255,45 +244,45 @@ final class SourceRetrier<T> {
 
   private void removeHead() {
     blocked.removeHead();
-    headDueNanos = Long.MIN_VALUE;
-    isHeadRetryRequested = false;
+    schedule.headDueNanos = Long.MIN_VALUE;
+    schedule.isHeadRetryRequested = false;
   }
 
   /** Retries the next record of a pass over all held ones, which keeps their order. */
   private void retryHeldRecord(long startNanos) {
-    if (heldIndex >= held.size()) {
-      heldIndex = 0;
-      heldDueNanos =
+    if (schedule.heldIndex >= held.size()) {
+      schedule.heldIndex = 0;
+      schedule.heldDueNanos =
           startNanos
               + Math.max(
                   MAX_BLOCKED_DELAY_NANOS,
-                  computeDelayNanos(heldPassCount++, MAX_HELD_DELAY_NANOS));
+                  computeDelayNanos(schedule.heldPassCount++, MAX_HELD_DELAY_NANOS));
       return;
     }
-    HeldRecord record = held.get(heldIndex);
+    HeldRecord record = held.get(schedule.heldIndex);
     String fingerprint = task.getDefinition().jobFingerprint();
     if (RecordCopies.isTimeout(record)
         && record.getJobFingerprint().equals(fingerprint)
-        && (startNanos < timeoutDueNanos || task.getAbandonedThreadCount() > 0)) {
-      heldIndex++;
+        && (startNanos < schedule.timeoutDueNanos || task.getAbandonedThreadCount() > 0)) {
+      schedule.heldIndex++;
       return;
     }
     processRecord(
         record,
         failure -> {
           if (failure == null) {
-            removeHeldRecord(heldIndex);
+            removeHeldRecord(schedule.heldIndex);
             return;
           }
           HeldRecord failed =
               addFailure(record, failure).toBuilder().setJobFingerprint(fingerprint).build();
-          held.set(heldIndex++, failed);
+          held.set(schedule.heldIndex++, failed);
           long nowNanos = clock.getElapsedNanos();
           if (RecordCopies.isTimeout(failed)) {
-            timeoutDueNanos = nowNanos + LATER_TIMEOUT_DELAY_NANOS;
+            schedule.timeoutDueNanos = nowNanos + LATER_TIMEOUT_DELAY_NANOS;
           }
           if (nowNanos - startNanos > STEP_NANOS) {
-            heldDueNanos = nowNanos + IDLE_TIME_PER_FAILED_TIME * (nowNanos - startNanos);
+            schedule.heldDueNanos = nowNanos + IDLE_TIME_PER_FAILED_TIME * (nowNanos - startNanos);
           }
           if (isRejectedByPolicy(failed)) {
             rejectRecord(failed);
@@ -303,7 +292,7 @@ final class SourceRetrier<T> {
 
   private void removeHeldRecord(int index) {
     held.remove(index);
-    heldIndex -= index < heldIndex ? 1 : 0;
+    schedule.heldIndex -= index < schedule.heldIndex ? 1 : 0;
     heldChangeListener.run();
   }
 

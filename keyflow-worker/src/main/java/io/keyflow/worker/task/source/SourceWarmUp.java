@@ -92,7 +92,12 @@ final class SourceWarmUp<T> {
     var output =
         new TaskOutput<>(definition.node().outputs(), channels, new OutputQuota(Long.MAX_VALUE));
     var guard = new CallGuard();
-    var split = new SplitState(start, epoch.splits().getNumber(start.getId()), null);
+    var split =
+        new SplitState(
+            start,
+            epoch.splits().getNumber(start.getId()),
+            null,
+            new SplitRetrySchedule(definition.clock(), definition.jobFingerprint(), true));
     return new DecodeJob<>(
         new SourceRecordHandler<>(
             definition,

@@ -1,8 +1,14 @@
 package io.keyflow.worker.task.source;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.keyflow.api.connector.SourceReader;
+import io.keyflow.protocol.manifest.UnreadEnd;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 
 /**
  * Bounds the time up to which one split has been read (Q3), from the ends that its reader observes.
@@ -20,9 +26,16 @@ public final class SplitLag {
   /** Spaces the samples by their age, so that their count grows with the lag's logarithm. */
   private static final int AGE_PER_SAMPLE_INTERVAL = 32;
 
+  /** A position has only some of the ends of a backlog, because the log stores every position. */
+  private static final int MAX_STORED_END_COUNT = 8;
+
   private record End(long offset, long observedNanos) {}
 
   private final Deque<End> unreachedEnds = new ArrayDeque<>();
+
+  /** Observed by earlier readers. They advance the bound, but do not confirm it. */
+  private final Deque<End> restoredEnds = new ArrayDeque<>();
+
   private final long startNanos;
   private final long initialNanos;
   private final boolean isInitialTimeKnown;
@@ -74,6 +87,7 @@ public final class SplitLag {
     if (observedNanos >= startNanos) {
       if (isAtEnd) {
         unreachedEnds.clear();
+        restoredEnds.clear();
         confirmTime(Math.min(nowNanos, observedNanos + END_VALIDITY_NANOS));
       } else if (endOffset >= 0 && isSampleDue(observedNanos)) {
         unreachedEnds.addLast(new End(endOffset, observedNanos));
@@ -82,6 +96,42 @@ public final class SplitLag {
     while (!unreachedEnds.isEmpty() && unreachedEnds.getFirst().offset() <= nextOffset) {
       confirmTime(unreachedEnds.removeFirst().observedNanos());
     }
+    while (!restoredEnds.isEmpty() && restoredEnds.getFirst().offset() <= nextOffset) {
+      readUpToNanos = Math.max(readUpToNanos, restoredEnds.removeFirst().observedNanos());
+    }
+  }
+
+  /** Continues with the ends of a position, none of which counts as later than {@code maxNanos}. */
+  void restoreEnds(List<UnreadEnd> ends, long positionNanos, long maxNanos) {
+    for (UnreadEnd end : ends) {
+      restoredEnds.addLast(
+          new End(
+              end.getOffset(),
+              Math.min(maxNanos, positionNanos + MILLISECONDS.toNanos(end.getDelayMillis()))));
+    }
+  }
+
+  /**
+   * Returns evenly spaced ends that have not been reached, relative to {@link #getReadUpToNanos}.
+   */
+  List<UnreadEnd> listUnreadEnds(long nowNanos) {
+    List<UnreadEnd> selected = new ArrayList<>();
+    long intervalNanos =
+        Math.max(END_VALIDITY_NANOS, (nowNanos - readUpToNanos) / MAX_STORED_END_COUNT);
+    long minNanos = readUpToNanos + END_VALIDITY_NANOS;
+    for (Deque<End> ends : List.of(restoredEnds, unreachedEnds)) {
+      for (End end : ends) {
+        if (end.observedNanos() >= minNanos) {
+          minNanos = end.observedNanos() + intervalNanos;
+          selected.add(
+              UnreadEnd.newBuilder()
+                  .setOffset(end.offset())
+                  .setDelayMillis(NANOSECONDS.toMillis(end.observedNanos() - readUpToNanos))
+                  .build());
+        }
+      }
+    }
+    return selected;
   }
 
   private boolean isSampleDue(long observedNanos) {

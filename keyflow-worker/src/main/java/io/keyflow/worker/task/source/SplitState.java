@@ -23,6 +23,7 @@ final class SplitState {
   private final BlockedRecords blockedRecords = new BlockedRecords();
   private final Redelivery redelivery = new Redelivery();
   private final List<HeldRecord> heldRecords;
+  private final SplitRetrySchedule retrySchedule;
 
   /** The offset after the records that the reader has delivered. */
   private long readerOffset;
@@ -33,7 +34,12 @@ final class SplitState {
   private long readUpToNanos = Long.MIN_VALUE;
 
   /** {@code watermark} is null for a source without event time. */
-  SplitState(SplitPosition start, int number, @Nullable SplitWatermark watermark) {
+  SplitState(
+      SplitPosition start,
+      int number,
+      @Nullable SplitWatermark watermark,
+      SplitRetrySchedule retrySchedule) {
+    this.retrySchedule = retrySchedule;
     this.start = start;
     this.number = number;
     this.watermark = watermark;
@@ -88,11 +94,15 @@ final class SplitState {
 
   /** Returns whether the next record cannot simply be passed to the job's code. */
   boolean isInterrupted() {
-    return !blockedRecords.isEmpty() || redelivery.isPending();
+    return !blockedRecords.isEmpty() || blockedRecords.hasExpectedHead() || redelivery.isPending();
   }
 
   BlockedRecords getBlockedRecords() {
     return blockedRecords;
+  }
+
+  SplitRetrySchedule getRetrySchedule() {
+    return retrySchedule;
   }
 
   Redelivery getRedelivery() {
@@ -106,6 +116,7 @@ final class SplitState {
 
   /** Continues from a checkpoint, or from the end of a replayed segment. */
   void advanceTo(SplitPosition position) {
+    blockedRecords.setExpectedHead(retrySchedule.restorePosition(position));
     identity = position.getIdentity();
     fingerprint = position.getFingerprint();
     advanceTo(
@@ -119,6 +130,7 @@ final class SplitState {
   void advanceTo(long offset, long newRecordTimeMillis) {
     readerOffset = offset;
     redelivery.advanceTo(offset);
+    blockedRecords.advanceTo(offset);
     recordTimeMillis = Math.max(recordTimeMillis, newRecordTimeMillis);
   }
 
@@ -170,6 +182,7 @@ final class SplitState {
             .addAllHeldRecords(heldRecords)
             .setIdentity(identity)
             .setFingerprint(fingerprint);
+    retrySchedule.writePosition(position, blockedRecords.findFailedHead());
     if (watermark != null) {
       watermark.writePosition(position);
     }

@@ -6,13 +6,14 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.keyflow.api.time.EventTime;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.manifest.WatermarkProgress;
 import io.keyflow.worker.shuffle.Watermark;
 import java.time.Duration;
 
 /**
- * The watermark and the idleness of one split in one attempt (K7). It compares each event's time
- * with the wall clock and with its record's timestamp, and passes what remains to an {@link
- * EventTimeline}. See journal/clocks.md.
+ * The watermark and the idleness of one split (K7), which continue from its position. It compares
+ * each event's time with the wall clock and with its record's timestamp, and passes what remains to
+ * an {@link EventTimeline}. See journal/clocks.md.
  *
  * <p>Thread ownership: the source task's thread.
  */
@@ -36,6 +37,12 @@ final class SplitWatermark {
   /** Periods of half the jump delay: events in four of them span at least the whole delay. */
   private static final int LIVE_PERIOD_COUNT = 4;
 
+  /** Shorter durations are left out of positions, which keeps those of busy splits small. */
+  private static final long MIN_STORED_DURATION_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Precedes every reading of a monotonic clock, also after a shift to another worker's clock. */
+  private static final long NEVER_CONFIRMED_NANOS = Long.MIN_VALUE / 4;
+
   private final long maxDisorderMillis;
   private final long maxSkewMillis;
   private final long maxStepMillis;
@@ -48,6 +55,10 @@ final class SplitWatermark {
   private long progressNanos;
   private long activeNanos;
   private long headNanos;
+
+  /** For how long earlier readers found the split empty after {@code activeNanos}. */
+  private long restoredEmptyNanos;
+
   private long readUpToNanos = Long.MIN_VALUE;
 
   // The events of the present period whose time agrees with the wall clock, less all others.
@@ -113,6 +124,7 @@ final class SplitWatermark {
     }
     if (hasNewEvents) {
       activeNanos = nowNanos;
+      restoredEmptyNanos = 0;
     }
     hasNewEvents = false;
     readUpToNanos = newReadUpToNanos;
@@ -121,22 +133,32 @@ final class SplitWatermark {
 
   Watermark getWatermark() {
     long millis = subtractDisorder(timeline.getTrustedMillis());
-    boolean isIdle =
-        !hasNewEvents
-            && readUpToNanos > activeNanos
-            && readUpToNanos - activeNanos >= idleTimeoutNanos;
-    return isIdle ? new Watermark(millis, true, readUpToNanos) : new Watermark(millis, false);
+    long emptyNanos = getEmptyNanos();
+    // A split that was idle stays so, but no watermark passes it until this reader has confirmed
+    // that.
+    return emptyNanos > 0 && emptyNanos >= idleTimeoutNanos
+        ? new Watermark(millis, true, Math.max(readUpToNanos, NEVER_CONFIRMED_NANOS))
+        : new Watermark(millis, false);
   }
 
   /** Continues from a checkpoint, or from the end of a replayed segment. */
   void restorePosition(SplitPosition position) {
+    WatermarkProgress progress = position.getWatermarkProgress();
     timeline.restoreTimes(
         position.hasEventTimeMillis()
             ? position.getEventTimeMillis() + maxDisorderMillis + 1
             : EventTimeline.NONE,
         position.hasPendingEventTimeMillis()
             ? position.getPendingEventTimeMillis()
-            : EventTimeline.NONE);
+            : EventTimeline.NONE,
+        progress.getJumpsList());
+    restoredEmptyNanos = MILLISECONDS.toNanos(progress.getEmptyMillis());
+    activeNanos = sampleNanos - restoredEmptyNanos;
+    headNanos = sampleNanos - MILLISECONDS.toNanos(progress.getSilenceMillis());
+    latestLiveMillis = progress.getLatestLiveMillis();
+    liveEventExcess = progress.getLiveEventExcess();
+    periodReadingNanos = MILLISECONDS.toNanos(progress.getPeriodReadingMillis());
+    livePeriodCount = progress.getLivePeriodCount();
   }
 
   void writePosition(SplitPosition.Builder position) {
@@ -148,6 +170,38 @@ final class SplitWatermark {
     if (timeline.getHeadMillis() > trustedMillis) {
       position.setPendingEventTimeMillis(timeline.getHeadMillis());
     }
+    WatermarkProgress progress = createProgress();
+    position.clearWatermarkProgress();
+    if (progress.getSerializedSize() > 0) {
+      position.setWatermarkProgress(progress);
+    }
+  }
+
+  private WatermarkProgress createProgress() {
+    WatermarkProgress.Builder progress =
+        WatermarkProgress.newBuilder()
+            .setEmptyMillis(convertToStoredMillis(getEmptyNanos()))
+            .setSilenceMillis(convertToStoredMillis(sampleNanos - headNanos));
+    timeline.writeJumps(progress);
+    if (latestLiveMillis > Math.max(0, timeline.getTrustedMillis())) {
+      progress
+          .setLatestLiveMillis(latestLiveMillis)
+          .setLiveEventExcess(liveEventExcess)
+          .setPeriodReadingMillis(NANOSECONDS.toMillis(periodReadingNanos))
+          .setLivePeriodCount(livePeriodCount);
+    }
+    return progress.build();
+  }
+
+  /** Returns for how long the split is confirmed to have had no event. */
+  private long getEmptyNanos() {
+    return hasNewEvents
+        ? 0
+        : Math.max(readUpToNanos, activeNanos + restoredEmptyNanos) - activeNanos;
+  }
+
+  private static long convertToStoredMillis(long durationNanos) {
+    return durationNanos < MIN_STORED_DURATION_NANOS ? 0 : NANOSECONDS.toMillis(durationNanos);
   }
 
   /**

@@ -34,4 +34,19 @@ class SplitLagTest {
     assertThat(lag.isConfirmed()).isFalse();
     assertThat(lag.getReadUpToNanos()).isEqualTo(-60 * SECOND);
   }
+
+  @Test
+  void advancesPastTheEndsThatThePreviousReaderObserved() {
+    long second = 1_000_000_000;
+    var previous = new SplitLag(0, 0, true);
+    previous.addSample(0, false, 100, 4 * second, 4 * second);
+    previous.addSample(50, false, 200, 8 * second, 8 * second);
+    var next = new SplitLag(9 * second, 0, true);
+    next.restoreEnds(previous.listUnreadEnds(9 * second), 0, 9 * second);
+
+    next.addSample(150, false, 300, 10 * second, 10 * second);
+
+    assertThat(next.getReadUpToNanos()).isEqualTo(4 * second);
+    assertThat(next.isConfirmed()).isFalse();
+  }
 }
