@@ -231,6 +231,12 @@
         <artifactId>ratis-grpc</artifactId>
         <version>${ratis.version}</version>
       </dependency>
+      <!-- Ratis 3.3.1 requests 1.1.0, whose shaded Netty 4.1.136 has published vulnerabilities. -->
+      <dependency>
+        <groupId>org.apache.ratis</groupId>
+        <artifactId>ratis-thirdparty-misc</artifactId>
+        <version>1.1.2</version>
+      </dependency>
       <dependency>
         <groupId>org.apache.kafka</groupId>
         <artifactId>kafka-clients</artifactId>
