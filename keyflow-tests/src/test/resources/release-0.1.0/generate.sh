@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Writes cluster.zip with a distribution of release 0.1.0. See README.md.
-# Usage: generate.sh DISTRIBUTION BASE_PORT
+# Writes COMMIT/cluster.zip with a distribution of release 0.1.0. See README.md.
+# Usage: generate.sh DISTRIBUTION COMMIT BASE_PORT
 set -euo pipefail
-distribution=$(realpath "$1") port=$2 output=$(realpath "$(dirname "$0")")
+distribution=$(realpath "$1") commit=$2 port=$3 output=$(realpath "$(dirname "$0")")
 jdk=$(dirname "$("$distribution/bin/find-java")")
 directory=/tmp/keyflow-fixture
 start_millis=1767225600000 # 2026-01-01T00:00:00Z
@@ -40,9 +40,10 @@ touch sink-outage
 append_lines 2010 2019
 produce_events 1050 1099
 produce_events 1100 1149
-wait_for_status '.unpublished_record_count == 222'
+# In 4909ef5, one sink's outage stops all output.
+wait_for_status ".unpublished_record_count == $([ "$commit" = 4909ef5 ] && echo 222 || echo 110)"
 run_keyflow local stop
 
 # Kafka rebuilds its indexes, and lock files name the host.
 find kafka coordinator-0 \( -name '*.index' -o -name '*.timeindex' -o -name '*.lock' \) -delete
-"$jdk/jar" cMf "$output/cluster.zip" job.jar client lines.csv archive savepoint checkpoints coordinator-0/raft kafka
+"$jdk/jar" cMf "$output/$commit/cluster.zip" job.jar client lines.csv archive savepoint checkpoints coordinator-0/raft kafka

@@ -19,12 +19,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Compares the distribution's public jars with those of release 0.1.0, using japicmp. */
+/** Compares the distribution's public jars with those of both builds of 0.1.0, using japicmp. */
 class ApiCompatibilityIT {
-  private static final Path RELEASED_DIRECTORY = Path.of("src/test/resources/release-0.1.0/api");
+  private static final Path RELEASED_DIRECTORY = Path.of("src/test/resources/release-0.1.0");
 
   /** Each entry needs a reason here and an upgrade step in CHANGELOG.md. */
-  private static final List<String> ACCEPTED_BREAKS =
+  private static final List<String> ACCEPTED_BREAKS_SINCE_C92D8E4 = List.of();
+
+  private static final List<String> ACCEPTED_BREAKS_SINCE_4909EF5 =
       List.of(
           // The record gained a failure policy. Only JobBuilder creates it in documented use.
           "io.keyflow.api.graph.SourceNode.SourceNode(String, SourceFormat, EventTime, Source, List): CONSTRUCTOR_REMOVED",
@@ -34,13 +36,16 @@ class ApiCompatibilityIT {
 
   @Test
   void publicModulesHaveOnlyTheAcceptedBreaks() throws IOException {
-    assertThat(listBreaks(findPublicJars("api", "codec", "client", "routing", "testkit")))
-        .containsExactlyInAnyOrderElementsOf(ACCEPTED_BREAKS);
+    List<JApiCmpArchive> jars = findPublicJars("api", "codec", "client", "routing", "testkit");
+    assertThat(listBreaks("4909ef5", jars))
+        .containsExactlyInAnyOrderElementsOf(ACCEPTED_BREAKS_SINCE_4909EF5);
+    assertThat(listBreaks("c92d8e4", jars))
+        .containsExactlyInAnyOrderElementsOf(ACCEPTED_BREAKS_SINCE_C92D8E4);
   }
 
   @Test
   void reportsTheClassesOfAMissingModule() throws IOException {
-    assertThat(listBreaks(findPublicJars("api", "codec", "client", "routing")))
+    assertThat(listBreaks("c92d8e4", findPublicJars("api", "codec", "client", "routing")))
         .contains("io.keyflow.testkit.JobHarness: CLASS_REMOVED");
   }
 
@@ -62,10 +67,11 @@ class ApiCompatibilityIT {
   }
 
   /** Returns the changes that break source or binary compatibility. */
-  private static List<String> listBreaks(List<JApiCmpArchive> jars) throws IOException {
+  private static List<String> listBreaks(String commit, List<JApiCmpArchive> jars)
+      throws IOException {
     var comparator = new JarArchiveComparator(new JarArchiveComparatorOptions());
     List<String> breaks = new ArrayList<>();
-    for (JApiClass type : comparator.compare(findJars(RELEASED_DIRECTORY), jars)) {
+    for (JApiClass type : comparator.compare(findJars(RELEASED_DIRECTORY.resolve(commit)), jars)) {
       Stream.of(
               List.of(type, type.getSuperclass()),
               type.getInterfaces(),

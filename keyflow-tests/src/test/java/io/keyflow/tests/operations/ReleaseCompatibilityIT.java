@@ -24,14 +24,21 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
-/** Continues the cluster that {@code release-0.1.0/README.md} describes. */
+/** Continues the clusters that {@code release-0.1.0/README.md} describes. */
+@ParameterizedClass
+@ValueSource(strings = {"4909ef5", "c92d8e4"})
 class ReleaseCompatibilityIT {
   private static final int KEY_COUNT = 50;
   private static final long START_MILLIS = 1_767_225_600_000L;
   private static final long HOUR_MILLIS = 3_600_000;
   private static final int STORED_EVENT_COUNT = 1150;
+
+  @Parameter String commit;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -45,7 +52,7 @@ class ReleaseCompatibilityIT {
 
   @BeforeEach
   void extractRelease() throws IOException {
-    release = new ReleasedCluster(directory);
+    release = new ReleasedCluster(commit, directory);
   }
 
   @Test
@@ -62,6 +69,10 @@ class ReleaseCompatibilityIT {
     try (var cluster = startCluster();
         var loader = release.createClientLoader();
         var client = ReleasedCluster.createClient(loader, cluster.getAccess())) {
+      if (release.findStoreOwner().isPresent()) {
+        cluster.awaitWaitReason("STORE_NOT_OWNED");
+        restoreFromStore(cluster);
+      }
       appendInput(cluster);
       awaitExactState(client);
       awaitExactOutput(cluster);
@@ -80,7 +91,7 @@ class ReleaseCompatibilityIT {
         var loader = release.createClientLoader();
         var client = ReleasedCluster.createClient(loader, cluster.getAccess())) {
       cluster.awaitWaitReason("STORE_NOT_EMPTY");
-      cluster.runCommand("restore").assertSuccess();
+      restoreFromStore(cluster);
       appendInput(cluster);
       awaitExactState(client);
       awaitExactOutput(cluster);
@@ -90,6 +101,12 @@ class ReleaseCompatibilityIT {
       cluster.restartNodes(NodeRole.WORKER);
       awaitExactState(client);
     }
+  }
+
+  /** A store with an owner record needs a takeover, because the fixture's path and port differ. */
+  private void restoreFromStore(CounterCluster cluster) throws Exception {
+    Stream<String> options = release.findStoreOwner().map("--take-over="::concat).stream();
+    cluster.runCommand(Stream.concat(Stream.of("restore"), options).toArray()).assertSuccess();
   }
 
   private CounterCluster startCluster() throws IOException {

@@ -14,29 +14,40 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import tools.jackson.databind.JsonNode;
 
-/** The files of {@code release-0.1.0/cluster.zip}, and the Java client among them. */
+/** The files of {@code release-0.1.0/COMMIT/cluster.zip}, and the Java client among them. */
 final class ReleasedCluster implements NodeCustomizer {
   private final Path directory;
+  private Optional<String> storeOwner = Optional.empty();
 
   /** Extracts the archive into {@code directory}, where a local cluster expects its files. */
-  ReleasedCluster(Path directory) throws IOException {
+  ReleasedCluster(String commit, Path directory) throws IOException {
     this.directory = directory;
     try (var archive =
-        new ZipInputStream(getClass().getResourceAsStream("/release-0.1.0/cluster.zip"))) {
+        new ZipInputStream(
+            getClass().getResourceAsStream("/release-0.1.0/" + commit + "/cluster.zip"))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
         Path target = directory.resolve(entry.getName());
         Files.createDirectories(entry.isDirectory() ? target : target.getParent());
         if (!entry.isDirectory()) {
           Files.copy(archive, target);
+          if (entry.getName().startsWith("checkpoints/owners/")) {
+            storeOwner = Optional.of(target.getFileName().toString());
+          }
         }
       }
     }
+  }
+
+  /** Returns the cluster ID of the archive's owner record. 4909ef5 wrote none. */
+  Optional<String> findStoreOwner() {
+    return storeOwner;
   }
 
   Map<String, String> getJobSettings() {
