@@ -1,11 +1,9 @@
 package io.keyflow.client;
 
-import io.keyflow.api.codec.JsonName;
 import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.JsonNames;
 import java.lang.annotation.Annotation;
-import java.util.Arrays;
 import java.util.Set;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
@@ -17,15 +15,14 @@ import tools.jackson.databind.PropertyNamingStrategy;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
-import tools.jackson.databind.introspect.AnnotatedClass;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.AnnotatedParameter;
-import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.CollectionType;
@@ -52,12 +49,14 @@ final class CodecRules {
             .setDeserializerModifier(new Modifier());
     return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(constraints).build())
         .propertyNamingStrategy(new PropertyNames())
-        .annotationIntrospector(new EnumNames())
+        .annotationIntrospector(new CodecAnnotations())
         .addModule(module)
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+        .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)
         .disable(EnumFeature.READ_ENUMS_USING_TO_STRING)
         .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
+        .enable(EnumFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
         .withCoercionConfig(
             LogicalType.Boolean,
             config -> config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
@@ -93,32 +92,6 @@ final class CodecRules {
     public String nameForConstructorParameter(
         MapperConfig<?> config, AnnotatedParameter parameter, String name) {
       return JsonNames.getName(parameter.getDeclaringClass(), name);
-    }
-  }
-
-  /** Applies {@link JsonName} to constants, whose {@code toString} is a further name. */
-  private static final class EnumNames extends JacksonAnnotationIntrospector {
-    @Override
-    public String[] findEnumValues(
-        MapperConfig<?> config, AnnotatedClass type, Enum<?>[] constants, String[] names) {
-      String[] result = super.findEnumValues(config, type, constants, names);
-      for (int index = 0; index < constants.length; index++) {
-        String name = JsonNames.getName(constants[index]);
-        if (!name.equals(constants[index].name())) {
-          result[index] = name;
-        }
-      }
-      return result;
-    }
-
-    @Override
-    public void findEnumAliases(
-        MapperConfig<?> config, AnnotatedClass type, Enum<?>[] constants, String[][] aliases) {
-      super.findEnumAliases(config, type, constants, aliases);
-      Arrays.setAll(
-          aliases,
-          index ->
-              aliases[index] == null ? new String[] {constants[index].toString()} : aliases[index]);
     }
   }
 

@@ -7,7 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.ConvertWith;
+import io.keyflow.api.codec.FieldConverter;
+import io.keyflow.api.codec.JsonDiscriminator;
+import io.keyflow.api.codec.JsonFallback;
 import io.keyflow.api.codec.JsonName;
+import io.keyflow.api.codec.JsonNameStyle;
 import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Omittable;
@@ -15,8 +20,13 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.Year;
+import java.time.ZonedDateTime;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -75,6 +85,49 @@ class CodecRulesTest {
 
   record Pair<A, B>(A first, B second) {}
 
+  @JsonDiscriminator("kind")
+  sealed interface Proof {}
+
+  @JsonName("photo")
+  record Photo(float sizeMegabytes) implements Proof {}
+
+  @JsonFallback
+  record OtherProof() implements Proof {}
+
+  @JsonNameStyle(JsonNameStyle.Style.KEBAB_CASE)
+  enum Service {
+    NEXT_DAY,
+    @JsonFallback
+    OTHER
+  }
+
+  static final class EpochSeconds implements FieldConverter<Long, Instant> {
+    @Override
+    public Instant fromWire(Long seconds) {
+      return Instant.ofEpochSecond(seconds);
+    }
+
+    @Override
+    public Long toWire(Instant time) {
+      return time.getEpochSecond();
+    }
+  }
+
+  @JsonNameStyle(JsonNameStyle.Style.PASCAL_CASE)
+  record Delivery(
+      List<Proof> allProofs,
+      Photo photo,
+      Map<Service, Short> counts,
+      Map<Long, LocalDate> dates,
+      @ConvertWith(EpochSeconds.class) Instant time,
+      @ConvertWith(EpochSeconds.class) @Nullable Instant absentTime,
+      OffsetDateTime offsetTime,
+      ZonedDateTime zonedTime,
+      LocalTime localTime,
+      Duration duration,
+      Year year,
+      Object extension) {}
+
   record Containers(
       Map<String, Set<Status>> groups,
       Pair<Instant, Omittable<UUID>> pair,
@@ -99,6 +152,19 @@ class CodecRulesTest {
   static Stream<Record> listRecords() {
     var id = new UUID(-1, 2);
     return Stream.of(
+        new Delivery(
+            List.of(new Photo(0.1f), new OtherProof()),
+            new Photo(2),
+            Map.of(Service.NEXT_DAY, (short) 2),
+            Map.of(-7L, LocalDate.EPOCH),
+            Instant.ofEpochSecond(5),
+            null,
+            OffsetDateTime.parse("2027-01-08T13:30+08:00"),
+            ZonedDateTime.parse("2027-01-08T06:30+01:00[Europe/Paris]"),
+            LocalTime.NOON,
+            Duration.ofMinutes(90),
+            Year.of(2027),
+            Map.of("a", List.of(true, "b"))),
         new Names("a", "b", true, 1, "c", "d", "e", "f", "g", "h", "i"),
         new Optionals(null, Optional.empty(), Omittable.absent(), Omittable.of(null)),
         new Optionals(
@@ -163,6 +229,12 @@ class CodecRulesTest {
   @ValueSource(classes = {WithSerializedName.class, WithConflict.class, WithStrategyConflict.class})
   void refusesANamingAnnotationThatItWouldIgnore(Class<?> type) {
     assertThatThrownBy(() -> readValue(type, "{}")).hasMessageContaining("contradicts");
+  }
+
+  @Test
+  void readsTheNamesOfANewerJobAsFallbacks() {
+    assertThat(readValue(Service.class, "\"drone\"")).isEqualTo(Service.OTHER);
+    assertThat(readValue(Proof.class, "{\"pin\":1,\"kind\":\"code\"}")).isEqualTo(new OtherProof());
   }
 
   @Test

@@ -2,7 +2,10 @@ package io.keyflow.codec;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.codec.JsonFallback;
 import io.keyflow.api.codec.JsonName;
+import io.keyflow.api.codec.JsonNameStyle;
+import io.keyflow.api.codec.JsonNameStyle.Style;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
@@ -11,9 +14,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -23,6 +28,8 @@ import java.util.stream.Stream;
 public final class JsonNames {
   private static final Pattern WORD_BOUNDARY =
       Pattern.compile("(?<=[a-z0-9])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
+
+  private static final Pattern WORD_START = Pattern.compile("_[a-z0-9]");
 
   /** A component, constant or field, with all elements to which its annotations can apply. */
   private record Member(
@@ -35,11 +42,35 @@ public final class JsonNames {
   private JsonNames() {}
 
   public static String getName(RecordComponent component) {
-    return getName(component, convertToSnakeCase(component.getName()));
+    return getAnnotatedName(
+        component, applyStyle(component.getDeclaringRecord(), component.getName()));
   }
 
   public static String getName(Enum<?> constant) {
-    return getName(getField(constant.getDeclaringClass(), constant.name()), constant.name());
+    Class<?> type = constant.getDeclaringClass();
+    return getAnnotatedName(getField(type, constant.name()), applyStyle(type, constant.name()));
+  }
+
+  /** Returns the ordinal of the constant with {@link JsonFallback}, or -1. */
+  public static int findFallbackOrdinal(Class<?> enumType) {
+    return findFallbackIndex(
+        enumType,
+        Stream.of(requireNonNull(enumType.getEnumConstants()))
+            .map(constant -> getField(enumType, ((Enum<?>) constant).name()))
+            .toList());
+  }
+
+  static int findFallbackIndex(Class<?> type, List<? extends AnnotatedElement> members) {
+    int[] indexes =
+        IntStream.range(0, members.size())
+            .filter(index -> members.get(index).isAnnotationPresent(JsonFallback.class))
+            .toArray();
+    if (indexes.length > 1) {
+      throw new IllegalArgumentException(
+          "%s has @JsonFallback %d times, expected at most once"
+              .formatted(type.getSimpleName(), indexes.length));
+    }
+    return indexes.length == 0 ? -1 : indexes[0];
   }
 
   /** Returns the JSON name of the component or field {@code javaName} of {@code type}. */
@@ -49,7 +80,7 @@ public final class JsonNames {
         return member.jsonName;
       }
     }
-    return convertToSnakeCase(javaName);
+    return applyStyle(type, javaName);
   }
 
   /** Like {@link #checkNames(Class, Predicate)}, for a reader that knows only {@link JsonName}. */
@@ -103,8 +134,9 @@ public final class JsonNames {
     List<Member> members = new ArrayList<>();
     for (Field field : type.getDeclaredFields()) {
       if (!field.isSynthetic() && type.isEnum() == field.isEnumConstant()) {
-        String defaultName = type.isEnum() ? field.getName() : convertToSnakeCase(field.getName());
-        members.add(new Member(field.getName(), getName(field, defaultName), List.of(field)));
+        String defaultName = applyStyle(type, field.getName());
+        members.add(
+            new Member(field.getName(), getAnnotatedName(field, defaultName), List.of(field)));
       }
     }
     return members;
@@ -130,13 +162,45 @@ public final class JsonNames {
     return members;
   }
 
-  private static String getName(AnnotatedElement element, String defaultName) {
+  static String getAnnotatedName(AnnotatedElement element, String defaultName) {
     JsonName jsonName = element.getAnnotation(JsonName.class);
     return jsonName == null ? defaultName : jsonName.value();
   }
 
-  private static String convertToSnakeCase(String javaName) {
-    return WORD_BOUNDARY.matcher(javaName).replaceAll("_").toLowerCase(Locale.ROOT);
+  private static String applyStyle(Class<?> type, String javaName) {
+    String snakeCase = WORD_BOUNDARY.matcher(javaName).replaceAll("_").toLowerCase(Locale.ROOT);
+    String camelCase =
+        type.isEnum()
+            ? WORD_START
+                .matcher(snakeCase)
+                .replaceAll(match -> match.group().substring(1).toUpperCase(Locale.ROOT))
+            : javaName;
+    return switch (findStyle(type)) {
+      case UNCHANGED -> javaName;
+      case SNAKE_CASE -> snakeCase;
+      case UPPER_SNAKE_CASE -> snakeCase.toUpperCase(Locale.ROOT);
+      case KEBAB_CASE -> snakeCase.replace('_', '-');
+      case CAMEL_CASE -> camelCase;
+      case PASCAL_CASE -> Character.toUpperCase(camelCase.charAt(0)) + camelCase.substring(1);
+    };
+  }
+
+  private static Style findStyle(Class<?> type) {
+    JsonNameStyle annotation = type.getAnnotation(JsonNameStyle.class);
+    if (annotation != null) {
+      return annotation.value();
+    }
+    if (type.isEnum()) {
+      return Style.UNCHANGED;
+    }
+    Class<?> enclosing = type.getEnclosingClass();
+    if (enclosing != null && !enclosing.isEnum()) {
+      return findStyle(enclosing);
+    }
+    return Optional.ofNullable(type.getPackage())
+        .map(owner -> owner.getAnnotation(JsonNameStyle.class))
+        .map(JsonNameStyle::value)
+        .orElse(Style.SNAKE_CASE);
   }
 
   private static Field getField(Class<?> type, String name) {

@@ -88,7 +88,7 @@ final class MapKeyPredictor {
   private static boolean isSkippable(Schema.Kind kind) {
     return switch (kind) {
       case BOOLEAN, INT, LONG, DOUBLE, STRING, ENUM -> true;
-      case NUMBER, RECORD, OPTIONAL, LIST, MAP, OPAQUE -> false;
+      case NUMBER, RECORD, OPTIONAL, LIST, MAP, OPAQUE, FLOAT, BYTES, JSON, UNION -> false;
     };
   }
 }

@@ -3,10 +3,12 @@ package io.keyflow.api.evolution;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.Schema;
 import io.keyflow.api.codec.Schema.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -26,18 +28,25 @@ final class ConverterCompiler {
         content.convert(input, output);
       };
     }
+    if (stored.kind() == Kind.FLOAT && current.kind() == Kind.DOUBLE) {
+      // By its decimal text, so that a view shows the same number.
+      return (input, output) ->
+          output.writeDouble(Double.parseDouble(Codecs.of(Float.class).decode(input).toString()));
+    }
     if (stored.kind() != current.kind()
         && !(stored.kind() == Kind.INT && current.kind() == Kind.LONG)) {
       throw createTypeChangeError(path, stored, current);
     }
     return switch (stored.kind()) {
-      case BOOLEAN, INT, LONG, DOUBLE, STRING, NUMBER -> {
-        if (!stored.names().equals(current.names())) {
+      case BOOLEAN, INT, LONG, DOUBLE, STRING, NUMBER, FLOAT, BYTES, JSON -> {
+        boolean isWidenedInteger = stored.kind() == Kind.INT && current.names().isEmpty();
+        if (!stored.names().equals(current.names()) && !isWidenedInteger) {
           throw createTypeChangeError(path, stored, current);
         }
         yield createCopier(StoredValues.getScalarCodec(stored.kind()));
       }
       case ENUM -> compileEnum(path, stored, current);
+      case UNION -> compileUnion(path, stored, current);
       case RECORD -> compileRecord(path, stored, current);
       case OPTIONAL, LIST, MAP -> compileContainer(path, stored, current);
       case OPAQUE ->
@@ -63,6 +72,56 @@ final class ConverterCompiler {
     }
     int[] currentOrdinals = stored.names().stream().mapToInt(current.names()::indexOf).toArray();
     return (input, output) -> output.writeVarInt(currentOrdinals[input.readVarInt()]);
+  }
+
+  private static ValueConverter compileUnion(String path, Schema stored, Schema current) {
+    List<ValueConverter> variants = new ArrayList<>();
+    for (int index = 0; index < stored.children().size(); index++) {
+      String name = stored.names().get(index);
+      int currentIndex = current.names().subList(0, current.children().size()).indexOf(name);
+      if (currentIndex < 0) {
+        throw new IncompatibleSchemaException(
+            path,
+            "record %s was removed from the sealed interface, but stored values may use it. Keep the record."
+                .formatted(name));
+      }
+      ValueConverter content =
+          compile(
+              path + "." + name,
+              stored.children().get(index),
+              current.children().get(currentIndex));
+      variants.add(
+          (input, output) -> {
+            output.writeVarInt(currentIndex);
+            content.convert(input, output);
+          });
+    }
+    return (input, output) -> variants.get(input.readVarInt()).convert(input, output);
+  }
+
+  /**
+   * Returns whether a conversion exists that keeps different values different, as map keys need.
+   */
+  static boolean isLossless(Schema stored, Schema current) {
+    if (stored.equals(current)) {
+      return true;
+    }
+    if (!isConvertible(stored, current)) {
+      return false;
+    }
+    if (current.kind() == Kind.OPTIONAL && stored.kind() != Kind.OPTIONAL) {
+      return isLossless(stored, current.children().getFirst());
+    }
+    return IntStream.range(0, stored.children().size())
+        .allMatch(
+            index -> {
+              int currentIndex =
+                  stored.names().isEmpty()
+                      ? index
+                      : current.names().indexOf(stored.names().get(index));
+              return currentIndex >= 0
+                  && isLossless(stored.children().get(index), current.children().get(currentIndex));
+            });
   }
 
   /**
@@ -165,7 +224,8 @@ final class ConverterCompiler {
 
   private static void writeDefaultValue(String path, Schema schema, ByteWriter output) {
     boolean isFormattedString = schema.kind() == Kind.STRING && !schema.names().isEmpty();
-    if (schema.kind() == Kind.ENUM || schema.kind() == Kind.OPAQUE || isFormattedString) {
+    if (Set.of(Kind.ENUM, Kind.UNION, Kind.JSON, Kind.OPAQUE).contains(schema.kind())
+        || isFormattedString) {
       throw new IncompatibleSchemaException(
           path,
           "the added field has type %s, which has no default value. Make it @Nullable."
@@ -177,6 +237,8 @@ final class ConverterCompiler {
       }
     } else if (schema.kind() == Kind.DOUBLE) {
       output.writeDouble(0);
+    } else if (schema.kind() == Kind.FLOAT) {
+      output.writeInt(0);
     } else {
       // One zero byte encodes false, 0, an empty string and every empty container.
       output.writeByte(0);

@@ -1,8 +1,9 @@
 package io.keyflow.api.evolution;
 
+import io.keyflow.api.codec.Schema;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How to restore one stage.
@@ -12,11 +13,17 @@ import java.util.Objects;
  */
 public record StageMigration(boolean isIdentity, List<StateMigration> states) {
   /**
-   * How to restore one state. Map keys never change, and a list's maximum length never decreases.
+   * How to restore one state. Map keys stay distinct, and a list's maximum length never decreases.
    *
    * @param valueConverter converts the value, each list element or each map value
    */
-  public record StateMigration(int currentStateIndex, ValueConverter valueConverter) {}
+  public record StateMigration(
+      int currentStateIndex, ValueConverter valueConverter, @Nullable ValueConverter keyConverter) {
+    /** Creates the migration of a state whose map keys, if it has any, stay as they are. */
+    public StateMigration(int currentStateIndex, ValueConverter valueConverter) {
+      this(currentStateIndex, valueConverter, null);
+    }
+  }
 
   public StageMigration {
     states = List.copyOf(states);
@@ -44,7 +51,8 @@ public record StageMigration(boolean isIdentity, List<StateMigration> states) {
       states.add(
           new StateMigration(
               currentIndex,
-              ValueConverter.create(path, storedState.valueSchema(), currentState.valueSchema())));
+              ValueConverter.create(path, storedState.valueSchema(), currentState.valueSchema()),
+              planKeys(path, storedState.keySchema(), currentState.keySchema())));
     }
     return new StageMigration(stored.equals(current), states);
   }
@@ -56,17 +64,26 @@ public record StageMigration(boolean isIdentity, List<StateMigration> states) {
           "%s state became %s state. Declare a new state instead."
               .formatted(stored.kind(), current.kind()));
     }
-    if (!Objects.equals(stored.keySchema(), current.keySchema())) {
-      throw new IncompatibleSchemaException(
-          path,
-          "the map key type %s became %s. Keep the key type."
-              .formatted(stored.keySchema(), current.keySchema()));
-    }
+
     if (current.maxLength() < stored.maxLength()) {
       throw new IncompatibleSchemaException(
           path,
           "maxLength is %d, so elements would be lost. Set it to at least %d."
               .formatted(current.maxLength(), stored.maxLength()));
     }
+  }
+
+  private static @Nullable ValueConverter planKeys(
+      String path, @Nullable Schema stored, @Nullable Schema current) {
+    if (stored == null || current == null || stored.equals(current)) {
+      return null;
+    }
+    if (!ConverterCompiler.isLossless(stored, current)) {
+      throw new IncompatibleSchemaException(
+          path,
+          "the map key type %s became %s, which cannot keep all keys distinct. Keep the key type."
+              .formatted(stored, current));
+    }
+    return ValueConverter.create(path, stored, current);
   }
 }

@@ -34,6 +34,9 @@ public final class StoredValues {
       case DOUBLE -> Codecs.DOUBLE;
       case STRING -> Codecs.STRING;
       case NUMBER -> Codecs.of(JsonNumber.class);
+      case FLOAT -> Codecs.of(Float.class);
+      case BYTES -> Codecs.of(byte[].class);
+      case JSON -> Codecs.of(Object.class);
       default -> throw new IllegalArgumentException(kind + " is not a scalar type");
     };
   }
@@ -47,6 +50,13 @@ public final class StoredValues {
     switch (schema.kind()) {
       case ENUM -> output.writeString(schema.names().get(input.readVarInt()));
       case RECORD -> renderRecord(schema, input, output);
+      case UNION -> {
+        int index = input.readVarInt();
+        output.writeObjectWithField(
+            schema.names().getLast(),
+            schema.names().get(index),
+            () -> renderValue(schema.children().get(index), input, output));
+      }
       case OPTIONAL -> {
         if (input.readBoolean()) {
           renderValue(schema.children().getFirst(), input, output);
@@ -65,7 +75,11 @@ public final class StoredValues {
       case MAP -> {
         output.beginObject();
         for (int remainingCount = input.readVarInt(); remainingCount > 0; remainingCount--) {
-          output.writeName(input.readString());
+          Schema key = schema.children().getFirst();
+          output.writeName(
+              key.kind() == Schema.Kind.ENUM
+                  ? key.names().get(input.readVarInt())
+                  : String.valueOf(getScalarCodec(key.kind()).decode(input)));
           renderValue(schema.children().getLast(), input, output);
         }
         output.endObject();

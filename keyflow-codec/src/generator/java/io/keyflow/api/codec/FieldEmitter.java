@@ -7,6 +7,7 @@ import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Method;
 
 /**
@@ -28,7 +29,10 @@ final class FieldEmitter {
     this.field = field;
     Method accessorMethod = field.component().getAccessor();
     accessorMethod.setAccessible(true);
-    accessor = MethodHandles.lookup().unreflect(accessorMethod);
+    accessor =
+        MethodHandles.lookup()
+            .unreflect(accessorMethod)
+            .asType(MethodType.methodType(field.getValueType(), Object.class));
   }
 
   boolean isRequired() {
@@ -36,7 +40,7 @@ final class FieldEmitter {
   }
 
   TypeKind getKind() {
-    return TypeKind.from(field.component().getType());
+    return TypeKind.from(field.getValueType());
   }
 
   void emitEncode(CodeBuilder code) {

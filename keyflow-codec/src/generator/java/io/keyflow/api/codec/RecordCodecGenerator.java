@@ -9,6 +9,7 @@ import java.lang.classfile.TypeKind;
 import java.lang.classfile.instruction.SwitchCase;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,13 @@ final class RecordCodecGenerator {
                 .map(field -> field.component().getType())
                 .toArray(Class<?>[]::new));
     canonicalConstructor.setAccessible(true);
-    constructor = MethodHandles.lookup().unreflectConstructor(canonicalConstructor);
+    constructor =
+        MethodHandles.lookup()
+            .unreflectConstructor(canonicalConstructor)
+            .asType(
+                MethodType.methodType(
+                    Object.class,
+                    recordFields.stream().<Class<?>>map(RecordField::getValueType).toList()));
     for (RecordField field : recordFields) {
       fields.add(new FieldEmitter(builder, field));
     }

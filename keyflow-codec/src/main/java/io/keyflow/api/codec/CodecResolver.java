@@ -2,60 +2,32 @@ package io.keyflow.api.codec;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.JsonNames;
+import io.keyflow.codec.SealedType;
+import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.lang.reflect.TypeVariable;
-import java.math.BigDecimal;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the codec of one Java type by reflection, when a job is built. */
 final class CodecResolver {
-  private static final Map<Class<?>, Codec<?>> SCALAR_CODECS =
-      Map.ofEntries(
-          Map.entry(boolean.class, Codecs.BOOLEAN),
-          Map.entry(Boolean.class, Codecs.BOOLEAN),
-          Map.entry(int.class, Codecs.INT),
-          Map.entry(Integer.class, Codecs.INT),
-          Map.entry(long.class, Codecs.LONG),
-          Map.entry(Long.class, Codecs.LONG),
-          Map.entry(double.class, Codecs.DOUBLE),
-          Map.entry(Double.class, Codecs.DOUBLE),
-          Map.entry(String.class, Codecs.STRING),
-          Map.entry(JsonNumber.class, JsonNumber.CODEC),
-          Map.entry(
-              BigDecimal.class,
-              new ConvertingCodec<BigDecimal, JsonNumber>(
-                  "decimal",
-                  JsonNumber.CODEC,
-                  value -> JsonNumber.parse(value.toString()),
-                  JsonNumber::toBigDecimal)),
-          Map.entry(
-              Instant.class,
-              new ConvertingCodec<Instant, String>(
-                  "instant", Codecs.STRING, InstantText::formatInstant, InstantText::parseInstant)),
-          Map.entry(
-              UUID.class,
-              new ConvertingCodec<UUID, String>(
-                  "uuid", Codecs.STRING, UUID::toString, CodecResolver::parseUuid)));
 
   private final Set<Class<?>> enclosingRecords = new HashSet<>();
 
   Codec<?> resolveClass(Class<?> type, List<Codec<?>> typeArguments) {
-    Codec<?> scalarCodec = SCALAR_CODECS.get(type);
+    Codec<?> scalarCodec = ScalarTypes.findCodec(type);
     if (scalarCodec != null) {
       return scalarCodec;
     }
@@ -68,17 +40,24 @@ final class CodecResolver {
       JsonNames.checkNames(type);
       return new EnumCodec<>(type);
     } else if (type == List.class) {
-      return Codecs.listOf(typeArguments.get(0));
+      return Codecs.listOf(FreeFormCodec.acceptNull(typeArguments.get(0)));
     } else if (type == Set.class) {
       return Codecs.setOf(typeArguments.get(0));
-    } else if (type == Map.class && typeArguments.get(0).equals(Codecs.STRING)) {
-      return Codecs.mapOf(typeArguments.get(1));
+    } else if (type == Map.class) {
+      return new MapCodec<>(typeArguments.get(0), FreeFormCodec.acceptNull(typeArguments.get(1)));
     } else if (type == Optional.class) {
       return OptionalCodec.forOptional(eraseType(typeArguments.get(0)));
     } else if (type == Omittable.class) {
       return OptionalCodec.forOmittable(eraseType(typeArguments.get(0)));
     } else if (type.isRecord()) {
       return resolveRecord(type, typeArguments);
+    } else if (SealedType.isSupported(type)) {
+      SealedType sealed = SealedType.of(type);
+      return new UnionCodec(
+          sealed,
+          sealed.variants().stream()
+              .map(variant -> eraseType(resolveClass(variant, List.of())))
+              .toList());
     }
     throw createUnsupportedTypeError(type);
   }
@@ -91,10 +70,23 @@ final class CodecResolver {
     List<RecordField> fields = new ArrayList<>();
     for (RecordComponent component : requireNonNull(type.getRecordComponents())) {
       try {
+        ConvertedField converted = ConvertedField.findConverter(component);
         Codec<?> codec =
             resolveType(
-                component.getAnnotatedType(),
-                variable -> typeArguments.get(List.of(type.getTypeParameters()).indexOf(variable)));
+                converted == null ? component.getAnnotatedType() : converted.wireType(),
+                variable -> typeArguments.get(List.of(type.getTypeParameters()).indexOf(variable)),
+                component.isAnnotationPresent(JsonQuoted.class));
+        if (converted != null) {
+          codec =
+              applyNullable(
+                  component.getAnnotatedType(),
+                  new ConvertingCodec<Object, Object>(
+                      component.getType().getSimpleName(),
+                      eraseType(codec),
+                      converted.converter()::toWire,
+                      converted.converter()::fromWire,
+                      /* isBuiltIn= */ false));
+        }
         fields.add(new RecordField(component, eraseType(codec)));
       } catch (IllegalArgumentException e) {
         throw new IllegalArgumentException(
@@ -106,25 +98,10 @@ final class CodecResolver {
     return RecordCodecFactory.load().createCodec(type, fields);
   }
 
-  /** {@link UUID#fromString} would pad or truncate groups of another length. */
-  private static UUID parseUuid(String text) {
-    if (text.length() != 36
-        || text.charAt(8) != '-'
-        || text.charAt(13) != '-'
-        || text.charAt(18) != '-'
-        || text.charAt(23) != '-') {
-      throw new IllegalArgumentException("Expected groups of 8, 4, 4, 4 and 12 digits");
-    }
-    return new UUID(
-        (HexFormat.fromHexDigitsToLong(text, 0, 8) << 32)
-            | (HexFormat.fromHexDigitsToLong(text, 9, 13) << 16)
-            | HexFormat.fromHexDigitsToLong(text, 14, 18),
-        (HexFormat.fromHexDigitsToLong(text, 19, 23) << 48)
-            | HexFormat.fromHexDigitsToLong(text, 24, 36));
-  }
-
   private Codec<?> resolveType(
-      AnnotatedType annotatedType, Function<TypeVariable<?>, Codec<?>> variableCodecs) {
+      AnnotatedType annotatedType,
+      Function<TypeVariable<?>, Codec<?>> variableCodecs,
+      boolean acceptsQuotes) {
     Codec<?> codec;
     if (annotatedType.getType() instanceof Class<?> type) {
       codec = resolveClass(type, List.of());
@@ -134,13 +111,22 @@ final class CodecResolver {
       List<Codec<?>> typeArguments = new ArrayList<>();
       for (AnnotatedType argument :
           ((AnnotatedParameterizedType) annotatedType).getAnnotatedActualTypeArguments()) {
-        typeArguments.add(resolveType(argument, variableCodecs));
+        typeArguments.add(resolveType(argument, variableCodecs, acceptsQuotes));
       }
       codec = resolveClass((Class<?>) type.getRawType(), typeArguments);
     } else {
       throw createUnsupportedTypeError(annotatedType.getType());
     }
-    return annotatedType.isAnnotationPresent(Nullable.class)
+    return applyNullable(
+        annotatedType,
+        acceptsQuotes && QuotedCodec.isNumeric(codec) ? new QuotedCodec<>(codec) : codec);
+  }
+
+  private static Codec<?> applyNullable(AnnotatedType type, Codec<?> codec) {
+    // In "@Nullable byte[]", the annotation is on the element type, which cannot be null.
+    return type.isAnnotationPresent(Nullable.class)
+            || (type instanceof AnnotatedArrayType array
+                && array.getAnnotatedGenericComponentType().isAnnotationPresent(Nullable.class))
         ? OptionalCodec.forNullable(eraseType(codec))
         : codec;
   }
@@ -154,7 +140,7 @@ final class CodecResolver {
     return new IllegalArgumentException(
         "No codec for "
             + type.getTypeName()
-            + ". Use a record, enum, boolean, int, long, double, String, JsonNumber, BigDecimal,"
-            + " Instant, UUID, Optional, Omittable, List, Set or Map with String keys.");
+            + ". Use a record, a sealed interface of records, an enum, a number, boolean, String, byte[],"
+            + " UUID, a java.time type, Object, Optional, Omittable, List, Set or Map, or annotate the component with @ConvertWith.");
   }
 }

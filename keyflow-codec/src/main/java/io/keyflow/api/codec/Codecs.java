@@ -14,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Codecs for records and common types.
  *
- * <p>A record's components may be {@code boolean}, {@code int}, {@code long}, {@code double}, their
- * wrappers, {@link String}, {@link JsonNumber}, {@link BigDecimal}, {@link Instant}, {@link UUID},
- * enums, other records, and {@link List}, {@link Set} or {@link Map} of these. A component is
- * required unless it is {@link Nullable}, an {@link Optional} or an {@link Omittable}. Its JSON
- * name is its snake_case name, or its {@link JsonName}.
+ * <p>A record's components may be booleans, numbers, {@link String}, {@code byte[]}, {@link
+ * JsonNumber}, {@link BigDecimal}, {@link Instant} and other {@code java.time} types, {@link UUID},
+ * enums, records, sealed interfaces of records, {@link Object} for any JSON value, and {@link
+ * List}, {@link Set} or {@link Map} of these. {@link ConvertWith} admits any other type. A
+ * component is required unless it is {@link Nullable}, an {@link Optional} or an {@link Omittable}.
+ * Its JSON name is its snake_case name, or its {@link JsonName}.
  */
 public final class Codecs {
   public static final Codec<Boolean> BOOLEAN = new ScalarCodecs.BooleanCodec();
@@ -63,6 +64,6 @@ public final class Codecs {
 
   /** Returns a codec of maps, whose JSON form is an object. */
   public static <V> Codec<Map<String, V>> mapOf(Codec<V> valueCodec) {
-    return new MapCodec<>(valueCodec);
+    return new MapCodec<>(STRING, valueCodec);
   }
 }

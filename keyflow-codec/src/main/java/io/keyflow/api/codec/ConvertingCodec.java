@@ -1,15 +1,28 @@
 package io.keyflow.api.codec;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Function;
 
 /**
- * Represents the immutable type {@code T} as the scalar type {@code S}. {@code typeName}
- * distinguishes their schemas.
+ * Represents the type {@code T} as the type {@code S}.
+ *
+ * @param isBuiltIn whether {@code T} is an immutable scalar, whose schema includes {@code
+ *     typeName}. Otherwise the job has supplied the conversion, and the schema is that of {@code S}
  */
 record ConvertingCodec<T, S>(
-    String typeName, Codec<S> scalarCodec, Function<T, S> toScalar, Function<S, T> fromScalar)
-    implements ImmutableValueCodec<T> {
+    String typeName,
+    Codec<S> scalarCodec,
+    Function<T, S> toScalar,
+    Function<S, T> fromScalar,
+    boolean isBuiltIn)
+    implements Codec<T> {
+  @Override
+  public boolean hasImmutableValues() {
+    return isBuiltIn;
+  }
+
   @Override
   public void encode(T value, ByteWriter output) {
     scalarCodec.encode(toScalar.apply(value), output);
@@ -32,16 +45,19 @@ record ConvertingCodec<T, S>(
 
   @Override
   public Schema getSchema() {
-    return new Schema(scalarCodec.getSchema().kind(), List.of(typeName), List.of());
+    return isBuiltIn
+        ? new Schema(scalarCodec.getSchema().kind(), List.of(typeName), List.of())
+        : scalarCodec.getSchema();
   }
 
   private T convertScalar(S scalar) {
     try {
-      return fromScalar.apply(scalar);
+      return requireNonNull(fromScalar.apply(scalar), "the result is null");
     } catch (RuntimeException e) {
       throw new DecodeException(
           "Expected a value of type %s, found %s"
-              .formatted(typeName, DecodeException.quoteText(scalar.toString())),
+                  .formatted(typeName, DecodeException.quoteText(scalar.toString()))
+              + (isBuiltIn ? "" : ": " + e.getMessage()),
           e);
     }
   }

@@ -18,7 +18,9 @@ public final class DecodeException extends RuntimeException {
 
   /** Returns an exception whose message also names {@code location}, such as a field. */
   DecodeException withLocation(String location) {
-    return new DecodeException(location + ": " + getMessage(), this);
+    // The cause is the first exception only: a chain would grow with the square of the nesting.
+    return new DecodeException(
+        location + ": " + getMessage(), getCause() instanceof DecodeException first ? first : this);
   }
 
   /** Returns a prefix of input text as a JSON string, so that a message stays on one line. */

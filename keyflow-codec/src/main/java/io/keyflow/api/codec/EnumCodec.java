@@ -6,16 +6,20 @@ import io.keyflow.codec.JsonNames;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Stores a constant's ordinal and renders its name. */
 final class EnumCodec<T> implements ImmutableValueCodec<T> {
   private final List<T> constants;
   private final List<String> names;
   private final Map<String, T> constantsByName = new HashMap<>();
+  private final @Nullable T fallback;
 
   EnumCodec(Class<T> type) {
     constants = List.of(requireNonNull(type.getEnumConstants()));
     names = constants.stream().map(constant -> JsonNames.getName((Enum<?>) constant)).toList();
+    int fallbackOrdinal = JsonNames.findFallbackOrdinal(type);
+    fallback = fallbackOrdinal < 0 ? null : constants.get(fallbackOrdinal);
     constants.forEach(constant -> constantsByName.put(names.get(getOrdinal(constant)), constant));
   }
 
@@ -43,6 +47,9 @@ final class EnumCodec<T> implements ImmutableValueCodec<T> {
     String name = input.readString();
     T constant = constantsByName.get(name);
     if (constant == null) {
+      if (fallback != null) {
+        return fallback;
+      }
       throw new DecodeException(
           "Expected one of %s, found %s".formatted(names, DecodeException.quoteText(name)));
     }

@@ -46,7 +46,7 @@ final class InstantText {
   }
 
   private static Instant parseGeneralInstant(String text) {
-    TemporalAccessor fields = DateTimeFormatter.ISO_INSTANT.parse(text);
+    TemporalAccessor fields = DateTimeFormatter.ISO_INSTANT.parse(TimeText.normalizeTime(text));
     if (fields.query(DateTimeFormatter.parsedLeapSecond())) {
       throw new DateTimeException("An Instant cannot represent a leap second");
     }

@@ -6,10 +6,11 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
 /**
- * Overrides the name of a record component or an enum constant in JSON and in the stored schema.
+ * Overrides the name of a record component, an enum constant or a record of a sealed interface in
+ * JSON and in the stored schema.
  */
 @Retention(RetentionPolicy.RUNTIME)
-@Target({ElementType.RECORD_COMPONENT, ElementType.FIELD})
+@Target({ElementType.RECORD_COMPONENT, ElementType.FIELD, ElementType.TYPE})
 public @interface JsonName {
   String value();
 }

@@ -84,6 +84,20 @@ public final class JsonNumber {
     return value;
   }
 
+  /** Like {@link #toDoubleChecked}, for a float. */
+  float toFloatChecked() {
+    String digits = toString();
+    float value = Float.parseFloat(digits);
+    if (Float.isInfinite(value)
+        || (value == 0 && !isZero())
+        || (INTEGER.matcher(digits).matches()
+            && toBigDecimal().compareTo(new BigDecimal(value)) != 0
+            && toBigDecimal().compareTo(new BigDecimal(NumberOutput.toString(value, true))) != 0)) {
+      throw new DecodeException("Expected a number that a float can represent, found " + this);
+    }
+    return value;
+  }
+
   private boolean isZero() {
     return text == null ? packedValue >> SCALE_BITS == 0 : ZERO.matcher(text).matches();
   }

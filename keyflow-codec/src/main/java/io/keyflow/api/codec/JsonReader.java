@@ -26,8 +26,8 @@ public final class JsonReader {
   private static final int MAX_UNUSED_BYTES = 64 * 1024;
   private static final int MAX_NUMBER_LENGTH = 1000;
 
-  /** Only a recursive custom codec reaches it. It is Jackson's limit for skipped values too. */
-  private static final int MAX_NESTING_DEPTH = 500;
+  /** Only free-form values and recursive custom codecs reach it. It is Jackson's limit too. */
+  static final int MAX_NESTING_DEPTH = 500;
 
   private static final int MAX_DIGITS_WITHOUT_OVERFLOW = 18;
   private static final int MAX_EXCERPT_BYTES = 24;
@@ -257,6 +257,35 @@ public final class JsonReader {
     return AsciiStrings.createString(array, startOffset, endOffset - startOffset);
   }
 
+  <T> T readQuotedNumber(Codec<T> numberCodec) {
+    expectToken('"', "a string");
+    if (peekByte() <= ' ') {
+      throw createSyntaxError("a number");
+    }
+    T value = numberCodec.readJson(this);
+    if (peekByte() != '"') {
+      throw createSyntaxError("a closing quote");
+    }
+    position++;
+    return value;
+  }
+
+  /** Returns a string field of the next object, without consuming anything. */
+  String peekStringField(String name) {
+    int startOffset = position;
+    beginObject();
+    while (advanceToMember()) {
+      if (readName().equals(name)) {
+        String value = readString();
+        position = startOffset;
+        nestingDepth--;
+        return value;
+      }
+      skipValue();
+    }
+    throw new DecodeException("Required field '" + name + "' is missing");
+  }
+
   /** Validates and discards the next value. */
   public void skipValue() {
     switch (peekToken()) {
@@ -369,7 +398,7 @@ public final class JsonReader {
     return true;
   }
 
-  private void expectToken(char token, String expectation) {
+  void expectToken(char token, String expectation) {
     if (peekToken() != token) {
       throw createSyntaxError(expectation);
     }
@@ -385,7 +414,7 @@ public final class JsonReader {
   }
 
   /** Skips whitespace and returns the next byte without consuming it. */
-  private int peekToken() {
+  int peekToken() {
     int nextByte = peekByte();
     return nextByte > ' ' ? nextByte : skipWhitespace();
   }

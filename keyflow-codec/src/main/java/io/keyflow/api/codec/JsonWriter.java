@@ -44,6 +44,18 @@ public final class JsonWriter {
     output.writeByte(':');
   }
 
+  /** Like {@link #writeName(String)}, for a map key whose JSON form is a string or a number. */
+  public <K> void writeName(Codec<K> keyCodec, K key) {
+    writeCommaUnlessAfter('{');
+    int offset = output.getPosition();
+    keyCodec.writeJson(key, this);
+    if (output.getArray()[offset] != '"') {
+      output.setPosition(offset);
+      writeString(String.valueOf(key));
+    }
+    output.writeByte(':');
+  }
+
   /** Like {@link #writeName}, for a name that is already quoted and followed by a colon. */
   void writeEncodedName(JsonLiteral name) {
     writeCommaUnlessAfter('{');
@@ -56,6 +68,21 @@ public final class JsonWriter {
 
   public void endObject() {
     output.writeByte('}');
+  }
+
+  /** Writes the object of {@code objectWriter}, with one more string field before its own. */
+  public void writeObjectWithField(String name, String value, Runnable objectWriter) {
+    beginObject();
+    writeName(name);
+    writeString(value);
+    int braceOffset = output.getPosition();
+    objectWriter.run();
+    if (output.getPosition() == braceOffset + "{}".length()) {
+      output.setPosition(braceOffset);
+      endObject();
+    } else {
+      output.getArray()[braceOffset] = ',';
+    }
   }
 
   public void beginArray() {

@@ -4,48 +4,64 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /** Stores the entry count and the entries in iteration order, and renders an object. */
-record MapCodec<V>(Codec<V> valueCodec) implements Codec<Map<String, V>> {
+record MapCodec<K, V>(Codec<K> keyCodec, Codec<V> valueCodec, boolean hasNumericKeys)
+    implements Codec<Map<K, V>> {
+  MapCodec(Codec<K> keyCodec, Codec<V> valueCodec) {
+    this(
+        keyCodec,
+        valueCodec,
+        switch (keyCodec.getSchema().kind()) {
+          case STRING, ENUM -> false;
+          case INT, LONG -> true;
+          default ->
+              throw new IllegalArgumentException(
+                  "No codec for a Map with keys of type %s. Use strings, enums, integers, UUIDs or times."
+                      .formatted(keyCodec.getSchema()));
+        });
+  }
+
   @Override
-  public void encode(Map<String, V> value, ByteWriter output) {
+  public void encode(Map<K, V> value, ByteWriter output) {
     output.writeVarInt(value.size());
-    for (Map.Entry<String, V> entry : value.entrySet()) {
-      output.writeString(entry.getKey());
+    for (Map.Entry<K, V> entry : value.entrySet()) {
+      keyCodec.encode(entry.getKey(), output);
       valueCodec.encode(entry.getValue(), output);
     }
   }
 
   @Override
-  public Map<String, V> decode(ByteReader input) {
-    Map<String, V> entries = new LinkedHashMap<>();
+  public Map<K, V> decode(ByteReader input) {
+    Map<K, V> entries = new LinkedHashMap<>();
     for (int remainingCount = input.readVarInt(); remainingCount > 0; remainingCount--) {
-      entries.put(input.readString(), valueCodec.decode(input));
+      entries.put(keyCodec.decode(input), valueCodec.decode(input));
     }
     return entries;
   }
 
   @Override
-  public void writeJson(Map<String, V> value, JsonWriter output) {
+  public void writeJson(Map<K, V> value, JsonWriter output) {
     output.beginObject();
-    for (Map.Entry<String, V> entry : value.entrySet()) {
-      output.writeName(entry.getKey());
+    for (Map.Entry<K, V> entry : value.entrySet()) {
+      output.writeName(keyCodec, entry.getKey());
       valueCodec.writeJson(entry.getValue(), output);
     }
     output.endObject();
   }
 
   @Override
-  public Map<String, V> readJson(JsonReader input) {
-    Map<String, V> entries = new LinkedHashMap<>();
+  public Map<K, V> readJson(JsonReader input) {
+    Map<K, V> entries = new LinkedHashMap<>();
     input.beginObject();
     while (input.advanceToMember()) {
-      String name = input.readName();
+      K name = hasNumericKeys ? input.readQuotedNumber(keyCodec) : keyCodec.readJson(input);
+      input.expectToken(':', "':'");
       try {
         if (entries.containsKey(name)) {
           throw new DecodeException("The key appears more than once");
         }
         entries.put(name, valueCodec.readJson(input));
       } catch (DecodeException e) {
-        throw e.withLocation("Key " + DecodeException.quoteText(name));
+        throw e.withLocation("Key " + DecodeException.quoteText(String.valueOf(name)));
       }
     }
     return entries;
@@ -53,6 +69,6 @@ record MapCodec<V>(Codec<V> valueCodec) implements Codec<Map<String, V>> {
 
   @Override
   public Schema getSchema() {
-    return Schema.of(Schema.Kind.MAP, Codecs.STRING.getSchema(), valueCodec.getSchema());
+    return Schema.of(Schema.Kind.MAP, keyCodec.getSchema(), valueCodec.getSchema());
   }
 }

@@ -2,6 +2,7 @@ package io.keyflow.api.codec;
 
 import io.keyflow.codec.JsonNames;
 import java.lang.reflect.RecordComponent;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One component of a record, and the codec of its values. */
@@ -11,8 +12,15 @@ record RecordField(RecordComponent component, Codec<Object> codec) {
     return JsonNames.getName(component);
   }
 
+  /** Returns whether generated code reads and writes the value without boxing or its codec. */
   boolean isPrimitive() {
-    return component.getType().isPrimitive();
+    return component.getType().isPrimitive()
+        && List.<Object>of(Codecs.BOOLEAN, Codecs.INT, Codecs.LONG, Codecs.DOUBLE).contains(codec);
+  }
+
+  /** Returns the type of the value in generated code. */
+  Class<?> getValueType() {
+    return isPrimitive() ? component.getType() : Object.class;
   }
 
   boolean isRequired() {

@@ -1,5 +1,7 @@
 package io.keyflow.api.codec;
 
+import java.util.Base64;
+
 /** Codecs of boxed primitives and strings. Integers are zigzag varints. */
 final class ScalarCodecs {
   private ScalarCodecs() {}
@@ -136,6 +138,71 @@ final class ScalarCodecs {
     @Override
     public Schema getSchema() {
       return Schema.of(Schema.Kind.STRING);
+    }
+  }
+
+  record FloatCodec() implements ImmutableValueCodec<Float> {
+    @Override
+    public void encode(Float value, ByteWriter output) {
+      output.writeInt(Float.floatToIntBits(value));
+    }
+
+    @Override
+    public Float decode(ByteReader input) {
+      return Float.intBitsToFloat(input.readInt());
+    }
+
+    @Override
+    public void writeJson(Float value, JsonWriter output) {
+      if (Float.isFinite(value)) {
+        output.getOutput().writeUtf8(value.toString());
+      } else {
+        output.writeDouble(value);
+      }
+    }
+
+    @Override
+    public Float readJson(JsonReader input) {
+      return input.readNumber().toFloatChecked();
+    }
+
+    @Override
+    public Schema getSchema() {
+      return Schema.of(Schema.Kind.FLOAT);
+    }
+  }
+
+  /** Renders Base64, and reads its URL-safe alphabet too. */
+  record BytesCodec() implements Codec<byte[]> {
+    @Override
+    public void encode(byte[] value, ByteWriter output) {
+      output.writeVarInt(value.length);
+      output.writeBytes(value);
+    }
+
+    @Override
+    public byte[] decode(ByteReader input) {
+      return input.readBytes(input.readVarInt());
+    }
+
+    @Override
+    public void writeJson(byte[] value, JsonWriter output) {
+      output.writeString(Base64.getEncoder().encodeToString(value));
+    }
+
+    @Override
+    public byte[] readJson(JsonReader input) {
+      String text = input.readString();
+      try {
+        return Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
+      } catch (IllegalArgumentException e) {
+        throw new DecodeException("Expected Base64, found " + DecodeException.quoteText(text), e);
+      }
+    }
+
+    @Override
+    public Schema getSchema() {
+      return Schema.of(Schema.Kind.BYTES);
     }
   }
 }

@@ -26,7 +26,13 @@ public record Schema(Kind kind, List<String> names, List<Schema> children) {
     OPTIONAL,
     LIST,
     MAP,
-    OPAQUE
+    OPAQUE,
+    FLOAT,
+    BYTES,
+    /** Any JSON value, stored as its text. */
+    JSON,
+    /** A sealed interface. Its names are those of its records, followed by the discriminator. */
+    UNION
   }
 
   public Schema {

@@ -64,10 +64,13 @@ final class KeyGroupConverter {
   private void convertMap(ByteReader entries, StageMigration.StateMigration state) {
     childChange.clearCells();
     while (entries.hasRemaining()) {
-      childChange
-          .getKey()
-          .setMapEntry(
-              rootChange.getKey(), state.currentStateIndex(), Elements.readElement(entries));
+      byte[] mapKey = Elements.readElement(entries);
+      if (state.keyConverter() != null) {
+        var converted = new ByteWriter();
+        state.keyConverter().convert(new ByteReader(mapKey), converted);
+        mapKey = converted.toByteArray();
+      }
+      childChange.getKey().setMapEntry(rootChange.getKey(), state.currentStateIndex(), mapKey);
       convertElements(entries, state.valueConverter(), childChange.getCells()[0]);
       target.applyChange(Memory.NULL, childChange);
     }

@@ -1,0 +1,137 @@
+package io.keyflow.client;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.keyflow.codec.ConvertedField;
+import io.keyflow.codec.JsonNames;
+import io.keyflow.codec.SealedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.introspect.Annotated;
+import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedParameter;
+import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.databind.type.TypeFactory;
+import tools.jackson.databind.util.StdConverter;
+
+/** Presents the codecs' annotations to Jackson. A constant's {@code toString} is a further name. */
+final class CodecAnnotations extends JacksonAnnotationIntrospector {
+  @Override
+  public String[] findEnumValues(
+      MapperConfig<?> config, AnnotatedClass type, Enum<?>[] constants, String[] names) {
+    String[] result = super.findEnumValues(config, type, constants, names);
+    for (int index = 0; index < constants.length; index++) {
+      String name = JsonNames.getName(constants[index]);
+      if (!name.equals(constants[index].name())) {
+        result[index] = name;
+      }
+    }
+    return result;
+  }
+
+  @Override
+  public void findEnumAliases(
+      MapperConfig<?> config, AnnotatedClass type, Enum<?>[] constants, String[][] aliases) {
+    super.findEnumAliases(config, type, constants, aliases);
+    Arrays.setAll(
+        aliases,
+        index ->
+            aliases[index] == null ? new String[] {constants[index].toString()} : aliases[index]);
+  }
+
+  @Override
+  public @Nullable Enum<?> findDefaultEnumValue(
+      MapperConfig<?> config, AnnotatedClass type, Enum<?>[] constants) {
+    int ordinal = JsonNames.findFallbackOrdinal(type.getRawType());
+    return ordinal < 0 ? null : constants[ordinal];
+  }
+
+  @Override
+  public JsonTypeInfo.@Nullable Value findPolymorphicTypeInfo(
+      MapperConfig<?> config, Annotated annotated) {
+    SealedType type = findSealedType(annotated);
+    if (type == null) {
+      return super.findPolymorphicTypeInfo(config, annotated);
+    }
+    return JsonTypeInfo.Value.construct(
+        JsonTypeInfo.Id.NAME,
+        JsonTypeInfo.As.PROPERTY,
+        type.discriminator(),
+        type.fallbackIndex() < 0 ? null : type.variants().get(type.fallbackIndex()),
+        false,
+        null,
+        null);
+  }
+
+  @Override
+  public @Nullable List<NamedType> findSubtypes(MapperConfig<?> config, Annotated annotated) {
+    SealedType type = findSealedType(annotated);
+    return type == null
+        ? super.findSubtypes(config, annotated)
+        : IntStream.range(0, type.variants().size())
+            .mapToObj(index -> new NamedType(type.variants().get(index), type.names().get(index)))
+            .toList();
+  }
+
+  @Override
+  public @Nullable Object findDeserializationConverter(
+      MapperConfig<?> config, Annotated annotated) {
+    if (annotated instanceof AnnotatedParameter parameter
+        && parameter.getDeclaringClass().isRecord()) {
+      RecordComponent[] components =
+          requireNonNull(parameter.getDeclaringClass().getRecordComponents());
+      if (parameter.getOwner().getParameterCount() == components.length) {
+        RecordComponent component = components[parameter.getIndex()];
+        ConvertedField field = ConvertedField.findConverter(component);
+        if (field != null) {
+          return new WireConverter(field, component.getGenericType());
+        }
+      }
+    }
+    return super.findDeserializationConverter(config, annotated);
+  }
+
+  /** Jackson's own annotations take precedence. */
+  private static @Nullable SealedType findSealedType(Annotated annotated) {
+    return annotated instanceof AnnotatedClass
+            && !annotated.hasAnnotation(JsonTypeInfo.class)
+            && !annotated.hasAnnotation(JsonDeserialize.class)
+            && SealedType.isSupported(annotated.getRawType())
+        ? SealedType.of(annotated.getRawType())
+        : null;
+  }
+
+  private static final class WireConverter extends StdConverter<Object, Object> {
+    private final ConvertedField field;
+    private final Type componentType;
+
+    WireConverter(ConvertedField field, Type componentType) {
+      this.field = field;
+      this.componentType = componentType;
+    }
+
+    @Override
+    public Object convert(Object wireValue) {
+      return field.converter().fromWire(wireValue);
+    }
+
+    @Override
+    public JavaType getInputType(TypeFactory types) {
+      return types.constructType(field.wireType().getType());
+    }
+
+    @Override
+    public JavaType getOutputType(TypeFactory types) {
+      return types.constructType(componentType);
+    }
+  }
+}
