@@ -5,6 +5,7 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.api.format.Formats;
 import io.keyflow.api.format.SinkFormat;
+import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.function.KeySelector;
 import io.keyflow.api.graph.SinkNode;
 import io.keyflow.api.graph.Transform;
@@ -88,6 +89,18 @@ public abstract sealed class EventStream<T> permits SourceStream, Stage, EventSt
    */
   public void writeTo(String name, SinkFormat<T> format) {
     connectToSink(new SinkNode(name, null), format);
+  }
+
+  /**
+   * Writes whole records with a text key and a JSON value, exactly once. A record without a value
+   * is a tombstone. {@link Formats#sinkRecords} allows other encodings.
+   */
+  public <V> void writeRecords(
+      String name, Class<V> valueType, Function<T, TopicRecord<String, V>> recordFactory) {
+    map(recordFactory)
+        .writeTo(
+            name,
+            Formats.sinkRecords(Formats.textEncoder(), Formats.jsonEncoder(Codecs.of(valueType))));
   }
 
   /** Writes each event to the job's own connector. */

@@ -1,8 +1,10 @@
 package io.keyflow.api;
 
+import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.format.Formats;
 import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.SinkNode;
 import io.keyflow.api.graph.SourceNode;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -98,6 +101,39 @@ public final class JobBuilder {
     var source = new SourceStream<>(this, name, format);
     sources.add(source);
     return source;
+  }
+
+  /**
+   * Reads whole records with a text key and a JSON value, tombstones included. {@link
+   * Formats#sourceRecords} allows other encodings.
+   */
+  public <V> SourceStream<TopicRecord<String, V>> readRecords(String name, Class<V> valueType) {
+    return readSource(
+        name, Formats.sourceRecords(Formats.text(), Formats.json(Codecs.of(valueType))));
+  }
+
+  /**
+   * Reads a topic of updates, such as a compacted one, partitioned by its records' text keys. An
+   * event is the key's new JSON value, or empty for a tombstone.
+   */
+  public <V> KeyedStream<Optional<V>> readChanges(String name, Class<V> valueType) {
+    return readChanges(name, valueType, Formats.text(), Formats.json(Codecs.of(valueType)));
+  }
+
+  /** Like {@link #readChanges(String, Class)}, for keys and values in any format. */
+  @SuppressWarnings("NullAway") // A record with a null key is rejected, as after any keyBy.
+  public <V> KeyedStream<Optional<V>> readChanges(
+      String name,
+      Class<V> valueType,
+      SourceFormat<String> keyFormat,
+      SourceFormat<V> valueFormat) {
+    Codec<Optional<V>> codec = Codecs.<Optional<V>>ofGeneric(Optional.class, Codecs.of(valueType));
+    return new KeyedStream<>(
+        new Partitioning<TopicRecord<String, V>>(
+            readSource(name, Formats.sourceRecords(keyFormat, valueFormat)),
+            TopicRecord::key,
+            (record, output) -> codec.encode(Optional.ofNullable(record.value()), output)),
+        codec);
   }
 
   /** Returns the index of the new stage. Its inputs exist already, so the order is topological. */

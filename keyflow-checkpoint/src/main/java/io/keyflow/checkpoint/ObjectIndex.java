@@ -14,7 +14,7 @@ import java.util.List;
  */
 final class ObjectIndex {
   /** The magic number is "KFCO" in little-endian order. */
-  static final FileFraming FRAMING = new FileFraming(0x4F43464B, 2);
+  static final FileFraming FRAMING = new FileFraming(0x4F43464B, 3);
 
   private static final List<BlockEntry.Kind> KINDS = List.of(BlockEntry.Kind.values());
 

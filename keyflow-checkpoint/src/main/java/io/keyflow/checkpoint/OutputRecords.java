@@ -3,12 +3,17 @@ package io.keyflow.checkpoint;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.SinkBatch;
+import io.keyflow.api.format.RecordHeader;
+import io.keyflow.api.format.TopicRecord;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of an output block: for each record, its key and its value, each after a varint
- * length. The length 0 means a null key or an empty value, and -1 an empty key or a null value.
+ * length. The length 0 means a null key or an empty value, and -1 an empty key or a null value. A
+ * record with a timestamp or headers starts with -2 and those.
  */
 public final class OutputRecords {
   /** The sink under which rejected records are stored. */
@@ -18,7 +23,24 @@ public final class OutputRecords {
   private static final int EMPTY_KEY = -1;
   private static final int NULL_VALUE = -1;
 
+  private static final int METADATA_MARKER = -2;
+
   private OutputRecords() {}
+
+  /** Appends the timestamp and the headers, if any, of the record that is appended next. */
+  public static void appendMetadata(ByteWriter block, long timestamp, List<RecordHeader> headers) {
+    if (timestamp < 0 && headers.isEmpty()) {
+      return;
+    }
+    block.writeVarInt(METADATA_MARKER);
+    block.writeSignedVarLong(Math.max(timestamp, TopicRecord.NO_TIMESTAMP));
+    block.writeVarInt(headers.size());
+    for (RecordHeader header : headers) {
+      byte[] value = header.value();
+      block.writeString(header.name());
+      appendValue(block, value, value == null ? 0 : value.length);
+    }
+  }
 
   /** Appends a record whose key and value, unless null, start at index 0 of their arrays. */
   public static void appendRecord(
@@ -33,6 +55,10 @@ public final class OutputRecords {
       block.writeVarInt(keyLength == 0 ? EMPTY_KEY : keyLength);
       block.writeBytes(key, 0, keyLength);
     }
+    appendValue(block, value, valueLength);
+  }
+
+  private static void appendValue(ByteWriter block, byte @Nullable [] value, int valueLength) {
     if (value == null) {
       block.writeVarInt(NULL_VALUE);
     } else {
@@ -51,11 +77,26 @@ public final class OutputRecords {
     long recordCount = 0;
     for (; reader.hasRemaining(); recordCount++) {
       int keyLength = reader.readVarInt();
+      long timestamp = TopicRecord.NO_TIMESTAMP;
+      List<RecordHeader> headers = List.of();
+      if (keyLength == METADATA_MARKER) {
+        timestamp = reader.readSignedVarLong();
+        headers = new ArrayList<>();
+        for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+          headers.add(new RecordHeader(reader.readString(), readValue(reader)));
+        }
+        keyLength = reader.readVarInt();
+      }
       byte[] key =
           keyLength == NULL_KEY ? null : reader.readBytes(keyLength == EMPTY_KEY ? 0 : keyLength);
-      int valueLength = reader.readVarInt();
-      consumer.accept(key, valueLength == NULL_VALUE ? null : reader.readBytes(valueLength));
+      consumer.acceptRecord(
+          new TopicRecord<byte[], byte[]>(key, readValue(reader), timestamp, headers));
     }
     return recordCount;
+  }
+
+  private static byte @Nullable [] readValue(ByteReader reader) {
+    int length = reader.readVarInt();
+    return length == NULL_VALUE ? null : reader.readBytes(length);
   }
 }

@@ -31,7 +31,7 @@ class CheckpointFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/format-1/", "/format-2/"})
+  @ValueSource(strings = {"/format-1/", "/format-2/", "/format-3/"})
   void readsTheStoredSampleOfEachFormatVersion(String directory) throws IOException {
     for (String name : SampleCheckpoint.NAMES) {
       try (InputStream input = requireNonNull(getClass().getResourceAsStream(directory + name))) {

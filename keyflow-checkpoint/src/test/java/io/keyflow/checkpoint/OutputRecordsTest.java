@@ -4,9 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.connector.SinkBatch;
+import io.keyflow.api.format.RecordHeader;
+import io.keyflow.api.format.TopicRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,5 +57,28 @@ class OutputRecordsTest {
         block.length,
         (key, value) -> records.add(Arrays.toString(key) + " " + Arrays.toString(value)));
     return records;
+  }
+
+  @Test
+  void storesTimestampAndHeadersBeforeTheirRecord() throws IOException {
+    var block = new ByteWriter();
+    List<RecordHeader> headers = List.of(RecordHeader.of("a", "b"), new RecordHeader("c", null));
+    OutputRecords.appendMetadata(block, 5, headers);
+    OutputRecords.appendRecord(block, new byte[] {1}, 1, null, 0);
+    OutputRecords.appendMetadata(block, TopicRecord.NO_TIMESTAMP, List.of());
+    OutputRecords.appendRecord(block, null, 0, new byte[] {2}, 1);
+    List<TopicRecord<byte[], byte[]>> records = new ArrayList<>();
+
+    OutputRecords.readRecords(
+        block.getArray(), block.getPosition(), (SinkBatch.WholeRecordConsumer) records::add);
+
+    assertThat(HexFormat.of().formatHex(block.toByteArray()))
+        .isEqualTo("feffffff0f0a02026101620263ffffffff0f0101ffffffff0f000102");
+    assertThat(records)
+        .usingRecursiveComparison()
+        .isEqualTo(
+            List.of(
+                new TopicRecord<>(new byte[] {1}, null, 5, headers),
+                TopicRecord.of(null, new byte[] {2})));
   }
 }

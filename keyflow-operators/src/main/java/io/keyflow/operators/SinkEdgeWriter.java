@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.CapacityExceededException;
+import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.SinkFormat;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,19 +16,25 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: confined to one thread at a time.
  */
 public final class SinkEdgeWriter<T> implements Consumer<T> {
-  /** The limit of a record's key and value together. */
+  /** The limit of a record's key, value and headers together. */
   public static final int MAX_RECORD_BYTES = 16 << 20;
 
   private static final int INITIAL_BUFFER_BYTES = 256;
   private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
   private static final int WRITE_MARGIN_BYTES = 32;
   private static final int PREFIX_BYTES = 1024;
+  private static final int HEADER_FRAMING_BYTES = 8;
 
   /** Receives a key and a value that, unless null, start at index 0 of arrays that are reused. */
   @FunctionalInterface
   public interface Destination {
     void appendRecord(
-        byte @Nullable [] key, int keyLength, byte @Nullable [] value, int valueLength);
+        byte @Nullable [] key,
+        int keyLength,
+        byte @Nullable [] value,
+        int valueLength,
+        long timestamp,
+        List<RecordHeader> headers);
   }
 
   private final SinkFormat<T> format;
@@ -47,25 +55,36 @@ public final class SinkEdgeWriter<T> implements Consumer<T> {
   @Override
   public void accept(T event) {
     try {
-      encodeRecord(event);
+      List<RecordHeader> headers = format.getHeaders(event);
+      encodeRecord(event, headers);
       destination.appendRecord(
           key.isWritten() ? key.getArray() : null,
           key.getPosition(),
           value.isWritten() ? value.getArray() : null,
-          value.getPosition());
+          value.getPosition(),
+          format.getTimestamp(event),
+          headers);
     } finally {
       key = resetBuffer(key);
       value = resetBuffer(value);
     }
   }
 
-  private void encodeRecord(T event) {
+  private void encodeRecord(T event, List<RecordHeader> headers) {
     try {
       format.encode(event, key, value);
     } catch (CapacityExceededException _) {
       throw createSizeException();
     }
-    if (key.getPosition() + value.getPosition() > MAX_RECORD_BYTES) {
+    long sizeBytes = (long) key.getPosition() + value.getPosition();
+    for (int index = 0; index < headers.size(); index++) {
+      byte[] headerValue = headers.get(index).value();
+      sizeBytes +=
+          HEADER_FRAMING_BYTES
+              + headers.get(index).name().getBytes(UTF_8).length
+              + (headerValue == null ? 0 : headerValue.length);
+    }
+    if (sizeBytes > MAX_RECORD_BYTES) {
       throw createSizeException();
     }
   }

@@ -1,8 +1,10 @@
 package io.keyflow.operators;
 
 import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.format.RecordDecoder;
 import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.format.WholeRecordDecoder;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.time.EventTime;
 import java.util.function.BiConsumer;
@@ -28,6 +30,9 @@ public final class SourceRecordProcessor<T> {
   /** Created for the first record, because creating it can fail like decoding. */
   private @Nullable RecordDecoder<T> decoder;
 
+  private @Nullable WholeRecordDecoder<T> wholeRecordDecoder;
+  private boolean wasEmitted;
+
   /**
    * Creates a processor.
    *
@@ -45,14 +50,18 @@ public final class SourceRecordProcessor<T> {
    * Emits one record, and sets the timestamp of {@code metadata} to its event time if the source
    * has one. An exception of the job's code other than a {@link DecodeException} propagates.
    *
-   * @param array null if the record has no value
+   * @param array null for a tombstone, which only a {@link WholeRecordDecoder} receives
+   * @param recordTimestamp as the source gave it; negative if it has none
    * @return the cause if the record is rejected, and otherwise null
    */
   public @Nullable String processRecord(
-      byte @Nullable [] array, int offset, int length, RecordMetadata metadata) {
-    if (array == null) {
-      return "The record has no value";
-    }
+      byte @Nullable [] array,
+      int offset,
+      int length,
+      long recordTimestamp,
+      RecordAttributes attributes,
+      RecordMetadata metadata) {
+    wasEmitted = false;
     if (length > maxRecordBytes) {
       return "The record has %d bytes; source.max-record-size is %d"
           .formatted(length, maxRecordBytes);
@@ -60,8 +69,16 @@ public final class SourceRecordProcessor<T> {
     try {
       if (decoder == null) {
         decoder = format.createDecoder();
+        wholeRecordDecoder = decoder instanceof WholeRecordDecoder<T> whole ? whole : null;
       }
-      T event = decoder.decode(array, offset, length);
+      T event;
+      if (wholeRecordDecoder != null) {
+        event = wholeRecordDecoder.decodeRecord(array, offset, length, recordTimestamp, attributes);
+      } else if (array != null) {
+        event = decoder.decode(array, offset, length);
+      } else {
+        return null;
+      }
       if (eventTime != null) {
         metadata.set(
             eventTime.timestampExtractor().applyAsLong(event),
@@ -70,9 +87,15 @@ public final class SourceRecordProcessor<T> {
             metadata.getSourceOffset());
       }
       output.accept(event, metadata);
+      wasEmitted = true;
       return null;
     } catch (DecodeException | UnroutableEventException e) {
       return String.valueOf(e.getMessage());
     }
+  }
+
+  /** Returns whether the latest record became an event, and was neither rejected nor skipped. */
+  public boolean wasEmitted() {
+    return wasEmitted;
   }
 }

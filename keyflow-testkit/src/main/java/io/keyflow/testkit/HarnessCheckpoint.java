@@ -9,7 +9,7 @@ public final class HarnessCheckpoint {
   final JobSchema schema;
   final List<byte[]> stageBlocks;
   final Map<String, Long> sourceWatermarks;
-  final List<OutputRecord> outputRecords;
+  final List<RecordRouter.SinkRecord> outputRecords;
   final List<RejectedRecord> rejectedRecords;
 
   HarnessCheckpoint(

@@ -2,14 +2,17 @@ package io.keyflow.testkit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.keyflow.api.FailurePolicy;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.evolution.IncompatibleSchemaException;
 import io.keyflow.api.evolution.JobMigration;
 import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.graph.Edge;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.KeyedEdge;
@@ -91,6 +94,24 @@ public final class JobHarness implements AutoCloseable {
    * which a worker would hold the record propagates, and the record then has no effect.
    */
   public void sendRecord(String sourceName, byte[] record) {
+    sendBinaryRecord(sourceName, TopicRecord.<byte[], byte[]>of(null, record));
+  }
+
+  /** Sends a whole record whose key and value are text. Without a timestamp, it has the clock's. */
+  public void sendTextRecord(String sourceName, TopicRecord<String, String> record) {
+    String key = record.key();
+    String value = record.value();
+    sendBinaryRecord(
+        sourceName,
+        new TopicRecord<byte[], byte[]>(
+            key == null ? null : encodeUtf8(key),
+            value == null ? null : encodeUtf8(value),
+            record.timestamp(),
+            record.headers()));
+  }
+
+  /** Like {@link #sendTextRecord}, for any bytes. */
+  public void sendBinaryRecord(String sourceName, TopicRecord<byte[], byte[]> record) {
     List<String> sourceNames = graph.sources().stream().map(SourceNode::name).toList();
     decodeAndRoute(graph.sources().get(requireName("source", sourceName, sourceNames)), record);
     runStages();
@@ -132,9 +153,19 @@ public final class JobHarness implements AutoCloseable {
 
   /** Returns all records written to a sink so far, in order. */
   public List<OutputRecord> getOutput(String sinkName) {
+    return getBinaryOutput(sinkName).stream()
+        .map(
+            record ->
+                new OutputRecord(sinkName, decodeText(record.key()), decodeText(record.value())))
+        .toList();
+  }
+
+  /** Like {@link #getOutput}, with each record's exact bytes, timestamp and headers. */
+  public List<TopicRecord<byte[], byte[]>> getBinaryOutput(String sinkName) {
     var _ = requireName("sink", sinkName, graph.sinks().stream().map(SinkNode::name).toList());
     return router.getOutputRecords().stream()
         .filter(record -> record.sinkName().equals(sinkName))
+        .map(RecordRouter.SinkRecord::record)
         .toList();
   }
 
@@ -202,17 +233,27 @@ public final class JobHarness implements AutoCloseable {
     stages.forEach(StageRunner::close);
   }
 
-  private <T> void decodeAndRoute(SourceNode<T> source, byte[] record) {
+  private <T> void decodeAndRoute(SourceNode<T> source, TopicRecord<byte[], byte[]> record) {
+    byte[] value = record.value();
+    long timestamp =
+        record.timestamp() == TopicRecord.NO_TIMESTAMP ? timeMillis : record.timestamp();
     var processor =
         new SourceRecordProcessor<T>(
             source,
             maxRecordBytes,
             (event, metadata) -> router.routeEvent(event, source.outputs(), metadata));
     var metadata = new RecordMetadata();
-    metadata.set(timeMillis, timeMillis, 0, nextOffset++);
+    metadata.set(Math.min(timestamp, timeMillis), timeMillis, 0, nextOffset++);
     String rejectionCause;
     try {
-      rejectionCause = processor.processRecord(record, 0, record.length, metadata);
+      rejectionCause =
+          processor.processRecord(
+              value,
+              0,
+              value == null ? 0 : value.length,
+              timestamp,
+              RecordAttributes.of(record.key(), record.headers()),
+              metadata);
     } catch (RuntimeException | Error e) {
       if (source.failurePolicy().equals(FailurePolicy.HOLD)) {
         throw e;
@@ -223,8 +264,8 @@ public final class JobHarness implements AutoCloseable {
     if (rejectionCause != null) {
       router
           .getRejectedRecords()
-          .add(new RejectedRecord(new String(record, UTF_8), rejectionCause));
-    } else if (eventTime != null) {
+          .add(new RejectedRecord(requireNonNullElse(decodeText(value), ""), rejectionCause));
+    } else if (eventTime != null && processor.wasEmitted()) {
       long watermark = requireNonNull(sourceWatermarks.get(source.name()));
       sourceWatermarks.put(
           source.name(),
@@ -266,6 +307,10 @@ public final class JobHarness implements AutoCloseable {
         stageWatermarks.merge(keyedEdge.stageIndex(), watermark, Math::min);
       }
     }
+  }
+
+  private static @Nullable String decodeText(byte @Nullable [] bytes) {
+    return bytes == null ? null : new String(bytes, UTF_8);
   }
 
   /** Refuses an unpaired surrogate, which {@link String#getBytes} would replace. */

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.graph.Edge;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.KeyedEdge;
@@ -17,6 +18,7 @@ import io.keyflow.operators.RecordMetadata;
 import io.keyflow.operators.SinkEdgeWriter;
 import io.keyflow.operators.UnroutableEventException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +31,11 @@ final class RecordRouter {
   /** All keys share one key group, which keeps a checkpoint cheap. */
   static final int KEY_GROUP = 0;
 
+  record SinkRecord(String sinkName, TopicRecord<byte[], byte[]> record) {}
+
   private final JobGraph graph;
   private final List<ByteWriter> inputBatches;
-  private final List<OutputRecord> outputRecords = new ArrayList<>();
+  private final List<SinkRecord> outputRecords = new ArrayList<>();
   private final List<RejectedRecord> rejectedRecords = new ArrayList<>();
   private @Nullable KeyedFunctionException firstFailure;
 
@@ -44,7 +48,7 @@ final class RecordRouter {
     return inputBatches.get(stageIndex);
   }
 
-  List<OutputRecord> getOutputRecords() {
+  List<SinkRecord> getOutputRecords() {
     return outputRecords;
   }
 
@@ -164,13 +168,18 @@ final class RecordRouter {
     String sinkName = graph.sinks().get(edge.sinkIndex()).name();
     return new SinkEdgeWriter<>(
         edge.format(),
-        (key, keyLength, value, valueLength) ->
+        (key, keyLength, value, valueLength, timestamp, headers) ->
             outputRecords.add(
-                new OutputRecord(
-                    sinkName, decodeText(key, keyLength), decodeText(value, valueLength))));
+                new SinkRecord(
+                    sinkName,
+                    new TopicRecord<byte[], byte[]>(
+                        copyBytes(key, keyLength),
+                        copyBytes(value, valueLength),
+                        timestamp,
+                        headers))));
   }
 
-  private static @Nullable String decodeText(byte @Nullable [] array, int length) {
-    return array == null ? null : new String(array, 0, length, UTF_8);
+  private static byte @Nullable [] copyBytes(byte @Nullable [] array, int length) {
+    return array == null ? null : Arrays.copyOf(array, length);
   }
 }

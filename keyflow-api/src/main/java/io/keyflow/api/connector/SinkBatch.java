@@ -2,6 +2,7 @@ package io.keyflow.api.connector;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.keyflow.api.format.TopicRecord;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,23 @@ public interface SinkBatch {
   @FunctionalInterface
   interface NullableRecordConsumer {
     void accept(byte @Nullable [] key, byte @Nullable [] value) throws IOException;
+
+    /** Receives a record with its timestamp and headers. By default they are left out. */
+    default void acceptRecord(TopicRecord<byte[], byte[]> record) throws IOException {
+      accept(record.key(), record.value());
+    }
+  }
+
+  /** Receives records with their timestamps and headers. */
+  @FunctionalInterface
+  interface WholeRecordConsumer extends NullableRecordConsumer {
+    @Override
+    void acceptRecord(TopicRecord<byte[], byte[]> record) throws IOException;
+
+    @Override
+    default void accept(byte @Nullable [] key, byte @Nullable [] value) throws IOException {
+      acceptRecord(TopicRecord.<byte[], byte[]>of(key, value));
+    }
   }
 
   /** Streams the records to a sink that does not distinguish null from empty. */
@@ -29,6 +47,11 @@ public interface SinkBatch {
   /** Streams the records with the exact keys and values that the sink's format wrote. */
   default void forEachNullableRecord(NullableRecordConsumer consumer) throws IOException {
     forEachRecord((key, value) -> consumer.accept(key.length == 0 ? null : key, value));
+  }
+
+  /** Streams the records with all that the sink's format gave them. */
+  default void forEachWholeRecord(WholeRecordConsumer consumer) throws IOException {
+    forEachNullableRecord(consumer);
   }
 
   /** The records of a batch that distinguishes null from empty. */

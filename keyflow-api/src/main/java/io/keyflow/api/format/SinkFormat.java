@@ -1,6 +1,7 @@
 package io.keyflow.api.format;
 
 import io.keyflow.api.codec.ByteWriter;
+import java.util.List;
 
 /** The encoding of a sink's records. Implementations are immutable and shared by all threads. */
 @FunctionalInterface
@@ -11,4 +12,14 @@ public interface SinkFormat<T> {
    * makes it empty.
    */
   void encode(T event, ByteWriter keyOutput, ByteWriter valueOutput);
+
+  /** Returns the record's headers, which count towards its size. */
+  default List<RecordHeader> getHeaders(T event) {
+    return List.of();
+  }
+
+  /** Returns the record's timestamp in epoch milliseconds, or {@link TopicRecord#NO_TIMESTAMP}. */
+  default long getTimestamp(T event) {
+    return TopicRecord.NO_TIMESTAMP;
+  }
 }

@@ -15,7 +15,7 @@ record MapCodec<K, V>(Codec<K> keyCodec, Codec<V> valueCodec, boolean hasNumeric
           case INT, LONG -> true;
           default ->
               throw new IllegalArgumentException(
-                  "No codec for a Map with keys of type %s. Use strings, enums, integers, UUIDs or times."
+                  "No codec for java.util.Map with keys of type %s. Use strings, enums, integers, UUIDs or times."
                       .formatted(keyCodec.getSchema()));
         });
   }

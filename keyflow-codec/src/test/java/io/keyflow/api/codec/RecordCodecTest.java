@@ -86,7 +86,7 @@ class RecordCodecTest {
 
   record Tree(List<Tree> children) {}
 
-  record Unsupported(Map<Long, String> names) {}
+  record Unsupported(Map<Double, String> names) {}
 
   private static final List<String> WIDE_MEMBERS =
       IntStream.range(0, 34).mapToObj(index -> "\"f" + index + "\":" + index).toList();

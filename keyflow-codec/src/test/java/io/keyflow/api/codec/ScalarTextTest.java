@@ -50,15 +50,19 @@ class ScalarTextTest {
   }
 
   private static void compareParsers(String text) {
+    // Of the further forms that it reads, one mutation can produce only these two.
+    String strictText =
+        text.replaceFirst("(-\\d\\d) (\\d\\d:)", "$1T$2").replaceFirst("(\\d) Z$", "$1Z");
     assertThat(describeResult(InstantText::parseInstant, text))
-        .isEqualTo(describeResult(Instant::parse, text));
+        .as(text)
+        .isEqualTo(describeResult(Instant::parse, strictText));
   }
 
   private static String describeResult(Function<String, Instant> parser, String text) {
     try {
       return parser.apply(text).toString();
     } catch (DateTimeParseException e) {
-      return e.toString();
+      return "error at index " + e.getErrorIndex();
     }
   }
 

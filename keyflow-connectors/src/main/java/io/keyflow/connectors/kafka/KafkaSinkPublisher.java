@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.keyflow.api.connector.SinkBatch;
 import io.keyflow.api.connector.SinkPublisher;
+import io.keyflow.api.format.TopicRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -114,14 +115,13 @@ final class KafkaSinkPublisher implements SinkPublisher {
     long[] nextIndex = {0};
     producer.beginTransaction();
     try {
-      batch.forEachNullableRecord(
-          (key, value) -> {
+      batch.forEachWholeRecord(
+          record -> {
             long index = nextIndex[0]++;
-            isolateLargeRecords(
-                (key == null ? 0 : key.length) + (value == null ? 0 : value.length));
+            isolateLargeRecords(RefusalFinder.getSizeBytes(record));
             checkSend(
                 producer.send(
-                    new ProducerRecord<>(topicName, key, value),
+                    convertRecord(record),
                     (_, failure) -> {
                       if (failure != null && RefusalFinder.isRefusal(failure)) {
                         firstRefused.compareAndSet(null, new RefusedRecord(index, failure));
@@ -144,7 +144,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
    * Keeps the next record out of a large record's batch. If the broker refused that batch, the
    * producer would split it into the same batch until its timeout, and never name the record.
    */
-  private void isolateLargeRecords(int nextRecordBytes) {
+  private void isolateLargeRecords(long nextRecordBytes) {
     if (hasUnflushedLargeRecord && nextRecordBytes <= MAX_SPARE_BATCH_BYTES) {
       producer.flush();
       hasUnflushedLargeRecord = false;
@@ -152,9 +152,10 @@ final class KafkaSinkPublisher implements SinkPublisher {
     hasUnflushedLargeRecord |= isUncompressed && nextRecordBytes >= LARGE_RECORD_BYTES;
   }
 
-  private @Nullable Exception probeRecord(byte @Nullable [] key, byte @Nullable [] value) {
+  private @Nullable Exception probeRecord(TopicRecord<byte[], byte[]> record) {
+
     producer.beginTransaction();
-    Future<?> result = producer.send(new ProducerRecord<>(topicName, key, value));
+    Future<?> result = producer.send(convertRecord(record));
     Throwable failure = null;
     try {
       var _ = result.get();
@@ -168,6 +169,15 @@ final class KafkaSinkPublisher implements SinkPublisher {
     }
     producer.abortTransaction();
     return (Exception) failure;
+  }
+
+  private ProducerRecord<byte[], byte[]> convertRecord(TopicRecord<byte[], byte[]> record) {
+    Long timestamp = record.timestamp() == TopicRecord.NO_TIMESTAMP ? null : record.timestamp();
+    var converted =
+        new ProducerRecord<byte[], byte[]>(
+            topicName, null, timestamp, record.key(), record.value());
+    record.headers().forEach(header -> converted.headers().add(header.name(), header.value()));
+    return converted;
   }
 
   /**

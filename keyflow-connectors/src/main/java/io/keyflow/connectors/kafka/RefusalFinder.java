@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.keyflow.api.connector.RecordsRefusedException;
 import io.keyflow.api.connector.SinkBatch;
+import io.keyflow.api.format.TopicRecord;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.apache.kafka.common.errors.RecordBatchTooLargeException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +32,7 @@ final class RefusalFinder {
   /** Sends one record in an aborted transaction, and returns the broker's refusal, if any. */
   @FunctionalInterface
   interface Prober {
-    @Nullable Exception probeRecord(byte @Nullable [] key, byte @Nullable [] value);
+    @Nullable Exception probeRecord(TopicRecord<byte[], byte[]> record);
   }
 
   private final Prober prober;
@@ -45,28 +47,30 @@ final class RefusalFinder {
 
   /** Returns whether {@code failure} is due to a record's content, so that retries fail too. */
   static boolean isRefusal(Throwable failure) {
-    return isSizeRefusal(failure) || failure instanceof InvalidRecordException;
+    return isSizeRefusal(failure)
+        || failure instanceof InvalidRecordException
+        || failure instanceof InvalidTimestampException;
   }
 
   /** Learns from the refusal of the record at {@code refusedIndex} of {@code batch}. */
   void addRefusal(SinkBatch batch, long refusedIndex, Exception refusal) throws IOException {
     long[] nextIndex = {0};
-    batch.forEachNullableRecord(
-        (key, value) -> {
+    batch.forEachWholeRecord(
+        record -> {
           if (nextIndex[0]++ == refusedIndex) {
-            addRefusedRecord(key, value, refusal);
+            addRefusedRecord(record, refusal);
           }
         });
   }
 
-  private void addRefusedRecord(byte @Nullable [] key, byte @Nullable [] value, Exception refusal) {
-    long fingerprint = computeFingerprint(key, value);
+  private void addRefusedRecord(TopicRecord<byte[], byte[]> record, Exception refusal) {
+    long fingerprint = computeFingerprint(record);
     refusedFingerprints.add(fingerprint);
     acceptedFingerprints.remove(fingerprint);
     if (isSizeRefusal(refusal)) {
       // The limit applies after compression, so only the broker can tell which records exceed it.
-      minSuspectSizeBytes = Math.min(minSuspectSizeBytes, getSizeBytes(key, value) / 2);
-    } else if (key == null) {
+      minSuspectSizeBytes = Math.min(minSuspectSizeBytes, getSizeBytes(record) / 2);
+    } else if (record.key() == null) {
       areNullKeysSuspect = true;
     }
   }
@@ -77,7 +81,7 @@ final class RefusalFinder {
       return;
     }
     var check = new Check();
-    batch.forEachNullableRecord(check);
+    batch.forEachWholeRecord(check);
     if (!check.causesByIndex.isEmpty()) {
       throw new RecordsRefusedException(check.causesByIndex);
     }
@@ -88,59 +92,69 @@ final class RefusalFinder {
         || failure instanceof RecordBatchTooLargeException;
   }
 
-  private static long getSizeBytes(byte @Nullable [] key, byte @Nullable [] value) {
-    return (key == null ? 0L : key.length) + (value == null ? 0 : value.length);
+  static long getSizeBytes(TopicRecord<byte[], byte[]> record) {
+    return getLength(record.key())
+        + getLength(record.value())
+        + record.headers().stream()
+            .mapToLong(header -> header.name().length() + getLength(header.value()))
+            .sum();
+  }
+
+  private static long getLength(byte @Nullable [] bytes) {
+    return bytes == null ? 0 : bytes.length;
   }
 
   /** A collision costs a probe or an aborted transaction, and never decides a refusal. */
-  private static long computeFingerprint(byte @Nullable [] key, byte @Nullable [] value) {
-    return ((long) Arrays.hashCode(key) << Integer.SIZE) ^ Arrays.hashCode(value);
+  private static long computeFingerprint(TopicRecord<byte[], byte[]> record) {
+    return ((long) Arrays.hashCode(record.key()) << Integer.SIZE)
+        ^ Arrays.hashCode(record.value())
+        ^ (31 * record.timestamp() + record.headers().hashCode());
   }
 
-  private final class Check implements SinkBatch.NullableRecordConsumer {
+  private final class Check implements SinkBatch.WholeRecordConsumer {
     private final Map<Long, String> causesByIndex = new TreeMap<>();
     private @Nullable String nullKeyCause;
     private int refusedProbeCount;
     private long nextIndex;
 
     @Override
-    public void accept(byte @Nullable [] key, byte @Nullable [] value) {
+    public void acceptRecord(TopicRecord<byte[], byte[]> record) {
       long index = nextIndex++;
       if (causesByIndex.size() < MAX_REPORTED_COUNT) {
         String cause =
-            key == null && nullKeyCause != null ? nullKeyCause : probeIfSuspect(key, value);
+            record.key() == null && nullKeyCause != null ? nullKeyCause : probeIfSuspect(record);
         if (cause != null) {
           causesByIndex.put(index, cause);
         }
       }
     }
 
-    private @Nullable String probeIfSuspect(byte @Nullable [] key, byte @Nullable [] value) {
-      long fingerprint = computeFingerprint(key, value);
+    private @Nullable String probeIfSuspect(TopicRecord<byte[], byte[]> record) {
+      long fingerprint = computeFingerprint(record);
       boolean isSuspect =
           refusedFingerprints.contains(fingerprint)
-              || getSizeBytes(key, value) >= minSuspectSizeBytes
-              || (key == null && areNullKeysSuspect);
+              || getSizeBytes(record) >= minSuspectSizeBytes
+              || (record.key() == null && areNullKeysSuspect);
       if (!isSuspect
           || refusedProbeCount == MAX_REFUSED_PROBE_COUNT
           || acceptedFingerprints.contains(fingerprint)) {
         return null;
       }
-      Exception refusal = prober.probeRecord(key, value);
+      Exception refusal = prober.probeRecord(record);
       if (refusal == null) {
         acceptedFingerprints.add(fingerprint);
-        areNullKeysSuspect &= key != null;
+        areNullKeysSuspect &= record.key() != null;
         if (refusedFingerprints.remove(fingerprint)) {
           minSuspectSizeBytes = Long.MAX_VALUE; // The topic's configuration has changed.
         } else if (acceptedFingerprints.size() > MAX_ACCEPTED_PROBE_COUNT) {
-          minSuspectSizeBytes = Math.max(minSuspectSizeBytes, getSizeBytes(key, value) + 1);
+          minSuspectSizeBytes = Math.max(minSuspectSizeBytes, getSizeBytes(record) + 1);
         }
         return null;
       }
       refusedProbeCount++;
-      addRefusedRecord(key, value, refusal);
+      addRefusedRecord(record, refusal);
       String cause = requireNonNullElse(refusal.getMessage(), refusal.toString());
-      if (key == null && cause.contains("Compacted topic")) {
+      if (record.key() == null && cause.contains("Compacted topic")) {
         nullKeyCause = cause;
       }
       return isSizeRefusal(refusal)

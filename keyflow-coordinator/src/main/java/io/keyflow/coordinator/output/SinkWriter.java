@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.connector.RecordsRefusedException;
 import io.keyflow.api.connector.SinkBatch;
 import io.keyflow.api.connector.SinkPublisher;
+import io.keyflow.api.format.TopicRecord;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.RejectedRecordJson;
 import io.keyflow.coordinator.config.SinkBindings;
@@ -42,8 +44,7 @@ public final class SinkWriter implements AutoCloseable {
 
   @FunctionalInterface
   private interface IndexedConsumer {
-    void acceptRecord(long index, byte @Nullable [] key, byte @Nullable [] value)
-        throws IOException;
+    void acceptRecord(long index, TopicRecord<byte[], byte[]> record) throws IOException;
   }
 
   private final CheckpointStore store;
@@ -129,9 +130,9 @@ public final class SinkWriter implements AutoCloseable {
                 consumer ->
                     readOutput(
                         manifest,
-                        (index, key, value) -> {
+                        (index, record) -> {
                           if (omittedIndexes.isEmpty() || !omittedIndexes.contains(index)) {
-                            consumer.accept(key, value);
+                            consumer.acceptRecord(record);
                           }
                         })));
   }
@@ -142,13 +143,15 @@ public final class SinkWriter implements AutoCloseable {
     new CheckpointReader(store, manifest)
         .readOutput(
             requireNonNull(current).destination().outputName(),
-            (key, value) ->
-                consumer.acceptRecord(
-                    nextIndex[0]++,
-                    key,
-                    isDeadLetterSink
-                        ? RecordJson.limitDeadLetterSize(requireNonNull(value))
-                        : value));
+            (SinkBatch.WholeRecordConsumer)
+                record ->
+                    consumer.acceptRecord(
+                        nextIndex[0]++,
+                        isDeadLetterSink
+                            ? TopicRecord.<byte[], byte[]>of(
+                                record.key(),
+                                RecordJson.limitDeadLetterSize(requireNonNull(record.value())))
+                            : record));
   }
 
   /** Converts indexes in a batch without the ascending {@code omittedIndexes} to those in all. */
@@ -172,10 +175,12 @@ public final class SinkWriter implements AutoCloseable {
     List<ObjectNode> previews = new ArrayList<>();
     readOutput(
         manifest,
-        (index, key, value) -> {
+        (index, record) -> {
           String cause = causesByIndex.get(index);
           if (cause != null && previews.size() < MAX_PREVIEW_COUNT) {
-            ByteWriter json = formatRecord(cause, key, value);
+            ByteWriter json = formatRecord(cause, record);
+            byte[] key = record.key();
+            byte[] value = record.value();
             previews.add(
                 RecordJson.shortenRecord(
                         RecordJson.parseRecord(json.getArray(), json.getPosition()))
@@ -209,10 +214,10 @@ public final class SinkWriter implements AutoCloseable {
             RejectedFile.getName(manifest.getClusterId(), manifest.getCheckpointId(), sinkName))) {
       readOutput(
           manifest,
-          (index, key, value) -> {
+          (index, record) -> {
             String cause = omitted.get(index);
             if (cause != null) {
-              ByteWriter json = formatRecord(cause, key, value);
+              ByteWriter json = formatRecord(cause, record);
               lines.writeLine(json.getArray(), json.getPosition());
             }
           });
@@ -220,12 +225,13 @@ public final class SinkWriter implements AutoCloseable {
     }
   }
 
-  private ByteWriter formatRecord(String cause, byte @Nullable [] key, byte @Nullable [] value) {
-    return new RejectedRecordJson()
-        .addText("sink", sinkName)
-        .addCause(cause)
-        .addBytes("key", key)
-        .addBytes("value", value)
+  private ByteWriter formatRecord(String cause, TopicRecord<byte[], byte[]> record) {
+    var json = new RejectedRecordJson().addText("sink", sinkName).addCause(cause);
+    if (record.timestamp() != TopicRecord.NO_TIMESTAMP) {
+      json.addNumber("timestamp", record.timestamp());
+    }
+    return json.addAttributes(RecordAttributes.of(record.key(), record.headers()))
+        .addBytes("value", record.value())
         .finishJson();
   }
 }

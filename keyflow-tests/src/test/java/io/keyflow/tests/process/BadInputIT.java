@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +29,7 @@ class BadInputIT {
 
   /** Each character stands for one byte. */
   private static final List<String> BAD_RECORDS =
-      Arrays.asList(
-          null,
+      List.of(
           "",
           "not JSON",
           "[]",
@@ -54,14 +52,14 @@ class BadInputIT {
         var client = cluster.createClient()) {
       for (String record : BAD_RECORDS) {
         producer
-            .send(
-                new ProducerRecord<>(
-                    "scans", PARTITION, null, record == null ? null : record.getBytes(ISO_8859_1)))
+            .send(new ProducerRecord<>("scans", PARTITION, null, record.getBytes(ISO_8859_1)))
             .get();
         producer
             .send(new ProducerRecord<>("scans", PARTITION, null, VALID_SCAN.getBytes(ISO_8859_1)))
             .get();
       }
+      // A tombstone is not a bad record.
+      producer.send(new ProducerRecord<>("scans", PARTITION, new byte[] {1}, null)).get();
       var view = client.getRawView("location");
       await()
           .atMost(WAIT_TIMEOUT)

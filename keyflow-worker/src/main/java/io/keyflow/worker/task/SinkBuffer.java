@@ -1,6 +1,7 @@
 package io.keyflow.worker.task;
 
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.format.RecordHeader;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.worker.shuffle.ChannelWriter;
 import java.util.ArrayList;
@@ -28,6 +29,17 @@ final class SinkBuffer {
   SinkBuffer(int sinkIndex, OutputQuota quota) {
     this.sinkIndex = sinkIndex;
     this.quota = quota;
+  }
+
+  void appendRecord(
+      byte @Nullable [] key,
+      int keyLength,
+      byte @Nullable [] value,
+      int valueLength,
+      long timestamp,
+      List<RecordHeader> headers) {
+    OutputRecords.appendMetadata(records, timestamp, headers);
+    appendRecord(key, keyLength, value, valueLength);
   }
 
   void appendRecord(

@@ -24,7 +24,7 @@ class DataflowBadInputTest {
         new TestCluster(2, 1)
             .startJob(CountingJob::defineOneStage, 2, Map.of("source.max-record-size", "100B"))) {
       cluster.source.appendRecord(1, "not json");
-      cluster.source.appendRecord(1, -1, null);
+      cluster.source.appendRecord(1, -1, null); // A tombstone is skipped.
       cluster.source.appendRecord(1, -1, new byte[] {(byte) 0xFF});
       cluster.source.appendRecord(1, new Event(KEY, "x".repeat(100), 0).toJson());
       cluster.source.appendRecord(1, new Event(KEY, "", 0).toJson());
@@ -32,7 +32,7 @@ class DataflowBadInputTest {
       cluster.startAttempt(cluster.workers);
       cluster.waitUntilCaughtUp();
       Dataflow reader = cluster.workers.getLast().dataflow;
-      assertThat(reader.sampleStatistics().getUncommittedRejectedRecordCount()).isEqualTo(4);
+      assertThat(reader.sampleStatistics().getUncommittedRejectedRecordCount()).isEqualTo(3);
 
       cluster.takeCheckpoint();
       cluster.takeCheckpoint();
@@ -46,7 +46,6 @@ class DataflowBadInputTest {
                       .contains(
                           "\"source\":\"events\",\"partition\":\"1\",\"offset\":0,\"cause\":",
                           "\"value\":\"not json\""),
-              json -> assertThat(json).contains("\"offset\":1", "no value"),
               json -> assertThat(json).contains("\"offset\":2", "\"value_base64\":\"/w==\""),
               json ->
                   assertThat(json)

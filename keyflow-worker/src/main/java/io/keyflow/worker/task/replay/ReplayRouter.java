@@ -6,6 +6,9 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.connector.RecordAttributes;
+import io.keyflow.api.format.Formats;
+import io.keyflow.api.format.RecordHeader;
+import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.graph.Edge;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.KeyedEdge;
@@ -138,7 +141,13 @@ final class ReplayRouter {
         byte[] value = record.hasValue() ? record.getValue().toByteArray() : null;
         return processorsBySource
             .computeIfAbsent(source.name(), _ -> createProcessor(source))
-            .processRecord(value, 0, record.getValue().size(), metadata);
+            .processRecord(
+                value,
+                0,
+                record.getValue().size(),
+                metadata.getTimestamp(),
+                visitor -> visitAttributes(record, visitor),
+                metadata);
       }
     }
     return "The job has no source '%s'".formatted(record.getSource());
@@ -279,20 +288,27 @@ final class ReplayRouter {
     for (int sinkIndex = 0; sinkIndex < graph.sinks().size(); sinkIndex++) {
       edges.add(
           restrictEdge(
-              new SinkEdge<ReplayRecord, ReplayRecord>(
-                  downstream -> downstream, ReplayRouter::encodeOutput, sinkIndex),
+              new SinkEdge<ReplayRecord, TopicRecord<byte[], byte[]>>(
+                  downstream -> record -> downstream.accept(convertOutput(record)),
+                  Formats.sinkRecords(Formats.bytesEncoder(), Formats.bytesEncoder()),
+                  sinkIndex),
               graph.sinks().get(sinkIndex)));
     }
     return edges;
   }
 
-  private static void encodeOutput(ReplayRecord record, ByteWriter key, ByteWriter value) {
-    if (record.hasKey()) {
-      key.writeBytes(record.getKey().toByteArray());
-    }
-    if (record.hasValue()) {
-      value.writeBytes(record.getValue().toByteArray());
-    }
+  private static TopicRecord<byte[], byte[]> convertOutput(ReplayRecord record) {
+    return new TopicRecord<byte[], byte[]>(
+        record.hasKey() ? record.getKey().toByteArray() : null,
+        record.hasValue() ? record.getValue().toByteArray() : null,
+        record.hasTimestampMillis() ? record.getTimestampMillis() : TopicRecord.NO_TIMESTAMP,
+        record.getHeadersList().stream()
+            .map(
+                header ->
+                    new RecordHeader(
+                        header.getName().toStringUtf8(),
+                        header.hasValue() ? header.getValue().toByteArray() : null))
+            .toList());
   }
 
   @SuppressWarnings(

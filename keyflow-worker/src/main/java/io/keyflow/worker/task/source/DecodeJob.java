@@ -99,7 +99,7 @@ final class DecodeJob<T> implements AttributedRecordHandler {
       int arrayOffset,
       int length,
       RecordAttributes attributes) {
-    long timestamp = handler.clampTimestamp(timestampMillis);
+    long timestamp = handler.resolveTimestamp(timestampMillis);
     writeHeader(splitIndex, recordOffset, array == null ? NO_VALUE : length, attributes);
     content.writeLong(timestamp);
     if (array != null) {

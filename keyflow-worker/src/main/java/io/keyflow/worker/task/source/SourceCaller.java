@@ -5,6 +5,7 @@ import io.keyflow.operators.CallGuard;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.operators.SourceRecordProcessor;
 import io.keyflow.protocol.manifest.HeldRecord;
+import io.keyflow.runtime.Clock;
 import io.keyflow.worker.task.RejectedRecord;
 import io.keyflow.worker.task.TaskOutput;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,7 @@ final class SourceCaller<T> {
   private final SourceRecordProcessor<T> processor;
   private final TaskOutput<T> output;
   private final CallGuard guard;
+  private final Clock clock;
   private final RecordMetadata metadata = new RecordMetadata();
   private @Nullable String rejectionCause;
 
@@ -32,15 +34,16 @@ final class SourceCaller<T> {
             });
     this.output = output;
     this.guard = guard;
+    this.clock = definition.clock();
   }
 
   TaskOutput<T> getOutput() {
     return output;
   }
 
-  /** Returns whether the latest record that did not fail was emitted rather than rejected. */
+  /** Returns whether the latest record that did not fail was emitted, not rejected or skipped. */
   boolean wasEmitted() {
-    return rejectionCause == null;
+    return processor.wasEmitted();
   }
 
   /** Returns the event time of the latest emitted record. */
@@ -53,13 +56,14 @@ final class SourceCaller<T> {
       SplitState split,
       long recordOffset,
       long timestamp,
+      long wallMillis,
       long jobMillis,
       byte @Nullable [] array,
       int arrayOffset,
       int length,
       RecordAttributes attributes) {
-    metadata.set(timestamp, jobMillis, split.getNumber(), recordOffset);
-    Throwable failure = callJob(array, arrayOffset, length);
+    metadata.set(Math.min(timestamp, wallMillis), jobMillis, split.getNumber(), recordOffset);
+    Throwable failure = callJob(array, arrayOffset, length, timestamp, attributes);
     if (failure != null) {
       output.discardProvisionalOutput();
       return failure;
@@ -81,6 +85,7 @@ final class SourceCaller<T> {
         split,
         record.getOffset(),
         record.getTimestampMillis(),
+        clock.getWallMillis(),
         jobMillis,
         RecordCopies.getValue(record),
         0,
@@ -91,7 +96,13 @@ final class SourceCaller<T> {
   /** Returns whether a record would produce output at present. It keeps none. */
   boolean probeRecord(SplitState split, HeldRecord record) {
     metadata.set(record.getTimestampMillis(), 0, split.getNumber(), record.getOffset());
-    Throwable failure = callJob(RecordCopies.getValue(record), 0, record.getValue().size());
+    Throwable failure =
+        callJob(
+            RecordCopies.getValue(record),
+            0,
+            record.getValue().size(),
+            record.getTimestampMillis(),
+            RecordCopies.getAttributes(record));
     boolean hasOutput = failure == null && output.hasProvisionalRecords();
     output.discardProvisionalOutput();
     return hasOutput;
@@ -107,12 +118,18 @@ final class SourceCaller<T> {
     output.rejectRecord(rejection);
   }
 
-  private @Nullable Throwable callJob(byte @Nullable [] array, int offset, int length) {
+  private @Nullable Throwable callJob(
+      byte @Nullable [] array,
+      int offset,
+      int length,
+      long timestamp,
+      RecordAttributes attributes) {
     output.beginProvisionalOutput();
     Throwable failure = null;
     guard.beginCall();
     try {
-      rejectionCause = processor.processRecord(array, offset, length, metadata);
+      rejectionCause =
+          processor.processRecord(array, offset, length, timestamp, attributes, metadata);
     } catch (Throwable e) {
       failure = e;
     }

@@ -135,12 +135,12 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
       int arrayOffset,
       int length,
       RecordAttributes attributes) {
-    long timestamp = clampTimestamp(timestampMillis);
+    long timestamp = resolveTimestamp(timestampMillis);
     decodeRecord(splitIndex, recordOffset, timestamp, array, arrayOffset, length, attributes);
   }
 
-  /** Replaces a missing or future timestamp by the wall clock. Called during the poll. */
-  long clampTimestamp(long timestampMillis) {
+  /** Replaces a missing timestamp by the wall clock. Called during the poll. */
+  long resolveTimestamp(long timestampMillis) {
     if (!isInBatch) {
       isInBatch = true;
       long nowNanos = clock.getElapsedNanos();
@@ -148,7 +148,7 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
       wallMillis = clock.getWallMillis();
       jobMillis = epoch.jobClock().convertToJobMillis(nowNanos);
     }
-    return timestampMillis < 0 ? wallMillis : Math.min(timestampMillis, wallMillis);
+    return timestampMillis < 0 ? wallMillis : timestampMillis;
   }
 
   void decodeRecord(
@@ -184,14 +184,23 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
         return;
       }
     }
-    recordTimes[splitIndex] = Math.max(recordTimes[splitIndex], timestamp);
+    long pastTimestamp = Math.min(timestamp, wallMillis);
+    recordTimes[splitIndex] = Math.max(recordTimes[splitIndex], pastTimestamp);
     if (failure == null) {
       callSplitIndex = splitIndex;
       callOffset = recordOffset;
       try {
         failure =
             caller.processRecord(
-                split, recordOffset, timestamp, jobMillis, array, arrayOffset, length, attributes);
+                split,
+                recordOffset,
+                timestamp,
+                wallMillis,
+                jobMillis,
+                array,
+                arrayOffset,
+                length,
+                attributes);
       } catch (CallAbandonedError e) {
         abandonment = e;
         throw e;
@@ -204,7 +213,7 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
           RecordCopies.copyRecord(recordOffset, timestamp, array, arrayOffset, length, attributes),
           failure);
     } else if (hasEventTime && caller.wasEmitted()) {
-      eventTimes.addEvent(splitIndex, caller.getEventTimestamp(), timestamp);
+      eventTimes.addEvent(splitIndex, caller.getEventTimestamp(), pastTimestamp);
     }
   }
 
