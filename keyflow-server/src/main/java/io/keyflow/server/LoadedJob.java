@@ -8,8 +8,6 @@ import io.keyflow.api.graph.JobGraph;
 import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.server.config.JobConfig;
 import java.io.IOException;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -23,7 +21,7 @@ import java.util.Objects;
  *
  * @param fingerprint a digest of the jar, the class name and the parameters, equal on all nodes
  */
-public record LoadedJob(JobGraph graph, String fingerprint) {
+public record LoadedJob(JobGraph graph, String fingerprint, ClassLoader classLoader) {
   /** Loads {@code job.jar}, or {@code defaultJar} if it is not set. */
   public static LoadedJob load(JobConfig config, Path defaultJar) {
     return loadJar(config, config.jar().orElse(defaultJar));
@@ -47,12 +45,14 @@ public record LoadedJob(JobGraph graph, String fingerprint) {
   }
 
   private static LoadedJob loadJar(JobConfig config, Path jar) {
+    Thread thread = Thread.currentThread();
+    ClassLoader previousLoader = thread.getContextClassLoader();
     try {
       MessageDigest digest = MessageDigest.getInstance("SHA-256");
       digest.update(Files.readAllBytes(jar));
       digest.update((config.className() + config.parameters()).getBytes(UTF_8));
-      var classLoader =
-          new URLClassLoader(new URL[] {jar.toUri().toURL()}, Job.class.getClassLoader());
+      var classLoader = new JobClassLoader(jar);
+      thread.setContextClassLoader(classLoader);
       Job job =
           classLoader
               .loadClass(config.className())
@@ -61,7 +61,8 @@ public record LoadedJob(JobGraph graph, String fingerprint) {
               .newInstance();
       return new LoadedJob(
           JobBuilder.buildGraph(job, config.parameters()),
-          HexFormat.of().formatHex(digest.digest()));
+          HexFormat.of().formatHex(digest.digest()),
+          classLoader);
     } catch (IOException e) {
       throw new ConfigException("Cannot read job.jar %s: %s".formatted(jar, e), e);
     } catch (ReflectiveOperationException
@@ -72,6 +73,8 @@ public record LoadedJob(JobGraph graph, String fingerprint) {
           "Cannot load job.class-name %s from %s: %s. Expected a public io.keyflow.api.Job with a constructor without parameters that defines a valid graph."
               .formatted(config.className(), jar, Objects.requireNonNullElse(e.getCause(), e)),
           e);
+    } finally {
+      thread.setContextClassLoader(previousLoader);
     }
   }
 }

@@ -44,6 +44,9 @@ public record NodeContext(
     new FileDescriptorMetrics().bindTo(registry);
     var eventLog = new FileEventLog(config.node().dataDirectory(), config.node().name());
     LoadedJob job = LoadedJob.loadCopy(config.job(), defaultJar, config.node().dataDirectory());
+    // Each of the node's threads inherits it. They run the job's code, and Kafka's client finds the
+    // job's plug-ins through it.
+    Thread.currentThread().setContextClassLoader(job.classLoader());
     // Gives every node a log, so that a coordinator that never leads differs from a lost log.
     eventLog.recordEvent("node_started", Map.of("process_id", ProcessHandle.current().pid()));
     return new NodeContext(

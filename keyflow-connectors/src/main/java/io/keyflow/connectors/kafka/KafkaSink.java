@@ -40,6 +40,7 @@ public final class KafkaSink implements Sink {
    */
   public KafkaSink(String topicName, Map<String, String> properties) {
     TopicClient.validateSettings(topicName, properties);
+    OAuthAllowLists.allowConfiguredLocations(properties);
     Map<String, Object> merged = new HashMap<>(DEFAULT_PROPERTIES);
     merged.putAll(properties);
     merged.remove(ConsumerConfig.GROUP_ID_CONFIG);

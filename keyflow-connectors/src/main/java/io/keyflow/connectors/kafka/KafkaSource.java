@@ -59,6 +59,7 @@ public final class KafkaSource implements Source {
    */
   public KafkaSource(String topicName, Map<String, String> properties) {
     TopicClient.validateSettings(topicName, properties);
+    OAuthAllowLists.allowConfiguredLocations(properties);
     REQUIRED_PROPERTIES.forEach(
         (name, requiredValue) -> {
           String value = properties.getOrDefault(name, requiredValue);

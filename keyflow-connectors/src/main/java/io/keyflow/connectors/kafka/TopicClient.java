@@ -53,6 +53,7 @@ final class TopicClient implements Closeable {
   }
 
   static void validateSettings(String topicName, Map<String, String> properties) {
+
     if (!topicName.matches("[A-Za-z0-9._-]{1,249}")) {
       throw new IllegalArgumentException(
           "Kafka topic is '%s', expected 1 to 249 letters, digits and the characters ._-"

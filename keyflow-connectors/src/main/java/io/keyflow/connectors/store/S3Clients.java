@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
@@ -21,7 +22,7 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /** Builds an S3 client from the keys of the {@code s3} section. */
 final class S3Clients {
-  private static final String ENDPOINT = "endpoint";
+  static final String ENDPOINT = "endpoint";
   private static final String REGION = "region";
   private static final String PATH_STYLE = "path-style";
   private static final String ACCESS_KEY_ID = "access-key-id";
@@ -36,7 +37,10 @@ final class S3Clients {
           ACCESS_KEY_ID,
           SECRET_ACCESS_KEY,
           SESSION_TOKEN,
-          READ_TIMEOUT_SECONDS);
+          READ_TIMEOUT_SECONDS,
+          S3WriteOptions.CHECKSUM,
+          S3WriteOptions.ENCRYPTION,
+          S3WriteOptions.KMS_KEY_ID);
 
   /** Also ends a reply that keeps arriving slowly, which the read timeout does not. */
   private static final int READ_TIMEOUTS_PER_ATTEMPT = 6;
@@ -70,8 +74,7 @@ final class S3Clients {
                                 .backoffStrategy(backoff)
                                 .throttlingBackoffStrategy(backoff)
                                 .build()))
-            // TLS or the payload signature protects a transfer, and objects have their own
-            // checksums. Many S3-compatible servers reject trailing checksums.
+            // S3Upload sends checksums as headers. Many S3-compatible servers reject trailing ones.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(service -> service.chunkedEncodingEnabled(false))
@@ -88,9 +91,10 @@ final class S3Clients {
     if (region != null) {
       builder.region(Region.of(region));
     }
-    parseCredentials(options)
-        .map(StaticCredentialsProvider::create)
-        .ifPresent(builder::credentialsProvider);
+    builder.credentialsProvider(
+        parseCredentials(options)
+            .<AwsCredentialsProvider>map(StaticCredentialsProvider::create)
+            .orElseGet(SdkCredentials::new));
     try {
       return builder.build();
     } catch (SdkClientException e) {

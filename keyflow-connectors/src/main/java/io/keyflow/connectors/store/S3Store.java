@@ -22,12 +22,16 @@ public final class S3Store implements CheckpointStore {
   private static final int RANGE_NOT_SATISFIABLE = 416;
 
   private final S3Client client;
+  private final S3WriteOptions writeOptions;
   private final AtomicLong writtenBytes = new AtomicLong();
   private final AtomicReference<byte[]> spareBuffer = new AtomicReference<>(S3Upload.NO_BUFFER);
   private final S3Location root;
 
   private S3Store(S3Location root, Map<String, String> options) {
-    this.client = S3Clients.createClient(options, writtenBytes::addAndGet);
+    this.writeOptions = S3WriteOptions.parseOptions(options);
+    this.client =
+        SdkCredentials.callWithSdkLoader(
+            () -> S3Clients.createClient(options, writtenBytes::addAndGet));
     this.root = root;
   }
 
@@ -45,7 +49,7 @@ public final class S3Store implements CheckpointStore {
 
   @Override
   public ObjectUpload createObject(String name) {
-    return new S3Upload(client, root.resolveName(name), spareBuffer);
+    return new S3Upload(client, writeOptions, root.resolveName(name), spareBuffer);
   }
 
   @Override

@@ -15,6 +15,7 @@ import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.CreateMultipartUploadResponse;
 import software.amazon.awssdk.services.s3.model.UploadPartResponse;
@@ -39,6 +40,7 @@ final class S3Upload implements ObjectUpload {
       AwsRequestOverrideConfiguration.builder().apiCallAttemptTimeout(Duration.ofDays(1)).build();
 
   private final S3Client client;
+  private final S3WriteOptions writeOptions;
   private final String token = UUID.randomUUID().toString();
   private final S3Location object;
   private final List<CompletedPart> parts = new ArrayList<>();
@@ -52,8 +54,13 @@ final class S3Upload implements ObjectUpload {
    * young collections, so a new one for each checkpoint would cause a full collection every few
    * minutes.
    */
-  S3Upload(S3Client client, S3Location object, AtomicReference<byte[]> spareBuffer) {
+  S3Upload(
+      S3Client client,
+      S3WriteOptions writeOptions,
+      S3Location object,
+      AtomicReference<byte[]> spareBuffer) {
     this.client = client;
+    this.writeOptions = writeOptions;
     this.object = object;
     this.spareBuffer = spareBuffer;
     buffer = spareBuffer.getAndSet(NO_BUFFER);
@@ -82,12 +89,17 @@ final class S3Upload implements ObjectUpload {
   public void commit() throws IOException {
     try {
       if (uploadId == null) {
+        String md5 = writeOptions.computeMd5(buffer, bufferedBytes);
         client.putObject(
             request ->
                 request
                     .overrideConfiguration(CONFIGURATION)
                     .bucket(object.bucket())
-                    .key(object.key()),
+                    .key(object.key())
+                    .contentMD5(md5)
+                    .checksumCRC32C(writeOptions.computeCrc32c(buffer, bufferedBytes))
+                    .serverSideEncryption(writeOptions.encryption())
+                    .ssekmsKeyId(writeOptions.kmsKeyId()),
             createRequestBody());
         return;
       }
@@ -122,8 +134,15 @@ final class S3Upload implements ObjectUpload {
         uploadId = sendCreation().uploadId();
       }
       int partNumber = parts.size() + 1;
-      String entityTag = sendPart(partNumber).eTag();
-      parts.add(CompletedPart.builder().partNumber(partNumber).eTag(entityTag).build());
+      String crc32c = writeOptions.computeCrc32c(buffer, bufferedBytes);
+      String entityTag =
+          sendPart(partNumber, crc32c, writeOptions.computeMd5(buffer, bufferedBytes)).eTag();
+      parts.add(
+          CompletedPart.builder()
+              .partNumber(partNumber)
+              .eTag(entityTag)
+              .checksumCRC32C(crc32c)
+              .build());
       bufferedBytes = 0;
     } catch (SdkException e) {
       throw object.convertFailure("write", e);
@@ -160,10 +179,14 @@ final class S3Upload implements ObjectUpload {
                 .overrideConfiguration(CONFIGURATION)
                 .bucket(object.bucket())
                 .key(object.key())
+                .checksumAlgorithm(writeOptions.usesCrc32c() ? ChecksumAlgorithm.CRC32_C : null)
+                .serverSideEncryption(writeOptions.encryption())
+                .ssekmsKeyId(writeOptions.kmsKeyId())
                 .metadata(Map.of(TOKEN_KEY, token)));
   }
 
-  private UploadPartResponse sendPart(int partNumber) {
+  private UploadPartResponse sendPart(
+      int partNumber, @Nullable String crc32c, @Nullable String md5) {
     return client.uploadPart(
         request ->
             request
@@ -171,7 +194,9 @@ final class S3Upload implements ObjectUpload {
                 .bucket(object.bucket())
                 .key(object.key())
                 .uploadId(uploadId)
-                .partNumber(partNumber),
+                .partNumber(partNumber)
+                .checksumCRC32C(crc32c)
+                .contentMD5(md5),
         createRequestBody());
   }
 

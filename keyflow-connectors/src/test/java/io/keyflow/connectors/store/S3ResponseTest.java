@@ -5,14 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.keyflow.api.connector.CheckpointStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -20,6 +24,8 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Responses that are late, or whose status does not tell the outcome. */
 class S3ResponseTest {
@@ -219,5 +225,63 @@ class S3ResponseTest {
       exchange.sendResponseHeaders(status, 0);
       exchange.getResponseBody().write(body.getBytes(UTF_8));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "md5, Content-MD5, JfnnlDI7RTiF9RgfG2JNCw==",
+    "crc32c, x-amz-checksum-crc32c, 4waSgw=="
+  })
+  void writesCarryTheirChecksumAndEncryption(
+      String algorithm, String headerName, String expectedChecksum) throws IOException {
+    List<Headers> requests = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/",
+        exchange -> {
+          requests.add(exchange.getRequestHeaders());
+          String query = String.valueOf(exchange.getRequestURI().getQuery());
+          sendBody(
+              exchange,
+              query.equals("uploads")
+                  ? UPLOAD_CREATED
+                  : query.equals("uploadId=1") ? "<CompleteMultipartUploadResult/>" : "");
+        });
+    byte[] content = "123456789".getBytes(UTF_8);
+    try (CheckpointStore encrypted =
+        S3Store.create(
+            "bucket",
+            Map.of(
+                "endpoint",
+                "http://127.0.0.1:" + server.getAddress().getPort(),
+                "region",
+                "us-east-1",
+                "access-key-id",
+                "test-id",
+                "secret-access-key",
+                "test-secret",
+                "checksum",
+                algorithm,
+                "kms-key-id",
+                "key-1"))) {
+      encrypted.writeObject("small", content);
+      encrypted.writeObject(
+          "large",
+          ByteBuffer.allocate(S3Upload.PART_SIZE_BYTES + content.length)
+              .put(S3Upload.PART_SIZE_BYTES, content)
+              .array());
+    }
+
+    // The PUT, then the creation, two parts and the completion of the multipart upload.
+    assertThat(requests).hasSize(5);
+    assertThat(List.of(requests.get(0), requests.get(3)))
+        .extracting(headers -> headers.getFirst(headerName))
+        .containsOnly(expectedChecksum);
+    assertThat(requests.subList(0, 2))
+        .extracting(
+            headers ->
+                headers.getFirst("x-amz-server-side-encryption")
+                    + " "
+                    + headers.getFirst("x-amz-server-side-encryption-aws-kms-key-id"))
+        .containsOnly("aws:kms key-1");
   }
 }
