@@ -42,6 +42,9 @@ class ModuleDependencyTest {
       worker,      api routing protocol runtime checkpoint query state operators
       connectors,  api
       server,      api routing protocol runtime http checkpoint operators query coordinator worker connectors
+      registry,    api
+      avro,        api registry
+      protobuf,    api registry
       examples,    api
       testsupport, api routing runtime
       """)

@@ -1,0 +1,111 @@
+package io.keyflow.avro;
+
+import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.format.RecordDecoder;
+import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.format.ValueEncoder;
+import io.keyflow.registry.RegisteredSchema;
+import io.keyflow.registry.SchemaRegistry;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.avro.NameValidator;
+import org.apache.avro.Schema;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DatumReader;
+import org.apache.avro.io.DatumWriter;
+import org.apache.avro.io.DecoderFactory;
+
+/** Avro's binary encoding, for a job's own types or for the classes of Avro's library. */
+public final class AvroFormats {
+  private static final String SCHEMA_TYPE = "AVRO";
+
+  private AvroFormats() {}
+
+  /**
+   * Reads records in any of the registry's schemas as {@code type}. Fields are matched by name, so
+   * one that some versions lack must be optional.
+   */
+  public static <T> SourceFormat<T> createFormat(SchemaRegistry registry, Class<T> type) {
+    Codec<T> codec = Codecs.of(type);
+    return SchemaRegistry.frameFormat(id -> new AvroReader<>(fetchSchema(registry, id), codec));
+  }
+
+  /** Reads records that have no registry's prefix and all have {@code writerSchema}. */
+  public static <T> SourceFormat<T> createFormat(Schema writerSchema, Class<T> type) {
+    return new AvroReader<>(writerSchema, Codecs.of(type));
+  }
+
+  /**
+   * Reads generated or generic records, with Avro's own resolution of schemas.
+   *
+   * @param readerFactory receives the writer's schema, as in {@code writer -> new
+   *     SpecificDatumReader<>(writer, Scan.getClassSchema())}
+   */
+  public static <T> SourceFormat<T> createDatumFormat(
+      SchemaRegistry registry, Function<Schema, DatumReader<T>> readerFactory) {
+    return SchemaRegistry.frameFormat(
+        id -> {
+          Schema writerSchema = fetchSchema(registry, id);
+          return () -> createDatumDecoder(readerFactory.apply(writerSchema));
+        });
+  }
+
+  /** Writes {@code type} in {@code schema}, which it registers unless {@code subject} has it. */
+  public static <T> ValueEncoder<T> createEncoder(
+      SchemaRegistry registry, String subject, Schema schema, Class<T> type) {
+    return frameEncoder(registry, subject, schema, createEncoder(schema, type));
+  }
+
+  /** Writes {@code type} without a registry's prefix. */
+  public static <T> ValueEncoder<T> createEncoder(Schema schema, Class<T> type) {
+    return new AvroWriter<>(schema, Codecs.of(type));
+  }
+
+  /** Writes generated or generic records. {@code writer} is shared by all threads. */
+  public static <T> ValueEncoder<T> createDatumEncoder(
+      SchemaRegistry registry, String subject, Schema schema, DatumWriter<T> writer) {
+    return frameEncoder(registry, subject, schema, AvroWriter.createDatumEncoder(writer));
+  }
+
+  private static <T> ValueEncoder<T> frameEncoder(
+      SchemaRegistry registry, String subject, Schema schema, ValueEncoder<T> encoder) {
+    return SchemaRegistry.frameEncoder(
+        () -> registry.registerSchema(subject, SCHEMA_TYPE, schema.toString()), encoder);
+  }
+
+  private static <T> RecordDecoder<T> createDatumDecoder(DatumReader<T> reader) {
+    BinaryDecoder input = DecoderFactory.get().binaryDecoder(new byte[0], null);
+    return (array, offset, length) -> {
+      try {
+        T datum =
+            reader.read(null, DecoderFactory.get().binaryDecoder(array, offset, length, input));
+        AvroReader.checkEnd(input);
+        return datum;
+      } catch (IOException | RuntimeException e) {
+        throw AvroReader.createDecodeError(e);
+      }
+    };
+  }
+
+  private static Schema fetchSchema(SchemaRegistry registry, int id) {
+    // Registries hold schemas that older, more lenient versions of Avro accepted.
+    var parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
+    return parseSchema(registry, registry.fetchSchema(id, SCHEMA_TYPE), parser, new HashSet<>());
+  }
+
+  private static Schema parseSchema(
+      SchemaRegistry registry,
+      RegisteredSchema schema,
+      Schema.Parser parser,
+      Set<RegisteredSchema.Reference> parsedReferences) {
+    for (RegisteredSchema.Reference reference : schema.references()) {
+      if (parsedReferences.add(reference)) {
+        parseSchema(registry, registry.fetchSchema(reference), parser, parsedReferences);
+      }
+    }
+    return parser.parse(schema.text());
+  }
+}

@@ -1,0 +1,262 @@
+package io.keyflow.avro;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonNumber;
+import io.keyflow.api.codec.JsonReader;
+import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.Schema.Kind;
+import io.keyflow.api.format.ValueEncoder;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Function;
+import org.apache.avro.Conversions;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.io.DatumWriter;
+import org.apache.avro.io.EncoderFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the job's values in one Avro schema, by way of their JSON form. A value that the schema
+ * cannot hold entirely causes an {@link IllegalArgumentException}.
+ *
+ * <p>Thread ownership: immutable once constructed.
+ */
+final class AvroWriter<T> implements ValueEncoder<T> {
+  private static final Codec<Object> TREE = Codecs.of(Object.class);
+
+  /** Converts free-form JSON to Avro's generic form. It throws if the value has another type. */
+  @FunctionalInterface
+  private interface Step {
+    @Nullable Object convertValue(@Nullable Object value);
+  }
+
+  private record FieldStep(Schema.Field field, String name, boolean isDeclared, Step step) {}
+
+  private record RecordBinding(String avroName, JavaType type) {}
+
+  private final Map<RecordBinding, List<FieldStep>> fieldsByRecord = new HashMap<>();
+  private final Codec<T> codec;
+  private final Step root;
+  private final ValueEncoder<Object> datumEncoder;
+
+  AvroWriter(Schema schema, Codec<T> codec) {
+    this.codec = codec;
+    this.root = compileValue(schema, new JavaType(codec.getSchema()));
+    this.datumEncoder = createDatumEncoder(new GenericDatumWriter<>(schema));
+  }
+
+  static <D> ValueEncoder<D> createDatumEncoder(DatumWriter<D> writer) {
+    return (datum, output) -> {
+      var bytes = new ByteArrayOutputStream();
+      try {
+        writer.write(datum, EncoderFactory.get().directBinaryEncoder(bytes, null));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      output.writeBytes(bytes.toByteArray());
+    };
+  }
+
+  @Override
+  public void encode(T value, ByteWriter output) {
+    var json = new ByteWriter();
+    codec.writeJson(value, new JsonWriter(json));
+    Object tree = new JsonReader().readDocument(TREE, json.getArray(), 0, json.getPosition());
+    datumEncoder.encode(requireNonNull(root.convertValue(tree)), output);
+  }
+
+  private Step compileValue(Schema schema, JavaType type) {
+    if (schema.isUnion()) {
+      return compileUnion(schema, type);
+    }
+    Function<Object, Object> converter = compilePresentValue(schema, type);
+    return value ->
+        value == null && schema.isNullable()
+            ? null
+            : converter.apply(requireNonNull(value, "the value is absent"));
+  }
+
+  private Function<Object, Object> compilePresentValue(Schema schema, JavaType type) {
+    TimeType time = TimeType.findType(schema);
+    return switch (schema.getType()) {
+      case NULL, UNION ->
+          _ -> {
+            throw new IllegalArgumentException("Expected null");
+          };
+      case BOOLEAN -> Boolean.class::cast;
+      case STRING -> String.class::cast;
+      case INT -> value -> Math.toIntExact(convertInteger(value, time));
+      case LONG -> value -> convertInteger(value, time);
+      case FLOAT -> value -> Float.valueOf(((JsonNumber) value).toString());
+      case DOUBLE -> value -> ((JsonNumber) value).toDouble();
+      case BYTES, FIXED -> value -> convertBytes(value, schema, type);
+      case ENUM -> {
+        Map<String, Object> symbols = new HashMap<>();
+        schema
+            .getEnumSymbols()
+            .forEach(
+                symbol ->
+                    symbols.put(
+                        type.findSymbolName(schema, symbol),
+                        new GenericData.EnumSymbol(schema, symbol)));
+        yield value ->
+            requireNonNull(
+                symbols.get((String) value), () -> schema.getName() + " has no symbol " + value);
+      }
+      case ARRAY -> {
+        Step element = compileValue(schema.getElementType(), type.getElementType());
+        yield value -> {
+          List<@Nullable Object> elements = new ArrayList<>();
+          ((List<?>) value).forEach(item -> elements.add(element.convertValue(item)));
+          return elements;
+        };
+      }
+      case MAP -> {
+        Step element = compileValue(schema.getValueType(), type.getElementType());
+        yield value -> {
+          Map<Object, @Nullable Object> entries = new LinkedHashMap<>();
+          ((Map<?, ?>) value).forEach((key, item) -> entries.put(key, element.convertValue(item)));
+          return entries;
+        };
+      }
+      case RECORD -> compileRecord(schema, type);
+    };
+  }
+
+  /** Selects the first branch that can hold the value. */
+  private Step compileUnion(Schema schema, JavaType type) {
+    List<Step> branches =
+        schema.getTypes().stream()
+            .filter(branch -> !branch.isNullable())
+            .map(branch -> compileValue(branch, type))
+            .toList();
+    return value -> {
+      if (value == null && schema.isNullable()) {
+        return null;
+      }
+      List<@Nullable String> causes = new ArrayList<>();
+      for (Step branch : branches) {
+        try {
+          return branch.convertValue(value);
+        } catch (RuntimeException e) {
+          causes.add(e.getMessage());
+        }
+      }
+      throw new IllegalArgumentException("No branch of the union can hold the value: " + causes);
+    };
+  }
+
+  private Function<Object, Object> compileRecord(Schema schema, JavaType type) {
+    if (type.getKind() != Kind.UNION) {
+      List<FieldStep> fields = compileFields(schema, type);
+      return value -> convertRecord(schema, fields, new HashMap<>((Map<?, ?>) value));
+    }
+    String name = type.findRecordName(schema);
+    List<FieldStep> fields = compileFields(schema, type.getMemberType(name));
+    return value -> {
+      Map<?, ?> members = new HashMap<>((Map<?, ?>) value);
+      Object actualName = members.remove(type.getDiscriminator());
+      if (!name.equals(actualName)) {
+        throw new IllegalArgumentException("Expected %s, found %s".formatted(name, actualName));
+      }
+      return convertRecord(schema, fields, members);
+    };
+  }
+
+  private List<FieldStep> compileFields(Schema schema, JavaType type) {
+    List<FieldStep> fields = new ArrayList<>();
+    List<FieldStep> existing =
+        fieldsByRecord.putIfAbsent(new RecordBinding(schema.getFullName(), type), fields);
+    if (existing != null) {
+      return existing;
+    }
+    for (Schema.Field field : schema.getFields()) {
+      String name = type.findFieldName(schema, field);
+      fields.add(
+          new FieldStep(
+              field,
+              name,
+              type.schema().names().contains(name),
+              compileValue(field.schema(), type.getMemberType(name))));
+    }
+    return fields;
+  }
+
+  /** Removes each converted field from {@code members}. */
+  private static Object convertRecord(Schema schema, List<FieldStep> fields, Map<?, ?> members) {
+    var record = new GenericData.Record(schema);
+    for (FieldStep step : fields) {
+      Schema.Field field = step.field();
+      boolean usesDefault =
+          !members.containsKey(step.name())
+              && field.hasDefaultValue()
+              && !(step.isDeclared() && field.schema().isNullable());
+      try {
+        record.put(
+            field.pos(),
+            usesDefault
+                ? GenericData.get().getDefaultValue(field)
+                : step.step().convertValue(members.remove(step.name())));
+      } catch (RuntimeException e) {
+        throw new IllegalArgumentException(
+            "Cannot write %s.%s as Avro's %s: %s"
+                .formatted(
+                    schema.getName(), field.name(), field.schema().getName(), e.getMessage()),
+            e);
+      }
+    }
+    if (!members.isEmpty()) {
+      throw new IllegalArgumentException(
+          "The Avro record %s lacks the fields %s".formatted(schema.getName(), members.keySet()));
+    }
+    return record;
+  }
+
+  private static long convertInteger(Object value, @Nullable TimeType time) {
+    return time != null && value instanceof String text
+        ? time.parseTime(text)
+        : ((JsonNumber) value).toBigDecimal().longValueExact();
+  }
+
+  private static Object convertBytes(Object value, Schema schema, JavaType type) {
+    boolean isFixed = schema.getType() == Schema.Type.FIXED;
+    if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
+      var conversion = new Conversions.DecimalConversion();
+      BigDecimal number = ((JsonNumber) value).toBigDecimal();
+      return isFixed
+          ? conversion.toFixed(number, schema, decimal)
+          : conversion.toBytes(number, schema, decimal);
+    }
+    if (schema.getLogicalType() instanceof LogicalTypes.Uuid uuid) {
+      return new Conversions.UUIDConversion()
+          .toFixed(UUID.fromString((String) value), schema, uuid);
+    }
+    byte[] bytes =
+        type.getKind() == Kind.STRING
+            ? ((String) value).getBytes(UTF_8)
+            : Base64.getDecoder().decode((String) value);
+    if (isFixed && bytes.length != schema.getFixedSize()) {
+      throw new IllegalArgumentException(
+          "Expected %d bytes, found %d".formatted(schema.getFixedSize(), bytes.length));
+    }
+    return isFixed ? new GenericData.Fixed(schema, bytes) : ByteBuffer.wrap(bytes);
+  }
+}

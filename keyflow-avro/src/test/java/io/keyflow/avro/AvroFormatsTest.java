@@ -1,0 +1,272 @@
+package io.keyflow.avro;
+
+import static io.keyflow.testsupport.connector.FormatCalls.decodeRecord;
+import static io.keyflow.testsupport.connector.FormatCalls.encodeValue;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.codec.JsonFallback;
+import io.keyflow.api.codec.JsonName;
+import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.format.ValueEncoder;
+import io.keyflow.registry.SchemaRegistry;
+import io.keyflow.testsupport.connector.FakeSchemaRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.EncoderFactory;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Avro's own library writes the records that are read, and the bytes that are expected. */
+@SuppressWarnings("UnusedVariable")
+class AvroFormatsTest {
+  enum Status {
+    ARRIVED,
+    @JsonName("out-for-delivery")
+    OUT_FOR_DELIVERY,
+    @JsonFallback
+    UNKNOWN
+  }
+
+  sealed interface Proof {}
+
+  record Photo(float size) implements Proof {}
+
+  record Signature(String name) implements Proof {}
+
+  record Scan(String parcelId, long count, Status status, Optional<String> note) {}
+
+  record Delivery(
+      Instant time,
+      long rawTime,
+      LocalDate date,
+      LocalTime timeOfDay,
+      LocalDateTime localTime,
+      BigDecimal price,
+      UUID id,
+      List<Proof> proofs,
+      Map<String, Double> weights,
+      boolean isInsured,
+      @Nullable String note,
+      Status status) {}
+
+  private static final Schema FIRST_VERSION =
+      parseRecord(
+          "Scan",
+          """
+      {'name':'parcelId','type':'string'},{'name':'count','type':'int'},
+      {'name':'status','type':{'type':'enum','name':'Status','symbols':['OUT_FOR_DELIVERY','ARRIVED']}}""");
+  private static final Schema SECOND_VERSION =
+      parseRecord(
+          "Scan",
+          """
+      {'name':'devices','type':{'type':'array','items':'string'}},{'name':'note','type':['null','string'],'default':null},
+      {'name':'status','type':{'type':'enum','name':'Status','symbols':['BY_DRONE','ARRIVED']}},
+      {'name':'count','type':'long'},{'name':'trackingNumber','aliases':['parcelId'],'type':'string'}""");
+  private static final String FIRST_SCAN = "{'parcelId':'é','count':1,'status':'OUT_FOR_DELIVERY'}";
+
+  @AutoClose private final FakeSchemaRegistry server = new FakeSchemaRegistry();
+  private final SchemaRegistry registry = SchemaRegistry.of(server.getUrl());
+
+  AvroFormatsTest() throws IOException {}
+
+  @Test
+  void readsEachVersionOfASubjectAsOneType() throws IOException {
+    SourceFormat<Scan> format = AvroFormats.createFormat(registry, Scan.class);
+
+    assertThat(decodeRecord(format, publishRecord(FIRST_VERSION, FIRST_SCAN)))
+        .isEqualTo(new Scan("é", 1, Status.OUT_FOR_DELIVERY, Optional.empty()));
+    assertThat(
+            decodeRecord(
+                format,
+                publishRecord(
+                    SECOND_VERSION,
+                    "{'devices':['a','b'],'note':{'string':'n'},'status':'BY_DRONE','count':9007199254740993,'trackingNumber':'B'}")))
+        .isEqualTo(new Scan("B", 9007199254740993L, Status.UNKNOWN, Optional.of("n")));
+  }
+
+  @Test
+  void readsAndWritesLogicalTypesUnionsAndContainers() throws IOException {
+    Schema schema =
+        parseRecord(
+            "Delivery",
+            """
+        {'name':'time','type':{'type':'long','logicalType':'timestamp-micros'}},
+        {'name':'raw_time','type':{'type':'long','logicalType':'timestamp-millis'}},
+        {'name':'date','type':{'type':'int','logicalType':'date'}},
+        {'name':'timeOfDay','type':{'type':'int','logicalType':'time-millis'}},
+        {'name':'localTime','type':{'type':'long','logicalType':'local-timestamp-millis'}},
+        {'name':'price','type':{'type':'bytes','logicalType':'decimal','precision':9,'scale':2}},
+        {'name':'id','type':{'type':'string','logicalType':'uuid'}},
+        {'name':'proofs','type':{'type':'array','items':[
+          {'type':'record','name':'Photo','fields':[{'name':'size','type':'float'}]},
+          {'type':'record','name':'Signature','fields':[{'name':'name','type':'bytes'}]}]}},
+        {'name':'weights','type':{'type':'map','values':'double'}},{'name':'isInsured','type':'boolean'},
+        {'name':'note','type':['string','null'],'default':'none'},{'name':'version','type':'int','default':3},
+        {'name':'status','type':{'type':'enum','name':'Status','symbols':['ARRIVED','OUT_FOR_DELIVERY']}}""");
+    byte[] avro =
+        encodeWithAvro(
+            schema,
+            """
+        {'time':1799370000000001,'raw_time':5,'date':-1,'timeOfDay':60000,'localTime':0,'price':'AB',
+         'id':'00000000-0000-0001-0000-000000000002','proofs':[{'Signature':{'name':'Ada'}},{'Photo':{'size':0.1}}],
+         'weights':{'net':1.5},'isInsured':true,'note':null,'version':3,'status':'OUT_FOR_DELIVERY'}""");
+    var expected =
+        new Delivery(
+            Instant.ofEpochSecond(1_799_370_000, 1000),
+            5,
+            LocalDate.of(1969, 12, 31),
+            LocalTime.of(0, 1),
+            LocalDate.EPOCH.atStartOfDay(),
+            new BigDecimal("167.06"),
+            new UUID(1, 2),
+            List.of(new Signature("Ada"), new Photo(0.1f)),
+            Map.of("net", 1.5),
+            true,
+            null,
+            Status.OUT_FOR_DELIVERY);
+
+    assertThat(decodeRecord(AvroFormats.createFormat(schema, Delivery.class), avro))
+        .isEqualTo(expected);
+    assertThat(
+            encodeValue(
+                AvroFormats.createEncoder(registry, "deliveries-value", schema, Delivery.class),
+                expected))
+        .isEqualTo(FakeSchemaRegistry.frameRecord(100_001, avro));
+  }
+
+  @Test
+  void resolvesReferencesInATopicWithSeveralTypes() {
+    server.addSchema(
+        "photo", "AVRO", parseRecord("Photo", "{'name':'size','type':'float'}").toString());
+    server.addSchema(
+        "signature",
+        "AVRO",
+        parseRecord("Signature", "{'name':'name','type':'string'}").toString());
+    int id =
+        server.addSchema("proofs-value", "AVRO", "[\"Photo\",\"Signature\"]", "photo", "signature");
+
+    assertThat(
+            decodeRecord(
+                AvroFormats.createFormat(registry, Proof.class),
+                FakeSchemaRegistry.frameRecord(id, new byte[] {2, 2, 'A'})))
+        .isEqualTo(new Signature("A"));
+  }
+
+  @Test
+  void readsAndWritesGenericRecords() throws IOException {
+    byte[] record = publishRecord(FIRST_VERSION, FIRST_SCAN);
+    GenericRecord scan =
+        decodeRecord(
+            AvroFormats.createDatumFormat(registry, GenericDatumReader<GenericRecord>::new),
+            record);
+
+    assertThat(scan.get("count")).isEqualTo(1);
+    assertThat(
+            encodeValue(
+                AvroFormats.createDatumEncoder(
+                    registry,
+                    "scans-value",
+                    FIRST_VERSION,
+                    new GenericDatumWriter<>(FIRST_VERSION)),
+                scan))
+        .isEqualTo(record);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "0241", "0241020000", "0241020a", "80808080084100", "01"})
+  void rejectsBytesThatDoNotMatchTheirSchema(String hex) {
+    byte[] record =
+        FakeSchemaRegistry.frameRecord(
+            server.addSchema("scans-value", "AVRO", FIRST_VERSION.toString()),
+            HexFormat.of().parseHex(hex));
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThatThrownBy(() -> decodeRecord(AvroFormats.createFormat(registry, Scan.class), record))
+        .isInstanceOf(DecodeException.class);
+    assertThatThrownBy(
+            () ->
+                decodeRecord(
+                    AvroFormats.createDatumFormat(registry, GenericDatumReader::new), record))
+        .isInstanceOf(DecodeException.class);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(256 << 20);
+  }
+
+  @Test
+  void rejectsShortRecordsThatStandForUnboundedValues() {
+    Schema nulls = parseRecord("Scan", "{'name':'unknown','type':{'type':'array','items':'null'}}");
+    Schema chain = parseRecord("Scan", "{'name':'next','type':['Scan','null']}");
+
+    assertThatThrownBy(
+            () ->
+                decodeRecord(
+                    AvroFormats.createFormat(nulls, Scan.class),
+                    HexFormat.of().parseHex("808080800400")))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageNotContaining("Required field");
+    assertThatThrownBy(
+            () -> decodeRecord(AvroFormats.createFormat(chain, Scan.class), new byte[100_000]))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageContaining("nested");
+  }
+
+  @Test
+  void refusesToWriteAValueThatTheSchemaCannotHold() {
+    ValueEncoder<Scan> encoder = AvroFormats.createEncoder(FIRST_VERSION, Scan.class);
+
+    assertThatThrownBy(
+            () -> encodeValue(encoder, new Scan("A", 1, Status.ARRIVED, Optional.of("n"))))
+        .hasMessageContaining("lacks the fields [note]");
+    assertThatThrownBy(
+            () -> encodeValue(encoder, new Scan("A", 1L << 31, Status.ARRIVED, Optional.empty())))
+        .hasMessageContaining("Scan.count");
+    assertThatThrownBy(
+            () -> encodeValue(encoder, new Scan("A", 1, Status.UNKNOWN, Optional.empty())))
+        .hasMessageContaining("no symbol UNKNOWN");
+  }
+
+  private byte[] publishRecord(Schema schema, String json) throws IOException {
+    return FakeSchemaRegistry.frameRecord(
+        server.addSchema("scans-value", "AVRO", schema.toString()), encodeWithAvro(schema, json));
+  }
+
+  private static byte[] encodeWithAvro(Schema schema, String json) throws IOException {
+    Object datum =
+        new GenericDatumReader<>(schema)
+            .read(null, DecoderFactory.get().jsonDecoder(schema, json.replace('\'', '"')));
+    var bytes = new ByteArrayOutputStream();
+    new GenericDatumWriter<>(schema)
+        .write(datum, EncoderFactory.get().directBinaryEncoder(bytes, null));
+    return bytes.toByteArray();
+  }
+
+  private static Schema parseRecord(String name, String fields) {
+    return new Schema.Parser()
+        .parse(
+            "{'type':'record','name':'%s','fields':[%s]}"
+                .formatted(name, fields)
+                .replace('\'', '"'));
+  }
+}
