@@ -54,6 +54,11 @@ public final class AccessPolicy {
    */
   public @Nullable ApiResponse checkRequest(
       HttpHeaders headers, Permission required, boolean corsEnabled) {
+    return checkRequest(headers, required, corsEnabled, /* routeListsOrigin= */ false);
+  }
+
+  @Nullable ApiResponse checkRequest(
+      HttpHeaders headers, Permission required, boolean corsEnabled, boolean routeListsOrigin) {
     String host = headers.get(HttpHeaderNames.HOST, "localhost");
     if (!secure && !isAllowedHost(host)) {
       return ApiResponse.ofError(
@@ -61,6 +66,7 @@ public final class AccessPolicy {
           "Host %s is not a name of this node. Add it to query.allowed-hosts.".formatted(host));
     }
     if (isCrossOrigin(headers, host, required)
+        && !routeListsOrigin
         && !(corsEnabled && getAllowedOrigin(headers) != null)) {
       return ApiResponse.ofError(
           403,

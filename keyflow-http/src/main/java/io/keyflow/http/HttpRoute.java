@@ -1,23 +1,38 @@
 package io.keyflow.http;
 
 import io.keyflow.runtime.security.Permission;
+import java.util.List;
 
 /**
- * Binds a method and a path to a handler. Routes that a node adds are never available to pages from
- * another origin, whatever their {@code permission}.
+ * Binds a method and a path to a handler. {@code query.cors-origins} does not apply to the routes
+ * that a node adds.
  *
  * @param pathTemplate a path in which {@code {name}} matches one segment, such as {@code
  *     /v1/workers/{name}/drain}
+ * @param origins the other origins whose pages may call the route
  */
 public record HttpRoute(
-    String method, String pathTemplate, Permission permission, HttpHandler handler) {
+    String method,
+    String pathTemplate,
+    Permission permission,
+    HttpHandler handler,
+    List<String> origins) {
   /** Creates a route for GET and HEAD. */
   public static HttpRoute get(String pathTemplate, Permission permission, HttpHandler handler) {
-    return new HttpRoute("GET", pathTemplate, permission, handler);
+    return new HttpRoute("GET", pathTemplate, permission, handler, List.of());
   }
 
   /** Creates a route for POST. */
   public static HttpRoute post(String pathTemplate, Permission permission, HttpHandler handler) {
-    return new HttpRoute("POST", pathTemplate, permission, handler);
+    return new HttpRoute("POST", pathTemplate, permission, handler, List.of());
+  }
+
+  /**
+   * Returns a copy that pages from {@code pageOrigins} may call, unless the route changes anything.
+   */
+  public HttpRoute allowReadsFrom(List<String> pageOrigins) {
+    return method.equals("GET")
+        ? new HttpRoute(method, pathTemplate, permission, handler, pageOrigins)
+        : this;
   }
 }

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.keyflow.runtime.Failures;
+import io.keyflow.runtime.security.Permission;
 import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.HashMap;
 import java.util.List;
@@ -60,7 +63,8 @@ public final class HttpRouter {
       }
       if (route.method().equals(method)) {
         ApiResponse refusal =
-            policy.checkRequest(request.headers(), route.permission(), corsEnabled);
+            policy.checkRequest(
+                request.headers(), route.permission(), corsEnabled, listsOrigin(route, request));
         if (refusal != null) {
           return completedFuture(refusal);
         }
@@ -82,6 +86,27 @@ public final class HttpRouter {
                 .withHeader("Allow", allowed));
   }
 
+  /** Answers an OPTIONS request. */
+  public ApiResponse answerPreflight(HttpRequest request, boolean corsEnabled) {
+    ApiResponse refusal =
+        policy.checkRequest(
+            request.headers(), Permission.NONE, corsEnabled, hasRouteForOrigin(request));
+    return refusal != null
+        ? refusal
+        : ApiResponse.ofJson(204, new byte[0])
+            .withHeader("Access-Control-Allow-Methods", "GET")
+            .withHeader("Access-Control-Allow-Headers", "Authorization, If-None-Match")
+            .withHeader("Access-Control-Max-Age", "600");
+  }
+
+  /** Returns the value of {@code Access-Control-Allow-Origin} for a request, if it gets one. */
+  public @Nullable String getAllowedOrigin(HttpRequest request, boolean corsEnabled) {
+    if (corsEnabled) {
+      return policy.getAllowedOrigin(request.headers());
+    }
+    return hasRouteForOrigin(request) ? request.headers().get(HttpHeaderNames.ORIGIN) : null;
+  }
+
   /** Returns status 400 for an {@link IllegalArgumentException}, and otherwise 500. */
   public static ApiResponse describeFailure(Throwable failure) {
     Throwable cause = Failures.unwrapFailure(failure);
@@ -91,6 +116,17 @@ public final class HttpRouter {
     }
     LOG.warn("An HTTP handler failed", cause);
     return ApiResponse.ofError(500, message);
+  }
+
+  private boolean hasRouteForOrigin(HttpRequest request) {
+    String path = new QueryStringDecoder(request.uri()).rawPath();
+    return queues.stream()
+        .map(RouteQueue::getRoute)
+        .anyMatch(route -> route.pathTemplate().equals(path) && listsOrigin(route, request));
+  }
+
+  private static boolean listsOrigin(HttpRoute route, HttpRequest request) {
+    return route.origins().contains(request.headers().get(HttpHeaderNames.ORIGIN, ""));
   }
 
   private static @Nullable Map<String, String> matchPath(String pathTemplate, String[] segments) {

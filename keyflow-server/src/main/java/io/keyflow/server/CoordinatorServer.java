@@ -13,6 +13,7 @@ import io.keyflow.runtime.security.Permission;
 import io.keyflow.server.config.KeyflowConfig;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Wires a coordinator, and the query server for its admin API, dashboard and location table. */
@@ -61,6 +62,8 @@ public final class CoordinatorServer {
     var routes = new ArrayList<>(Dashboard.createRoutes());
     routes.add(createJobRoute(context));
     routes.addAll(node.getAdminRoutes());
+    List<String> origins = DashboardOrigins.listOrigins(config);
+    routes.replaceAll(route -> route.allowReadsFrom(origins));
     var backend =
         new RegistryBackend(
             context.job().graph().getViewNames(),
@@ -68,7 +71,7 @@ public final class CoordinatorServer {
             config.lease().getContactTimeout());
     QueryServer server =
         QueryServer.start(
-            config.query(),
+            config.query().addCorsOrigins(origins),
             config.node(),
             context.security(),
             context.environment().getMeterRegistry(),

@@ -8,7 +8,6 @@ import io.keyflow.worker.WorkerSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -50,7 +49,7 @@ public final class WorkerServer {
                 config.worker(),
                 config.shuffle(),
                 config.source()),
-            config.query().addCorsOrigins(listDashboardOrigins(config)),
+            config.query().addCorsOrigins(DashboardOrigins.listOrigins(config)),
             context.security(),
             new WorkerJob(
                 context.job().graph(),
@@ -81,13 +80,5 @@ public final class WorkerServer {
     }
     LoggerFactory.getLogger(WorkerServer.class)
         .error("Thread {} has failed", thread.getName(), failure);
-  }
-
-  /** The dashboard, which coordinators serve, reads a key directly from its owner. */
-  private static List<String> listDashboardOrigins(KeyflowConfig config) {
-    String scheme = config.security().isEnabled() ? "https://" : "http://";
-    return config.cluster().coordinators().stream()
-        .map(address -> (scheme + address.getHttpEndpoint()).toLowerCase(Locale.ROOT))
-        .toList();
   }
 }

@@ -1,7 +1,6 @@
 package io.keyflow.query.http;
 
 import io.keyflow.http.AccessPolicy;
-import io.keyflow.http.ApiResponse;
 import io.keyflow.http.HttpRouter;
 import io.keyflow.http.RequestAggregator;
 import io.keyflow.http.RequestMeter;
@@ -262,7 +261,8 @@ public final class HttpConnection extends ScheduledConnection
     } else if (request.decoderResult().isFailure()) {
       sendResponse(request, describeMalformedRequest(request.decoderResult().cause()));
     } else if (request.method().equals(HttpMethod.OPTIONS)) {
-      sendResponse(request, Responses.from(answerPreflight(request)));
+      sendResponse(
+          request, Responses.from(router.answerPreflight(request, isCorsEnabled(request))));
     } else {
       awaitResult(
           router.routeRequest(
@@ -282,20 +282,9 @@ public final class HttpConnection extends ScheduledConnection
     return Responses.fromJson(StateEndpoint.getAnswerStatus(executor), body);
   }
 
-  private ApiResponse answerPreflight(HttpRequest request) {
-    ApiResponse refusal =
-        policy.checkRequest(request.headers(), Permission.NONE, isCorsEnabled(request));
-    return refusal != null
-        ? refusal
-        : ApiResponse.ofJson(204, new byte[0])
-            .withHeader("Access-Control-Allow-Methods", "GET")
-            .withHeader("Access-Control-Allow-Headers", "Authorization, If-None-Match")
-            .withHeader("Access-Control-Max-Age", "600");
-  }
-
   private void sendResponse(HttpRequest request, HttpResponse response) {
-    String allowedOrigin = policy.getAllowedOrigin(request.headers());
-    if (allowedOrigin != null && isCorsEnabled(request)) {
+    String allowedOrigin = router.getAllowedOrigin(request, isCorsEnabled(request));
+    if (allowedOrigin != null) {
       response
           .headers()
           .set("Access-Control-Allow-Origin", allowedOrigin)
