@@ -46,10 +46,14 @@ public final class TestCluster implements AutoCloseable {
     admin = new AdminView(processes.getAdminClient());
   }
 
-  /** Returns when every key group is served. Closing the cluster also closes {@code directory}. */
+  /**
+   * Returns when every key group is served. Closing the cluster also closes {@code directory}. A
+   * {@code basePort} of 0 selects free ports.
+   */
   public static TestCluster startCluster(
       RunDirectory directory,
       int workerCount,
+      int basePort,
       int partitionCount,
       Map<String, String> settings,
       NodeCustomizer customizer) {
@@ -60,7 +64,7 @@ public final class TestCluster implements AutoCloseable {
             directory.getPath(),
             workerCount,
             COORDINATOR_COUNT,
-            0,
+            basePort,
             partitionCount,
             allSettings,
             customizer);

@@ -119,7 +119,12 @@ final class ScenariosCommand implements Callable<Integer> {
       StepLog.printStep("Starting a cluster in %s", directory.getPath());
       try (TestCluster cluster =
               TestCluster.startCluster(
-                  directory, workerCount, deployment.getPartitionCount(), allSettings, pinning);
+                  directory,
+                  workerCount,
+                  /* basePort= */ 0,
+                  deployment.getPartitionCount(),
+                  allSettings,
+                  pinning);
           var runner = new ScenarioRunner(cluster, deployment, parameters)) {
         for (Scenario scenario : group) {
           reports.add(runner.runScenario(scenario));

@@ -35,6 +35,13 @@ final class TestClusterOptions {
   private @Nullable Integer partitionCount;
 
   @Option(
+      names = "--base-port",
+      paramLabel = "P",
+      description =
+          "The first coordinator's port; the dashboard is on the next. Default: any free one.")
+  private int basePort;
+
+  @Option(
       names = "--set",
       paramLabel = "KEY=VALUE",
       description = "Sets a configuration key on every node.")
@@ -57,6 +64,6 @@ final class TestClusterOptions {
     StepLog.printStep(
         "Starting Kafka, 3 coordinators and %d workers in %s", count, runDirectory.getPath());
     return TestCluster.startCluster(
-        runDirectory, count, getPartitionCount(profile), settings, customizer);
+        runDirectory, count, basePort, getPartitionCount(profile), settings, customizer);
   }
 }

@@ -20,8 +20,11 @@ import java.net.http.HttpTimeoutException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import tools.jackson.databind.JsonNode;
@@ -38,10 +41,11 @@ public final class AdminClient implements AutoCloseable {
   private final String scheme;
   private final Optional<String> token;
   private final HttpClient httpClient;
-  private volatile int leaderIndex;
+  private volatile Endpoint leader;
 
   public AdminClient(ClusterAccess access) {
     this.endpoints = access.coordinators().stream().map(NodeAddress::getHttpEndpoint).toList();
+    this.leader = endpoints.getFirst();
     this.scheme = access.getHttpScheme();
     this.token = access.readToken();
     var builder =
@@ -73,7 +77,7 @@ public final class AdminClient implements AutoCloseable {
         });
   }
 
-  /** Asks each coordinator in turn, starting with the last known leader. */
+  /** Asks each coordinator in turn, starting with the last known leader, and follows redirects. */
   public JsonNode getJson(String path) {
     return getJson(path, READ_TIMEOUT);
   }
@@ -81,13 +85,25 @@ public final class AdminClient implements AutoCloseable {
   /** Like {@link #getJson(String)}, for a request that can take up to {@code timeout}. */
   public JsonNode getJson(String path, Duration timeout) {
     var failures = new ArrayList<String>();
-    int firstIndex = leaderIndex;
-    for (int offset = 0; offset < endpoints.size(); offset++) {
-      int index = (firstIndex + offset) % endpoints.size();
+    var candidates = new LinkedHashSet<>(endpoints);
+    candidates.addFirst(leader);
+    Set<Endpoint> askedEndpoints = new HashSet<>();
+    while (!candidates.isEmpty()) {
+      Endpoint endpoint = candidates.removeFirst();
+      askedEndpoints.add(endpoint);
       try {
-        String body =
-            sendRequest(createRequest(endpoints.get(index), path).timeout(timeout).build());
-        leaderIndex = index;
+        HttpResponse<String> response =
+            exchangeRequest(createRequest(endpoint, path).timeout(timeout).build());
+        // HttpClient would follow the redirect without the token.
+        response
+            .headers()
+            .firstValue("Location")
+            .map(location -> URI.create(location).getRawAuthority())
+            .map(Endpoint::parse)
+            .filter(target -> !askedEndpoints.contains(target) && !candidates.contains(target))
+            .ifPresent(candidates::addLast);
+        String body = getSuccessfulBody(response);
+        leader = endpoint;
         return Json.MAPPER.readTree(body);
       } catch (CommandException e) {
         failures.add(String.valueOf(e.getMessage()));
@@ -102,7 +118,7 @@ public final class AdminClient implements AutoCloseable {
     waitForLeader();
     return Json.MAPPER.readTree(
         sendRequest(
-            createRequest(endpoints.get(leaderIndex), path)
+            createRequest(leader, path)
                 .timeout(WRITE_TIMEOUT)
                 .header("Content-Type", "application/json")
                 .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body)))
@@ -121,15 +137,22 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private String sendRequest(HttpRequest request) {
+    return getSuccessfulBody(exchangeRequest(request));
+  }
+
+  private static String getSuccessfulBody(HttpResponse<String> response) {
+    if (response.statusCode() / 100 != 2) {
+      throw new CommandException(
+          "%s: HTTP %d %s"
+              .formatted(response.uri(), response.statusCode(), response.body())
+              .strip());
+    }
+    return response.body();
+  }
+
+  private HttpResponse<String> exchangeRequest(HttpRequest request) {
     try {
-      HttpResponse<String> response = httpClient.send(request, BodyHandlers.ofString());
-      if (response.statusCode() / 100 != 2) {
-        throw new CommandException(
-            "%s: HTTP %d %s"
-                .formatted(request.uri(), response.statusCode(), response.body())
-                .strip());
-      }
-      return response.body();
+      return httpClient.send(request, BodyHandlers.ofString());
     } catch (ConnectException | HttpTimeoutException e) {
       throw new CommandException(request.uri() + ": " + e, e);
     } catch (IOException e) {

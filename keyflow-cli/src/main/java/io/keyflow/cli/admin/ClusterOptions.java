@@ -15,7 +15,7 @@ public final class ClusterOptions {
       names = "--cluster",
       split = ",",
       paramLabel = "HOST:PORT",
-      description = "The coordinators, as in cluster.coordinators.")
+      description = "Any of the coordinators, as in cluster.coordinators.")
   private List<NodeAddress> coordinators = new ArrayList<>();
 
   @Option(names = "--dir", paramLabel = "D", description = "The directory of a local cluster.")

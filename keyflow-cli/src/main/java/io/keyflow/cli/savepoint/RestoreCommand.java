@@ -1,9 +1,11 @@
 package io.keyflow.cli.savepoint;
 
+import io.keyflow.cli.CommandException;
 import io.keyflow.cli.admin.ClusterOptions;
 import io.keyflow.coordinator.savepoint.RestoreRequest;
 import io.keyflow.runtime.SafeText;
 import io.keyflow.runtime.config.ConfigException;
+import java.io.Console;
 import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,6 +37,9 @@ public final class RestoreCommand implements Runnable {
       description = "Discards all state and reads the input again from its earliest offsets.")
   private boolean empty;
 
+  @Option(names = "--yes", description = "Confirms --empty, which otherwise asks on the terminal.")
+  private boolean isConfirmed;
+
   @Option(
       names = "--skip-missing-input",
       description =
@@ -55,7 +60,11 @@ public final class RestoreCommand implements Runnable {
 
   @Override
   public void run() {
-    JsonNode result = RemoteOperation.runOperation(clusterOptions, "/v1/restore", createRequest());
+    RestoreRequest request = createRequest();
+    if (empty && !isConfirmed) {
+      confirmDiscard();
+    }
+    JsonNode result = RemoteOperation.runOperation(clusterOptions, "/v1/restore", request);
     for (JsonNode range : result.path("skipped_input")) {
       System.out.println("Skipped input of " + SafeText.escapeLine(range.asString()));
     }
@@ -66,6 +75,18 @@ public final class RestoreCommand implements Runnable {
         "Restored %s as checkpoint %d. `keyflow status` shows when the job serves it.%n",
         empty ? "an empty state" : "checkpoint " + result.path("source_checkpoint_id").asLong(),
         result.path("checkpoint_id").asLong());
+  }
+
+  @SuppressWarnings("SystemConsoleNull") // JDK 25 again has no console without a terminal.
+  private static void confirmDiscard() {
+    Console console = System.console();
+    if (console == null
+        || !"yes"
+            .equals(
+                console.readLine("This discards all state of the job. Type yes to continue: "))) {
+      throw new CommandException(
+          "Nothing was changed. --empty discards all state of the job; add --yes to confirm that.");
+    }
   }
 
   private RestoreRequest createRequest() {

@@ -86,7 +86,9 @@ class OperatorProceduresIT {
       long restoredId = cluster.awaitStatus(_ -> true).path("restored_checkpoint_id").asLong();
       assertThat(restoredId).isGreaterThan(corruptId);
 
-      cluster.runCommand("restore", "--empty", "--discard-unpublished-output").assertSuccess();
+      cluster
+          .runCommand("restore", "--empty", "--yes", "--discard-unpublished-output")
+          .assertSuccess();
 
       cluster.awaitStatus(status -> status.path("restored_checkpoint_id").asLong() > restoredId);
       traffic.awaitExactState(cluster);
@@ -113,7 +115,9 @@ class OperatorProceduresIT {
           .contains("Reading again from source events, split events-0: offsets 100 to 199");
 
       traffic.getInputTopic().deleteRecordsBefore(0, 30);
-      assertThat(cluster.runCommand("restore", "--empty").assertSuccess())
+      assertThat(cluster.runCommand("restore", "--empty").output())
+          .contains("Nothing was changed", "--yes");
+      assertThat(cluster.runCommand("restore", "--empty", "--yes").assertSuccess())
           .contains("events-0: offsets 0 to 29 are no longer", "events-0: offsets 30 to 99");
     }
   }

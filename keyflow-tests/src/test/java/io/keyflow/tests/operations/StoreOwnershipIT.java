@@ -37,7 +37,7 @@ class StoreOwnershipIT {
       long firstAttempt = queryAttempt(first);
 
       assertThat(second.awaitWaitReason("STORE_NOT_EMPTY")).contains(firstId);
-      assertThat(second.runCommand("restore", "--empty").output())
+      assertThat(second.runCommand("restore", "--empty", "--yes").output())
           .contains("--take-over " + firstId);
       assertThat(second.runCommand("restore", "--take-over", firstId).output())
           .contains("still running");

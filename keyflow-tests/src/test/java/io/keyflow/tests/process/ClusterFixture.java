@@ -46,6 +46,7 @@ public final class ClusterFixture implements AutoCloseable {
         TestCluster.startCluster(
             RunDirectory.createDirectory(directory.resolve("cluster")),
             workerCount,
+            /* basePort= */ 0,
             PARTITION_COUNT,
             allSettings,
             new NodeCustomizer() {});

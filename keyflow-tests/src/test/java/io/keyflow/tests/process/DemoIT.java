@@ -36,6 +36,10 @@ class DemoIT {
 
       assertThat(runKeyflow("get", "--dir", clusterDirectory, parcelId).assertSuccess())
           .contains(parcelId, "scan_count");
+      for (var coordinator : ClusterFile.readFrom(clusterDirectory).createAccess().coordinators()) {
+        assertThat(runKeyflow("status", "--cluster", coordinator).assertSuccess())
+            .contains("worker-0");
+      }
     } finally {
       demo.destroy();
       demo.waitFor();
