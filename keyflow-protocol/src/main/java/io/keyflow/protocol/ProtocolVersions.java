@@ -12,7 +12,7 @@ public final class ProtocolVersions {
   public static final int MANIFEST_FORMAT = 2;
 
   /** {@code ClusterMetadata.format_version}, and the version of a log entry. */
-  public static final int METADATA_FORMAT = 2;
+  public static final int METADATA_FORMAT = 3;
 
   private ProtocolVersions() {}
 }

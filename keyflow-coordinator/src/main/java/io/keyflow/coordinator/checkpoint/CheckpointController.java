@@ -2,6 +2,7 @@ package io.keyflow.coordinator.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
@@ -9,68 +10,85 @@ import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.OperationException;
-import io.keyflow.coordinator.replication.ReplicationLifecycle;
+import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.WaitReason;
-import io.keyflow.protocol.control.AbortCheckpoint;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
-import io.keyflow.protocol.control.CheckpointDecline;
-import io.keyflow.protocol.control.CheckpointProgress;
 import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.TriggerCheckpoint;
 import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.AllocateCheckpoint;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.Handoff;
+import io.keyflow.protocol.metadata.MetadataCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the {@link CheckpointLifecycle} starts a stored checkpoint, when it leaves the
- * barriers to the {@link ReplicationLifecycle}, and who takes part. Reports the outcome to workers,
- * requesters and the status.
+ * Starts barriers: it allocates their IDs, selects their participants and triggers them. The {@link
+ * BarrierLifecycle} continues from there. Reports the outcome to requesters and the status.
  */
 public final class CheckpointController implements LeaderComponent {
-  /** A checkpoint or an upload without progress for this long is stalled. */
+  /** An upload without progress, or a store without an owner, for this long is stalled. */
   private static final Duration STALL_THRESHOLD = Duration.ofSeconds(10);
 
-  /** How long a handoff waits for the checkpoint in progress, before it supersedes it. */
+  /** How long a handoff waits for the upload in progress, before it supersedes it. */
   private static final Duration HANDOFF_WAIT = Duration.ofSeconds(3);
 
   private final LeaderContext context;
   private final Membership membership;
-  private final CheckpointLifecycle lifecycle;
-  private final ReplicationLifecycle replication;
-  private final CheckpointSchedule schedule;
+  private final JobActivity activity;
+  private final BarrierSchedule schedule;
   private final CheckpointHistory history;
+  private final BarrierLifecycle lifecycle;
+  private final CommandWriter writer;
   private final FailingWorkerTracker failingWorkers = new FailingWorkerTracker();
-
   private @Nullable CompletableFuture<CompletedCheckpoint> request;
+
+  /** The latest allocation that this leader has proposed. */
+  private AllocateCheckpoint allocation = AllocateCheckpoint.getDefaultInstance();
+
+  /** The ID of the latest barrier that this leader has sent, or that another may have sent. */
+  private long lastUsedId;
+
   private String lastFailure = "";
   private boolean isFirstStep = true;
   private CheckpointId lastAbortedId = CheckpointId.NONE;
   private Duration uploadSpread = Duration.ZERO;
+  private long lastStoreOwnershipNanos;
 
   public CheckpointController(
-      LeaderContext context, Membership membership, ReplicationLifecycle replication) {
+      LeaderContext context, Membership membership, BackupController backups) {
     this.context = context;
-    this.replication = replication;
     this.membership = membership;
-    this.lifecycle = new CheckpointLifecycle(context, membership, new OutcomeListener());
-    this.schedule = new CheckpointSchedule(context);
-    this.history = new CheckpointHistory(context);
+    activity = new JobActivity(context, membership);
+    schedule = new BarrierSchedule(context, membership, backups, activity);
+    history = new CheckpointHistory(context);
+    lifecycle = new BarrierLifecycle(context, membership, schedule, history, new OutcomeListener());
+    writer = new CommandWriter(context);
+    lastUsedId = context.getMetadata().getLastCheckpointId();
+    lastStoreOwnershipNanos = context.getNowNanos();
   }
 
-  /** Returns the outcome of a checkpoint that is triggered after this call, as soon as possible. */
+  /** Returns the part that runs in an earlier phase of each step. */
+  public LeaderComponent getLifecycle() {
+    return lifecycle;
+  }
+
+  /** Returns a durable checkpoint that is triggered after this call, as soon as possible. */
   public CompletableFuture<CompletedCheckpoint> requestCheckpoint() {
     if (request == null) {
       request = new CompletableFuture<>();
@@ -79,74 +97,97 @@ public final class CheckpointController implements LeaderComponent {
     return request;
   }
 
-  /** Proposes the checkpoint ID that commits a prepared handoff (H1). Call it in every step. */
+  /**
+   * Proposes the checkpoint ID that commits a prepared handoff (H1). Only the store's owner has
+   * that barrier uploaded (M8). Call it in every step.
+   */
   public void allocateHandoffBarrier(OwnershipEpoch epoch) {
-    PendingCheckpoint pending = lifecycle.getPending();
     if (canTrigger()
-        && (pending == null
-            || context
-                .getLoop()
-                .hasElapsed(pending.getTriggerNanos(), HANDOFF_WAIT.plus(uploadSpread)))) {
-      lifecycle.proposeAllocation(epoch);
+        && lifecycle.findUpload().stream()
+            .allMatch(
+                upload -> hasElapsed(upload.getStartNanos(), HANDOFF_WAIT.plus(uploadSpread)))) {
+      proposeAllocation(epoch, context.isStoreOwner());
     }
+  }
+
+  /** Returns the trigger of a committed handoff's barrier, which is the same on every leader. */
+  public static TriggerCheckpoint createHandoffTrigger(ClusterMetadata metadata) {
+    Handoff handoff = metadata.getHandoff();
+    TriggerCheckpoint.Builder trigger =
+        createTrigger(metadata, handoff.getCheckpointId()).setHandoffEpoch(handoff.getEpoch());
+    if (!handoff.getOnlyReplicated()) {
+      trigger.setBaseCheckpointId(handoff.getBaseCheckpointId());
+    }
+    return trigger.build();
   }
 
   /** Returns whether every member of a running attempt can take part in a checkpoint. */
   public boolean canTrigger() {
     return !membership.getMembers().isEmpty()
         && membership.getSuspects().isEmpty()
+        && !context.hasStoreConflict()
         && membership.getMembers().stream()
-            .allMatch(member -> member.isConnected() && member.isProcessing());
+            .allMatch(
+                member -> member.isConnected() && member.isProcessing() && !isAheadOfLog(member));
   }
 
   /**
-   * Returns the only worker that failed the last checkpoint, if it also failed the one before or
-   * delays the next without progress.
+   * Returns the only worker that failed the last upload, if it also failed the one before or delays
+   * the next without progress.
    */
   public Optional<WorkerSession> findRepeatedlyFailingWorker() {
-    PendingCheckpoint pending = lifecycle.getPending();
+    Upload upload = lifecycle.findUpload().orElse(null);
     long sinceNanos = context.getNowNanos() - STALL_THRESHOLD.toNanos();
     return failingWorkers
-        .findRepeatedlyFailingWorker(context.getAttemptNumber(), pending)
-        .filter(
-            worker ->
-                pending == null
-                    || !pending.getMissingWorkers().contains(worker)
-                    || !pending.hasProgressedSince(worker, sinceNanos));
+        .findRepeatedlyFailingWorker(context.getAttemptNumber(), upload)
+        .filter(worker -> upload == null || !upload.isProgressingSince(worker, sinceNanos));
   }
 
-  /**
-   * Returns whether a stored checkpoint from {@code firstId} on has been aborted, or is stalled.
-   */
+  /** Returns whether an upload from {@code firstId} on has been aborted, or uploads are stalled. */
   public boolean isFailingSince(CheckpointId firstId) {
-    PendingCheckpoint pending = lifecycle.getPending();
     return !firstId.isAfter(lastAbortedId)
-        || (pending != null
-            && context.getLoop().hasElapsed(pending.getProgressNanos(), STALL_THRESHOLD));
+        || hasElapsed(lastStoreOwnershipNanos, STALL_THRESHOLD)
+        || lifecycle.findUpload().filter(this::isStalled).isPresent();
   }
 
-  /** Returns the recent checkpoints, oldest first. */
+  /** Returns the recent checkpoints that were uploaded, oldest first. */
   public List<CheckpointStatus> getHistory() {
     List<CheckpointStatus> entries = new ArrayList<>(history.getEntries());
-    PendingCheckpoint pending = lifecycle.getPending();
-    if (pending != null) {
-      entries.add(
-          pending.createIncompleteStatus(context.getMillisSince(pending.getTriggerNanos()), null));
-    }
+    lifecycle.findUpload().ifPresent(upload -> entries.add(createStatus(upload, null)));
     return entries;
   }
 
-  public void recordAcknowledgement(
-      WorkerSession worker, CheckpointAcknowledgement acknowledgement) {
-    lifecycle.recordAcknowledgement(worker, acknowledgement);
+  /** Returns the number of replicated checkpoints that this leader has skipped. */
+  public long getSkippedReplicationCount() {
+    return history.getSkippedCount();
   }
 
-  public void recordProgress(WorkerSession worker, CheckpointProgress progress) {
-    lifecycle.recordProgress(worker, progress);
+  /**
+   * Returns how long ago the replicated checkpoint was last known to equal the live state: at its
+   * barrier or, in an idle job, at the members' latest statistics. Returns 0 if there is none.
+   */
+  public long getReplicatedCheckpointAgeMillis() {
+    ClusterMetadata metadata = context.getMetadata();
+    long ageMillis =
+        context.getWallMillis() - metadata.getReplicatedCheckpoint().getTriggerTimeMillis();
+    return metadata.hasReplicatedCheckpoint()
+        ? Math.clamp(
+            ageMillis, 0, activity.isIdle() ? activity.getStatisticsAgeMillis() : Long.MAX_VALUE)
+        : 0;
   }
 
-  public void recordDecline(WorkerSession worker, CheckpointDecline decline) {
-    lifecycle.recordDecline(worker, decline);
+  /** Records a worker's answer to a trigger. */
+  public void recordMessage(WorkerSession worker, WorkerMessage message) {
+    switch (message.getBodyCase()) {
+      case REPLICATION_ACKNOWLEDGEMENT ->
+          lifecycle.recordSnapshot(worker, message.getReplicationAcknowledgement());
+      case CHECKPOINT_ACKNOWLEDGEMENT ->
+          lifecycle.recordObject(worker, message.getCheckpointAcknowledgement());
+      case CHECKPOINT_PROGRESS -> lifecycle.recordProgress(worker, message.getCheckpointProgress());
+      case CHECKPOINT_DECLINE -> lifecycle.recordDecline(worker, message.getCheckpointDecline());
+      default ->
+          throw new IllegalArgumentException(message.getBodyCase() + " does not answer a trigger");
+    }
   }
 
   @Override
@@ -156,23 +197,49 @@ public final class CheckpointController implements LeaderComponent {
 
   @Override
   public void advance() {
+    ClusterMetadata metadata = context.getMetadata();
+    if (context.isStoreOwner()) {
+      lastStoreOwnershipNanos = context.getNowNanos();
+    }
+    activity.observeMembers();
+    schedule.observeAttempt();
+    history.recordImportIfAny();
     if (isFirstStep) {
       isFirstStep = false;
-      adoptPendingCheckpoint(context.getMetadata());
+      adoptBarriers(metadata);
     }
-    lifecycle.advance();
-    replication.skipIfStalled();
-    history.recordImportIfAny();
-    ClusterMetadata metadata = context.getMetadata();
-    boolean isIdle = lifecycle.getPending() == null;
-    if (metadata.getHandoff().getPhase() == Handoff.Phase.PHASE_COMMITTED) {
-      // Its barrier is a checkpoint too, unless an earlier leader may have had acknowledgements
-      // or the store may have another owner (C8).
-      if (lifecycle.isAllocated() && !context.isStoreOwner()) {
-        lifecycle.discardAllocation();
-      } else if (lifecycle.isAllocated() && isIdle) {
-        awaitAcknowledgements(metadata, Duration.ZERO);
-      }
+    lifecycle.continueBarriers();
+    Handoff handoff = metadata.getHandoff();
+    if (handoff.getPhase() != Handoff.Phase.PHASE_COMMITTED) {
+      triggerIfDue(metadata);
+    } else if (handoff.getCheckpointId() > lastUsedId) {
+      uploadSpread = Duration.ZERO;
+      startBarrier(handoff.getCheckpointId(), !handoff.getOnlyReplicated());
+    }
+  }
+
+  @Override
+  public void collectWaitReasons(List<WaitReason> reasons) {
+    if (schedule.getUploadFailureCount() > 0) {
+      reasons.add(
+          new WaitReason(
+              WaitReason.Code.CHECKPOINT_FAILING,
+              "%s (consecutive failures: %d)"
+                  .formatted(lastFailure, schedule.getUploadFailureCount())));
+    }
+    membership.getMembers().stream()
+        .filter(this::isAheadOfLog)
+        .findFirst()
+        .ifPresent(member -> reasons.add(describeOldLog(member)));
+    lifecycle
+        .findUpload()
+        .filter(upload -> isStalled(upload) || schedule.isOverdue(upload))
+        .ifPresent(upload -> reasons.add(describeDelay(upload)));
+  }
+
+  private void triggerIfDue(ClusterMetadata metadata) {
+    Optional<Barrier> inFlight = lifecycle.findBarrierInFlight();
+    if (inFlight.filter(barrier -> !maySupersede(barrier)).isPresent()) {
       return;
     }
     boolean isRequested =
@@ -180,209 +247,233 @@ public final class CheckpointController implements LeaderComponent {
             || MetadataQueries.isHandoffAwaitingCheckpoint(metadata)
             || membership.getMembers().stream()
                 .anyMatch(member -> member.getAttemptReport().getCheckpointRequested());
-    boolean isDue = schedule.isDue(isRequested);
-    if (!canTrigger() || !context.isStoreOwner()) {
-      return;
-    }
-    if (!isIdle || !isDue) {
-      replication.triggerIfDue(() -> indexShares(metadata));
-    } else if (!replication.isAboutToEnd()) {
-      triggerCheckpoint(metadata, isRequested ? Duration.ZERO : schedule.getUploadSpread());
+    if (context.isStoreOwner()
+        && lifecycle.findUpload().isEmpty()
+        && schedule.isUploadDue(isRequested)) {
+      if (canTrigger()) {
+        uploadSpread = isRequested ? Duration.ZERO : schedule.getUploadSpread();
+        triggerUpload(metadata);
+      }
+    } else if (inFlight.isEmpty() && schedule.isReplicationEnabled()) {
+      triggerReplicationIfDue(metadata);
     }
   }
 
-  private void triggerCheckpoint(ClusterMetadata metadata, Duration spread) {
-    if (lifecycle.isAllocated()
-        && metadata.getPendingCheckpointId() != metadata.getHandoff().getCheckpointId()) {
-      TriggerCheckpoint trigger = awaitAcknowledgements(metadata, spread);
-      listParticipants(metadata)
-          .forEach(
-              member ->
-                  member.sendMessage(
-                      CoordinatorMessage.newBuilder().setTriggerCheckpoint(trigger)));
+  /** An upload supersedes only a barrier without one (M6), and only if its alignment is slow. */
+  private boolean maySupersede(Barrier barrier) {
+    return barrier.getUpload() == null
+        && barrier.getPhase() == BarrierPhase.ALIGNING
+        && hasElapsed(
+            barrier.getTriggerNanos(), context.getConfig().checkpoint().replicationInterval());
+  }
+
+  private void triggerUpload(ClusterMetadata metadata) {
+    long checkpointId = allocation.getCheckpointId();
+    if (checkpointId > lastUsedId
+        && checkpointId == metadata.getPendingCheckpointId()
+        && checkpointId == metadata.getLastCheckpointId()
+        && allocation.getAttempt() == context.getAttemptNumber().value()) {
+      sendTriggers(
+          createTrigger(metadata, checkpointId)
+              .setBaseCheckpointId(MetadataQueries.getLatestCheckpointId(metadata).value())
+              .setUploadSpreadMillis((int) uploadSpread.toMillis())
+              .build());
     } else {
-      lifecycle.proposeAllocation(OwnershipEpoch.NONE);
+      proposeAllocation(OwnershipEpoch.NONE, true);
     }
   }
 
-  @Override
-  public void collectWaitReasons(List<WaitReason> reasons) {
-    if (schedule.getFailureCount() > 0) {
-      reasons.add(
-          new WaitReason(
-              WaitReason.Code.CHECKPOINT_FAILING,
-              "%s (consecutive failures: %d)".formatted(lastFailure, schedule.getFailureCount())));
+  private void triggerReplicationIfDue(ClusterMetadata metadata) {
+    if (metadata.getReservedCheckpointId() <= lastUsedId) {
+      if (canTrigger()) {
+        proposeAllocation(OwnershipEpoch.NONE, false);
+      }
+    } else if (schedule.isReplicationDue() && canTrigger()) {
+      sendTriggers(createTrigger(metadata, metadata.getReservedCheckpointId()).build());
     }
-    PendingCheckpoint pending = lifecycle.getPending();
-    if (pending != null
-        && (context.getMillisSince(pending.getProgressNanos()) > STALL_THRESHOLD.toMillis()
-            || lifecycle.isOverdue(pending))) {
-      String worker =
-          pending.getMissingWorkers().stream().map(WorkerSession::getName).findFirst().orElse(null);
-      String awaited =
-          worker == null
-              ? "its manifest to be written"
-              : "%d workers, including %s".formatted(pending.getMissingWorkers().size(), worker);
-      reasons.add(
-          new WaitReason(
-              WaitReason.Code.CHECKPOINT_DELAYED,
-              worker,
-              "Checkpoint %d has run for %d ms, last made progress %d ms ago and waits for %s."
-                  .formatted(
-                      pending.getId().value(),
-                      context.getMillisSince(pending.getTriggerNanos()),
-                      context.getMillisSince(pending.getProgressNanos()),
-                      awaited)));
+  }
+
+  private void proposeAllocation(OwnershipEpoch handoffEpoch, boolean isUploaded) {
+    if (writer.isIdle()) {
+      allocation =
+          AllocateCheckpoint.newBuilder()
+              .setAttempt(context.getAttemptNumber().value())
+              .setCheckpointId(context.getMetadata().getLastCheckpointId() + 1)
+              .setHandoffEpoch(handoffEpoch.value())
+              .setOnlyReplicated(!isUploaded)
+              .setTimeMillis(context.getWallMillis())
+              .build();
+      writer.proposeCommand(MetadataCommand.newBuilder().setAllocateCheckpoint(allocation));
     }
+  }
+
+  private static TriggerCheckpoint.Builder createTrigger(
+      ClusterMetadata metadata, long checkpointId) {
+    return TriggerCheckpoint.newBuilder()
+        .setAttempt(metadata.getAttempt().getNumber())
+        .setCheckpointId(checkpointId)
+        .setReplicatedCheckpointId(metadata.getReplicatedCheckpoint().getCheckpointId());
+  }
+
+  private void sendTriggers(TriggerCheckpoint trigger) {
+    Barrier barrier = startBarrier(trigger.getCheckpointId(), trigger.hasBaseCheckpointId());
+    for (WorkerSession worker : barrier.getParticipants()) {
+      worker.sendMessage(CoordinatorMessage.newBuilder().setTriggerCheckpoint(trigger));
+    }
+  }
+
+  private Barrier startBarrier(long checkpointId, boolean isUploaded) {
+    Map<WorkerSession, WorkerAssignment> shares = indexShares();
+    long nowMillis = context.getWallMillis();
+    Upload upload = null;
+    if (isUploaded) {
+      upload = createUpload(nowMillis, shares.keySet(), requestCheckpoint(), false);
+      request = null;
+    }
+    var barrier = new Barrier(context, checkpointId, nowMillis, shares, upload);
+    lastUsedId = checkpointId;
+    schedule.recordBarrier();
+    lifecycle.addBarrier(barrier);
+    return barrier;
+  }
+
+  /** Continues or ends the previous leader's barriers. Workers repeat what they have sent it. */
+  private void adoptBarriers(ClusterMetadata metadata) {
+    long replicatedId = metadata.getReplicatedCheckpoint().getCheckpointId();
+    long pendingId = metadata.getPendingCheckpointId();
+    // The barrier of an upload must have passed, and its participants must be the present ones.
+    if (pendingId != 0
+        && pendingId <= replicatedId
+        && metadata.getOwnershipChangeCheckpointIdsList().stream()
+            .allMatch(changeId -> changeId < pendingId)) {
+      Map<WorkerSession, WorkerAssignment> shares = indexShares();
+      long triggerMillis = metadata.getPendingCheckpointTimeMillis();
+      Upload upload = createUpload(triggerMillis, shares.keySet(), new CompletableFuture<>(), true);
+      var barrier = new Barrier(context, pendingId, triggerMillis, shares, upload);
+      barrier.changePhase(BarrierPhase.UPLOADING);
+      lifecycle.addBarrier(barrier);
+    }
+    Handoff handoff = metadata.getHandoff();
+    if (handoff.getPhase() == Handoff.Phase.PHASE_COMMITTED) {
+      if (handoff.getCheckpointId() > replicatedId) {
+        // Its upload may have been declined, so a later barrier becomes the durable one.
+        startBarrier(handoff.getCheckpointId(), false);
+      }
+    } else if (metadata.getReservedCheckpointId() != 0) {
+      lifecycle.announceAbort(lastUsedId); // It may have reached only some of the workers.
+    }
+  }
+
+  private Upload createUpload(
+      long triggerMillis,
+      Set<WorkerSession> participants,
+      CompletableFuture<CompletedCheckpoint> result,
+      boolean isAdopted) {
+    ClusterMetadata metadata = context.getMetadata();
+    Manifest header =
+        Manifests.createHeader(metadata, metadata.getPendingCheckpointId(), triggerMillis)
+            .putAllSinkUris(context.getDeployment().sinks().getUris())
+            .build();
+    var upload = new Upload(header, context.getNowNanos(), participants, result, isAdopted);
+    schedule.recordUpload(triggerMillis);
+    history.recordStarted(upload, participants.size());
+    return upload;
   }
 
   /** Workers that have left in a handoff take part until a checkpoint has their output (H4). */
-  private List<WorkerSession> listParticipants(ClusterMetadata metadata) {
+  private Map<WorkerSession, WorkerAssignment> indexShares() {
+    ClusterMetadata metadata = context.getMetadata();
     boolean needsLeavingWorkers =
         metadata.getHandoff().getPhase() == Handoff.Phase.PHASE_SWITCHED
             && MetadataQueries.isHandoffAwaitingCheckpoint(metadata);
-    return membership.getMembers().stream()
-        .filter(member -> needsLeavingWorkers || membership.isOwner(member))
-        .toList();
-  }
-
-  private Map<WorkerSession, WorkerAssignment> indexShares(ClusterMetadata metadata) {
     Map<WorkerSession, WorkerAssignment> shares = new LinkedHashMap<>();
-    listParticipants(metadata)
-        .forEach(member -> shares.put(member, membership.getAssignment(member)));
+    for (WorkerSession member : membership.getMembers()) {
+      if (needsLeavingWorkers || membership.isOwner(member)) {
+        shares.put(member, membership.getAssignment(member));
+      }
+    }
     return shares;
   }
 
-  /** Makes the allocated ID the pending checkpoint, and returns its trigger. */
-  private TriggerCheckpoint awaitAcknowledgements(ClusterMetadata metadata, Duration spread) {
-    Map<WorkerSession, WorkerAssignment> shares = indexShares(metadata);
-    uploadSpread = spread;
-    replication.startStoring(metadata.getPendingCheckpointId(), shares);
-    TriggerCheckpoint trigger =
-        TriggerCheckpoint.newBuilder()
-            .setAttempt(context.getAttemptNumber().value())
-            .setCheckpointId(metadata.getPendingCheckpointId())
-            .setBaseCheckpointId(MetadataQueries.getLatestCheckpointId(metadata).value())
-            .setReplicatedCheckpointId(metadata.getReplicatedCheckpoint().getCheckpointId())
-            .setUploadSpreadMillis((int) spread.toMillis())
-            .build();
-    lifecycle.startCollecting(
-        new PendingCheckpoint(
-            createHeader(metadata, context.getWallMillis()),
-            context.getNowNanos(),
-            shares,
-            request == null ? new CompletableFuture<>() : request,
-            false));
-    request = null;
-    schedule.recordTrigger(0);
-    context.recordEvent(
-        "checkpoint_triggered",
-        Map.of(
-            "checkpoint_id",
-            trigger.getCheckpointId(),
-            "attempt",
-            trigger.getAttempt(),
-            "base_checkpoint_id",
-            trigger.getBaseCheckpointId(),
-            "worker_count",
-            shares.size()));
-    return trigger;
+  /** Returns whether the member has seen an ID or epoch that the log lacks, which is old (M8). */
+  private boolean isAheadOfLog(WorkerSession member) {
+    Heartbeat report = member.getHeartbeat();
+    return report.getEarlierCheckpointId() > context.getMetadata().getLastCheckpointId()
+        || Math.max(report.getEpoch(), report.getHandoff().getEpoch())
+            > MetadataQueries.getLastEpoch(context.getMetadata()).value();
   }
 
-  /**
-   * Continues the uploads of a barrier that has passed, if its participants are the present ones.
-   */
-  private void adoptPendingCheckpoint(ClusterMetadata metadata) {
-    long checkpointId = metadata.getPendingCheckpointId();
-    if (checkpointId == 0
-        || checkpointId > metadata.getReplicatedCheckpoint().getCheckpointId()
-        || metadata.getOwnershipChangeCheckpointIdsList().stream()
-            .anyMatch(changeId -> changeId >= checkpointId)) {
-      return;
-    }
-    Map<WorkerSession, WorkerAssignment> shares = indexShares(metadata);
-    long triggerMillis = metadata.getPendingCheckpointTimeMillis();
-    lifecycle.adoptCheckpoint(
-        new PendingCheckpoint(
-            createHeader(metadata, triggerMillis),
-            context.getNowNanos(),
-            shares,
-            new CompletableFuture<>(),
-            true));
-    schedule.recordTrigger(context.getWallMillis() - triggerMillis);
-    context.recordEvent(
-        "checkpoint_adopted",
-        Map.of(
-            "checkpoint_id",
-            checkpointId,
-            "attempt",
-            context.getAttemptNumber().value(),
-            "worker_count",
-            shares.size()));
+  private WaitReason describeOldLog(WorkerSession member) {
+    return new WaitReason(
+        WaitReason.Code.CHECKPOINT_FAILING,
+        member.getName(),
+        ("No checkpoint starts, because the coordinators' log is old: it ends at checkpoint %d and epoch %d, but %s has seen checkpoint %d and epoch %d."
+                + " Start the coordinators with their latest data, or restart the workers.")
+            .formatted(
+                context.getMetadata().getLastCheckpointId(),
+                MetadataQueries.getLastEpoch(context.getMetadata()).value(),
+                member.getName(),
+                member.getHeartbeat().getEarlierCheckpointId(),
+                member.getHeartbeat().getEpoch()));
   }
 
-  private Manifest createHeader(ClusterMetadata metadata, long triggerMillis) {
-    return Manifests.createHeader(metadata, metadata.getPendingCheckpointId(), triggerMillis)
-        .putAllSinkUris(context.getDeployment().sinks().getUris())
-        .build();
+  private WaitReason describeDelay(Upload upload) {
+    Acknowledgements<CheckpointAcknowledgement> objects = upload.getObjects();
+    return new WaitReason(
+        WaitReason.Code.CHECKPOINT_DELAYED,
+        objects.getMissingWorkers().stream().map(WorkerSession::getName).findFirst().orElse(null),
+        "Checkpoint %d has run for %d ms, last made progress %d ms ago and waits for %s."
+            .formatted(
+                upload.getId().value(),
+                context.getMillisSince(upload.getStartNanos()),
+                context.getMillisSince(upload.getProgressNanos()),
+                objects.haveAllAnswered()
+                    ? "its manifest to be written"
+                    : objects.describeMissingWorkers()));
   }
 
-  private final class OutcomeListener implements CheckpointLifecycle.Listener {
+  private boolean isStalled(Upload upload) {
+    return hasElapsed(upload.getProgressNanos(), STALL_THRESHOLD);
+  }
+
+  private boolean hasElapsed(long startNanos, Duration duration) {
+    return context.getLoop().hasElapsed(startNanos, duration);
+  }
+
+  private CheckpointStatus createStatus(Upload upload, @Nullable String failure) {
+    return upload.createIncompleteStatus(context.getMillisSince(upload.getStartNanos()), failure);
+  }
+
+  private final class OutcomeListener implements BarrierLifecycle.Listener {
     @Override
-    public void onCompleted(PendingCheckpoint checkpoint, CompletedCheckpoint completed) {
-      replication.finishStoring(completed.getCheckpointId(), true);
-      schedule.recordCompletion();
+    public void onDurable(Upload upload, CompletedCheckpoint checkpoint) {
+      schedule.recordDurable(upload);
       failingWorkers.recordCompletion();
-      history.recordCompleted(checkpoint.createCompletedStatus(completed));
-      checkpoint.getResult().complete(completed);
+      history.recordDurable(upload.createDurableStatus(checkpoint));
+      upload.getResult().complete(checkpoint);
     }
 
     @Override
-    public void onAborted(PendingCheckpoint checkpoint, String cause) {
-      lastFailure =
-          "Checkpoint %d was aborted because %s".formatted(checkpoint.getId().value(), cause);
-      replication.finishStoring(checkpoint.getId().value(), false);
-      schedule.recordFailure(checkpoint.getAttempt());
-      failingWorkers.recordFailure(checkpoint);
-      lastAbortedId = checkpoint.getId();
-      history.recordAborted(
-          checkpoint.createIncompleteStatus(
-              context.getMillisSince(checkpoint.getTriggerNanos()), cause));
-      // An abort would end the alignment of a handoff's barrier (H3). The next trigger implies it.
-      if (context.getMetadata().getHandoff().getPhase() != Handoff.Phase.PHASE_COMMITTED) {
-        AbortCheckpoint abort =
-            AbortCheckpoint.newBuilder()
-                .setAttempt(context.getAttemptNumber().value())
-                .setCheckpointId(checkpoint.getId().value())
-                .build();
-        membership
-            .getMembers()
-            .forEach(
-                member ->
-                    member.sendMessage(CoordinatorMessage.newBuilder().setAbortCheckpoint(abort)));
-      }
-      if (isSupersededByHandoff(checkpoint)) {
-        // The handoff's barrier is a later checkpoint, so it satisfies the same request.
+    public void onAborted(Upload upload, String cause) {
+      lastFailure = "Checkpoint %d was aborted because %s".formatted(upload.getId().value(), cause);
+      lastAbortedId = upload.getId();
+      schedule.recordFailure(upload);
+      failingWorkers.recordFailure(upload);
+      history.recordAborted(createStatus(upload, cause));
+      CompletableFuture<CompletedCheckpoint> result = upload.getResult();
+      if (upload.getId().value() < context.getMetadata().getHandoff().getCheckpointId()) {
+        // A handoff has superseded it. A later checkpoint satisfies the same request.
         var _ =
             requestCheckpoint()
-                .whenComplete(
-                    (completed, failure) -> {
-                      if (failure == null) {
-                        checkpoint.getResult().complete(requireNonNull(completed));
-                      } else {
-                        checkpoint.getResult().completeExceptionally(failure);
-                      }
-                    });
+                .handle(
+                    (checkpoint, failure) ->
+                        failure == null
+                            ? result.complete(requireNonNull(checkpoint))
+                            : result.completeExceptionally(failure));
       } else {
-        checkpoint
-            .getResult()
-            .completeExceptionally(
-                new OperationException(OperationException.Reason.REJECTED, lastFailure));
+        result.completeExceptionally(
+            new OperationException(OperationException.Reason.REJECTED, lastFailure));
       }
-    }
-
-    private boolean isSupersededByHandoff(PendingCheckpoint checkpoint) {
-      return checkpoint.getId().value() < context.getMetadata().getHandoff().getCheckpointId();
     }
   }
 }

@@ -3,9 +3,12 @@ package io.keyflow.coordinator.checkpoint;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -21,11 +24,12 @@ final class CheckpointHistory {
 
   private final LeaderContext context;
   private final Deque<CheckpointStatus> entries = new ArrayDeque<>();
-  private long latestCompletedId;
+  private long latestDurableId;
+  private long skippedCount;
 
   CheckpointHistory(LeaderContext context) {
     this.context = context;
-    this.latestCompletedId = MetadataQueries.getLatestCheckpointId(context.getMetadata()).value();
+    this.latestDurableId = MetadataQueries.getLatestCheckpointId(context.getMetadata()).value();
     context
         .getMetadata()
         .getCheckpointsList()
@@ -51,8 +55,57 @@ final class CheckpointHistory {
     return List.copyOf(entries);
   }
 
-  void recordCompleted(CheckpointStatus status) {
-    latestCompletedId = status.id();
+  long getSkippedCount() {
+    return skippedCount;
+  }
+
+  void recordReplicated(ReplicatedCheckpoint checkpoint) {
+    context.recordEvent(
+        "checkpoint_replicated",
+        Map.of(
+            "checkpoint_id", checkpoint.getCheckpointId(),
+            "attempt", checkpoint.getAttempt(),
+            "epoch", checkpoint.getEpoch(),
+            "worker_count", checkpoint.getHoldingsCount(),
+            "unprotected_key_group_count",
+                context.getConfig().keyGroupCount() - Holdings.countBackups(checkpoint),
+            "duration_ms",
+                Math.max(0, context.getWallMillis() - checkpoint.getTriggerTimeMillis())));
+  }
+
+  void recordSkipped(Barrier barrier, String cause) {
+    skippedCount++;
+    context.recordEvent(
+        "replication_skipped",
+        Map.of("checkpoint_id", barrier.getId(), "attempt", barrier.getAttempt(), "cause", cause));
+  }
+
+  void recordStarted(Upload upload, int workerCount) {
+    context.recordEvent(
+        upload.isAdopted() ? "checkpoint_adopted" : "checkpoint_triggered",
+        Map.of(
+            "checkpoint_id",
+            upload.getId().value(),
+            "attempt",
+            upload.getAttempt().value(),
+            "base_checkpoint_id",
+            latestDurableId,
+            "worker_count",
+            workerCount));
+  }
+
+  void recordAcknowledged(Barrier barrier, WorkerSession worker) {
+    context.recordEvent(
+        "checkpoint_acknowledged",
+        Map.of(
+            "checkpoint_id", barrier.getId(),
+            "attempt", barrier.getAttempt(),
+            "worker", worker.getName(),
+            "incarnation", worker.formatIncarnation()));
+  }
+
+  void recordDurable(CheckpointStatus status) {
+    latestDurableId = status.id();
     addEntry(status);
     context.recordEvent(
         "checkpoint_completed",
@@ -87,15 +140,15 @@ final class CheckpointHistory {
    * restore.
    */
   void recordImportIfAny() {
-    if (MetadataQueries.getLatestCheckpointId(context.getMetadata()).value() > latestCompletedId) {
+    if (MetadataQueries.getLatestCheckpointId(context.getMetadata()).value() > latestDurableId) {
       CompletedCheckpoint imported = MetadataQueries.getLatestCheckpoint(context.getMetadata());
-      latestCompletedId = imported.getCheckpointId();
+      latestDurableId = imported.getCheckpointId();
       addEntry(createStatus(imported, null));
       context.recordEvent(
           "checkpoint_imported",
           Map.of(
               "checkpoint_id",
-              latestCompletedId,
+              latestDurableId,
               "attempt",
               imported.getAttempt(),
               "manifest",

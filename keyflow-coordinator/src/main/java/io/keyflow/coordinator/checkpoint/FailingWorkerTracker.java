@@ -15,19 +15,18 @@ final class FailingWorkerTracker {
     lastFailingWorker = Optional.empty();
   }
 
-  void recordFailure(PendingCheckpoint checkpoint) {
-    Optional<WorkerSession> failingWorker = checkpoint.findSoleFailingWorker();
+  void recordFailure(Upload upload) {
+    Optional<WorkerSession> failingWorker = upload.findSoleFailingWorker();
     hasWorkerFailedRepeatedly = lastFailingWorker.equals(failingWorker);
     lastFailingWorker = failingWorker;
-    lastFailureAttempt = checkpoint.getAttempt();
+    lastFailureAttempt = upload.getAttempt();
   }
 
   /**
    * Counts a delay of {@code pending} as a failure, and ignores attempts other than {@code
    * attempt}.
    */
-  Optional<WorkerSession> findRepeatedlyFailingWorker(
-      AttemptId attempt, @Nullable PendingCheckpoint pending) {
+  Optional<WorkerSession> findRepeatedlyFailingWorker(AttemptId attempt, @Nullable Upload pending) {
     boolean isRepeated =
         hasWorkerFailedRepeatedly
             || (pending != null && pending.findSoleFailingWorker().equals(lastFailingWorker));

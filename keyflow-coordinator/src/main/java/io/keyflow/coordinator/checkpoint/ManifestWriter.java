@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges a checkpoint's acknowledgements with the manifest of the latest completed checkpoint, and
+ * Merges a checkpoint's acknowledgements with the manifest of the latest durable checkpoint, and
  * stores the result.
  *
  * <p>Thread ownership: the control thread, which also runs the callbacks. Store calls run on the
@@ -27,12 +27,11 @@ final class ManifestWriter {
     this.manifestStore = new ManifestStore(context.getDeployment().store());
   }
 
-  void writeManifest(
-      PendingCheckpoint checkpoint, Consumer<Manifest> onWritten, Consumer<Exception> onFailure) {
+  void writeManifest(Upload upload, Consumer<Manifest> onWritten, Consumer<Exception> onFailure) {
     CompletedCheckpoint base = MetadataQueries.getLatestCheckpoint(context.getMetadata());
     Manifest cached = lastWrittenManifest;
-    Manifest header = checkpoint.getHeader();
-    List<CheckpointAcknowledgement> acknowledgements = checkpoint.getAcknowledgements();
+    Manifest header = upload.getHeader();
+    List<CheckpointAcknowledgement> acknowledgements = upload.getObjects().listReceived();
     context.callBlocking(
         () -> {
           Manifest baseManifest =

@@ -157,7 +157,8 @@ public final class HandoffController implements LeaderComponent {
   /** While the store works, each handoff waits for it, so that a series of them saves something. */
   private boolean hasCheckpoint(Handoff handoff) {
     return !MetadataQueries.isHandoffAwaitingCheckpoint(context.getMetadata())
-        || (checkpoints.isFailingSince(new CheckpointId(handoff.getCheckpointId()))
+        || (context.getConfig().checkpoint().backups()
+            && checkpoints.isFailingSince(new CheckpointId(handoff.getCheckpointId()))
             && Holdings.isHandoffReplicated(context.getMetadata()));
   }
 

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.handoff;
 
+import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
@@ -134,17 +135,9 @@ final class Participants {
   }
 
   void sendBarrierTriggers() {
-    Handoff handoff = context.getMetadata().getHandoff();
+    TriggerCheckpoint trigger = CheckpointController.createHandoffTrigger(context.getMetadata());
     sendOncePerConnection(
-        triggerConnections,
-        _ ->
-            CoordinatorMessage.newBuilder()
-                .setTriggerCheckpoint(
-                    TriggerCheckpoint.newBuilder()
-                        .setAttempt(context.getAttemptNumber().value())
-                        .setCheckpointId(handoff.getCheckpointId())
-                        .setBaseCheckpointId(handoff.getBaseCheckpointId())
-                        .setHandoffEpoch(epoch.value())));
+        triggerConnections, _ -> CoordinatorMessage.newBuilder().setTriggerCheckpoint(trigger));
   }
 
   private void sendOncePerConnection(

@@ -34,6 +34,7 @@ public final class LeaderContext {
   private final ControlLoop loop;
   private ClusterMetadata metadata = ClusterMetadata.getDefaultInstance();
   private boolean isStoreOwner;
+  private boolean hasStoreConflict;
 
   public LeaderContext(
       long term,
@@ -85,6 +86,15 @@ public final class LeaderContext {
 
   public void setStoreOwner(boolean isStoreOwner) {
     this.isStoreOwner = isStoreOwner;
+  }
+
+  /** Returns whether the store has shown that it belongs to another cluster or a later log (M8). */
+  public boolean hasStoreConflict() {
+    return hasStoreConflict;
+  }
+
+  public void setStoreConflict(boolean hasStoreConflict) {
+    this.hasStoreConflict = hasStoreConflict;
   }
 
   public AttemptId getAttemptNumber() {

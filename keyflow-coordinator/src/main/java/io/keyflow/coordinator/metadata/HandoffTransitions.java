@@ -51,6 +51,7 @@ record HandoffTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
     next.getHandoffBuilder()
         .setPhase(Handoff.Phase.PHASE_COMMITTED)
         .setCheckpointId(command.getCheckpointId())
+        .setOnlyReplicated(command.getOnlyReplicated())
         .setBaseCheckpointId(MetadataQueries.getLatestCheckpointId(current).value());
     return true;
   }

@@ -62,6 +62,11 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
   public void restoreSnapshot(byte[] snapshot) throws IOException {
     ClusterMetadata restored = ClusterMetadata.parseFrom(snapshot);
     LogEntries.checkFormatVersion("Metadata snapshot", restored.getFormatVersion());
+    if (restored.getFormatVersion() < 3) {
+      // Only the store's owner allocated IDs in these versions.
+      restored =
+          restored.toBuilder().setLastUploadCheckpointId(restored.getLastCheckpointId()).build();
+    }
     publishMetadata(
         restored.toBuilder().setFormatVersion(ProtocolVersions.METADATA_FORMAT).build());
   }

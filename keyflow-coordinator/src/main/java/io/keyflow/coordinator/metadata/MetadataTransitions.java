@@ -85,8 +85,12 @@ final class MetadataTransitions {
     next.setLastCheckpointId(command.getCheckpointId());
     if (command.getOnlyReplicated()) {
       next.setReservedCheckpointId(command.getCheckpointId());
+      if (command.getHandoffEpoch() != 0) {
+        next.clearPendingCheckpointId().clearPendingCheckpointAttempt();
+      }
     } else {
       next.setPendingCheckpointId(command.getCheckpointId())
+          .setLastUploadCheckpointId(command.getCheckpointId())
           .setPendingCheckpointTimeMillis(command.getTimeMillis())
           .clearPendingCheckpointAttempt()
           .clearReservedCheckpointId();

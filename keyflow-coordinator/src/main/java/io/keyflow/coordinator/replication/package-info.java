@@ -1,6 +1,5 @@
 /**
- * Replicated checkpoints and the backups that hold them. The entry points are {@link
- * io.keyflow.coordinator.replication.ReplicationLifecycle} and {@link
+ * The backups that hold replicated checkpoints. The entry point is {@link
  * io.keyflow.coordinator.replication.BackupController}.
  */
 @NullMarked

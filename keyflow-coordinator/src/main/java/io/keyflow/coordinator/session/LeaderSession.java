@@ -29,7 +29,6 @@ import io.keyflow.coordinator.ownership.LocationRegistrar;
 import io.keyflow.coordinator.ownership.WorkerNotifier;
 import io.keyflow.coordinator.rejected.RejectionRateMonitor;
 import io.keyflow.coordinator.replication.BackupController;
-import io.keyflow.coordinator.replication.ReplicationLifecycle;
 import io.keyflow.coordinator.source.SplitDiscovery;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
@@ -63,7 +62,6 @@ public final class LeaderSession implements ControlServer.Listener {
   private final LeaderService service;
   private final Membership membership;
   private final WorkerNotifier notifier;
-  private final ReplicationLifecycle replication;
   private final CheckpointController checkpoints;
   private final OperatorCommands commands;
   private final StoreOwnership storeOwnership;
@@ -87,8 +85,7 @@ public final class LeaderSession implements ControlServer.Listener {
     var sourceAccess = new SourceAccess(context, membership);
     var load = new LoadMonitor(context, membership, sourceAccess::getExcludedIncarnations);
     var backups = new BackupController(context, membership, load);
-    replication = new ReplicationLifecycle(context, membership, backups);
-    checkpoints = new CheckpointController(context, membership, replication);
+    checkpoints = new CheckpointController(context, membership, backups);
     CheckpointRetention retention = new CheckpointRetention(context);
     commands = new OperatorCommands(context, membership, load, checkpoints, retention);
     heldEvents = new HeldEventController(context, membership);
@@ -115,7 +112,7 @@ public final class LeaderSession implements ControlServer.Listener {
             discoveries,
             commands::isImporting);
     notifier = new WorkerNotifier(context, membership, leases, attempts::isDrainBlocked);
-    statusReporter = new StatusReporter(context, membership, load, health, tracker, replication);
+    statusReporter = new StatusReporter(context, membership, load, health, tracker, checkpoints);
 
     components.addAll(
         List.of(
@@ -126,7 +123,7 @@ public final class LeaderSession implements ControlServer.Listener {
             notifier,
             new LogKeepAlive(context),
             new LocationRegistrar(context, membership),
-            replication,
+            checkpoints.getLifecycle(),
             backups,
             checkpoints,
             commands,
@@ -213,18 +210,13 @@ public final class LeaderSession implements ControlServer.Listener {
             worker -> {
               switch (message.getBodyCase()) {
                 case HEARTBEAT -> recordHeartbeat(worker, message.getHeartbeat());
-                case CHECKPOINT_ACKNOWLEDGEMENT ->
-                    checkpoints.recordAcknowledgement(
-                        worker, message.getCheckpointAcknowledgement());
-                case CHECKPOINT_PROGRESS ->
-                    checkpoints.recordProgress(worker, message.getCheckpointProgress());
-                case CHECKPOINT_DECLINE ->
-                    checkpoints.recordDecline(worker, message.getCheckpointDecline());
+                case REPLICATION_ACKNOWLEDGEMENT,
+                    CHECKPOINT_ACKNOWLEDGEMENT,
+                    CHECKPOINT_PROGRESS,
+                    CHECKPOINT_DECLINE ->
+                    checkpoints.recordMessage(worker, message);
                 case HELD_EVENTS_RESPONSE ->
                     heldEvents.recordResponse(worker, message.getHeldEventsResponse());
-                case REPLICATION_ACKNOWLEDGEMENT ->
-                    replication.recordAcknowledgement(
-                        worker, message.getReplicationAcknowledgement());
                 case HELLO, ENTERED_ATTEMPT, BODY_NOT_SET -> connection.close();
               }
             });

@@ -2,6 +2,7 @@ package io.keyflow.coordinator.session;
 
 import io.keyflow.coordinator.attempt.RecoveryTracker;
 import io.keyflow.coordinator.balance.LoadMonitor;
+import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.health.HealthMonitor;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
@@ -10,7 +11,6 @@ import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
-import io.keyflow.coordinator.replication.ReplicationLifecycle;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
@@ -54,7 +54,7 @@ final class StatusReporter {
   private final LoadMonitor load;
   private final HealthMonitor health;
   private final RecoveryTracker tracker;
-  private final ReplicationLifecycle replication;
+  private final CheckpointController checkpoints;
 
   StatusReporter(
       LeaderContext context,
@@ -62,13 +62,13 @@ final class StatusReporter {
       LoadMonitor load,
       HealthMonitor health,
       RecoveryTracker tracker,
-      ReplicationLifecycle replication) {
+      CheckpointController checkpoints) {
     this.context = context;
     this.membership = membership;
     this.load = load;
     this.health = health;
     this.tracker = tracker;
-    this.replication = replication;
+    this.checkpoints = checkpoints;
   }
 
   ClusterStatus createStatus(List<WaitReason> waitReasons) {
@@ -99,11 +99,9 @@ final class StatusReporter {
         latest.getCheckpointId(),
         hasCheckpoint ? Math.max(0, context.getWallMillis() - latest.getTriggerTimeMillis()) : 0,
         replicated.getCheckpointId(),
-        metadata.hasReplicatedCheckpoint()
-            ? Math.max(0, context.getWallMillis() - replicated.getTriggerTimeMillis())
-            : 0,
+        checkpoints.getReplicatedCheckpointAgeMillis(),
         context.getConfig().keyGroupCount() - Holdings.countProtectedKeyGroups(metadata),
-        replication.getSkippedCount(),
+        checkpoints.getSkippedReplicationCount(),
         MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
             .mapToLong(checkpoint -> OutputQueries.countUnpublishedRecords(metadata, checkpoint))
             .sum(),

@@ -99,12 +99,12 @@ final class StoreClaim {
         || stored.getAttempt() > metadata.getAttempt().getNumber();
   }
 
-  /** No checkpoint is triggered without the claim, so {@code metadata} has every allocated ID. */
+  /** Only an ID for an upload counts, because an old log allocates the others too (M8). */
   private Optional<WaitReason> checkObjects(ClusterMetadata metadata, boolean isEntitled)
       throws IOException {
     StoredCheckpoints checkpoints = StoredCheckpoints.listStore(store);
     OptionalLong maxId = checkpoints.findMaxCheckpointId(metadata.getClusterId());
-    if (maxId.orElse(0) > metadata.getLastCheckpointId()) {
+    if (maxId.orElse(0) > metadata.getLastUploadCheckpointId()) {
       return Optional.of(describeOldLog("checkpoint " + maxId.getAsLong()));
     }
     // Release 0.1.0 wrote no record, so a cluster also owns the store that has its checkpoints.

@@ -85,6 +85,7 @@ public final class StoreOwnership implements LeaderComponent {
         && (request != null || context.getLoop().hasReached(nextRenewalNanos))) {
       startRenewal(metadata);
     }
+    context.setStoreConflict(conflict.isPresent());
     context.setStoreOwner(isClaimed && metadata.getLocation().equals(location));
   }
 

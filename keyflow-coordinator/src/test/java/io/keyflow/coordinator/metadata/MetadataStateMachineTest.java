@@ -165,7 +165,7 @@ class MetadataStateMachineTest {
             () ->
                 restored.restoreSnapshot(
                     ClusterMetadata.newBuilder().setFormatVersion(99).build().toByteArray()))
-        .hasMessageContaining("format version 99, expected 1 to 2");
+        .hasMessageContaining("format version 99, expected 1 to 3");
   }
 
   @Test
@@ -176,7 +176,7 @@ class MetadataStateMachineTest {
     byte[] entry = LogEntries.encodeCommand(command);
 
     assertThat(ClusterMetadata.parseFrom(stateMachine.createSnapshot()).getFormatVersion())
-        .isEqualTo(2);
+        .isEqualTo(3);
     assertThatThrownBy(() -> MetadataCommand.parseFrom(entry)).isInstanceOf(IOException.class);
     assertThat(LogEntries.decodeCommand(entry)).isEqualTo(command);
     assertThat(LogEntries.decodeCommand(command.toByteArray())).isEqualTo(command);
@@ -186,7 +186,7 @@ class MetadataStateMachineTest {
   void refusesAnEntryOfALaterFormatVersion() {
     assertThatThrownBy(() -> stateMachine.applyCommand(TERM, new byte[] {0, 99}))
         .rootCause()
-        .hasMessageContaining("format version 99, expected 1 to 2");
+        .hasMessageContaining("format version 99, expected 1 to 3");
   }
 
   private List<Long> getCheckpointIds() {

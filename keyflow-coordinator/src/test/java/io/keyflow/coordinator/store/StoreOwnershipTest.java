@@ -31,7 +31,7 @@ class StoreOwnershipTest {
       ClusterMetadata.newBuilder()
           .setClusterId("old")
           .setLocation(PRODUCTION)
-          .setLastCheckpointId(7)
+          .setLastUploadCheckpointId(7)
           .addCheckpoints(CompletedCheckpoint.newBuilder().setCheckpointId(7))
           .build();
 

@@ -3,6 +3,7 @@ package io.keyflow.tests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.protocol.control.HeldEvent;
@@ -301,7 +302,7 @@ class HandoffScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
-  /** The barrier's checkpoint times out, which must not end its alignment (H3). */
+  /** No timeout ends the barrier's alignment or its checkpoint (H3). */
   @Test
   void switchesAlthoughTheBarrierOutlastsTheCheckpointTimeout() {
     startServing(3, Map.of("checkpoint.timeout", "500ms"));
@@ -314,7 +315,9 @@ class HandoffScenarioTest extends SimulationScenario {
 
     driver.callLeader(leader -> leader.drainWorker("worker-0"));
 
-    assertThat(cluster.getEventCount("checkpoint_aborted")).isPositive();
+    assertThat(cluster.getEventCount("checkpoint_aborted")).isZero();
+    assertThat(MetadataQueries.getLatestCheckpoint(cluster.getMetadata()).getDurationMillis())
+        .isGreaterThan(1000);
     assertUnnoticed();
   }
 

@@ -4,6 +4,7 @@ import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.AbortCheckpoint;
 import io.keyflow.protocol.control.ClusterState;
+import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.control.TriggerCheckpoint;
 import io.keyflow.protocol.control.WorkerMessage;
@@ -13,6 +14,7 @@ import io.keyflow.worker.backup.Backups;
 import io.keyflow.worker.dataflow.WorkerSnapshot;
 import io.keyflow.worker.upload.SnapshotUploader;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This worker's part in checkpoints: it starts and ends the barriers, has the snapshots replicated,
@@ -25,6 +27,9 @@ final class CheckpointParticipant {
   private final SnapshotUploader uploader;
   private final OwnershipController ownership;
   private Duration uploadSpread = Duration.ZERO;
+  private long highestTriggerId;
+  private long highestTriggerIdAtAnnouncement;
+  private @Nullable WorkerMessage latestAcknowledgement;
 
   CheckpointParticipant(
       ControlContext context, SnapshotUploader uploader, OwnershipController ownership) {
@@ -35,6 +40,7 @@ final class CheckpointParticipant {
 
   void triggerCheckpoint(TriggerCheckpoint trigger) {
     var checkpointId = new CheckpointId(trigger.getCheckpointId());
+    highestTriggerId = Math.max(highestTriggerId, checkpointId.value());
     CheckpointId baseCheckpointId = CheckpointId.NONE;
     if (trigger.hasBaseCheckpointId()) {
       baseCheckpointId = new CheckpointId(trigger.getBaseCheckpointId());
@@ -94,8 +100,17 @@ final class CheckpointParticipant {
         id -> progress.workerIndex < 0 || id.isAfter(progress.restoreCheckpointId));
   }
 
+  /** Lets a new leader finish an upload (M2) and a handoff's barrier (H3). */
   void onLeaderAnnounced() {
+    highestTriggerIdAtAnnouncement = highestTriggerId;
+    if (latestAcknowledgement != null) {
+      context.link().sendToLeader(latestAcknowledgement);
+    }
     uploader.repeatAcknowledgement();
+  }
+
+  void addReport(Heartbeat.Builder heartbeat) {
+    heartbeat.setEarlierCheckpointId(highestTriggerIdAtAnnouncement);
   }
 
   void cancelUploads() {
@@ -128,13 +143,14 @@ final class CheckpointParticipant {
                     .scheduler()
                     .execute(
                         () ->
-                            context
-                                .link()
-                                .sendToLeader(
-                                    WorkerMessage.newBuilder()
-                                        .setReplicationAcknowledgement(
-                                            acknowledgement.toBuilder().addAllBackups(backups))
-                                        .build())));
+                            sendAcknowledgement(
+                                acknowledgement.toBuilder().addAllBackups(backups))));
+  }
+
+  private void sendAcknowledgement(ReplicationAcknowledgement.Builder acknowledgement) {
+    latestAcknowledgement =
+        WorkerMessage.newBuilder().setReplicationAcknowledgement(acknowledgement).build();
+    context.link().sendToLeader(latestAcknowledgement);
   }
 
   private void uploadSnapshot(WorkerSnapshot snapshot) {

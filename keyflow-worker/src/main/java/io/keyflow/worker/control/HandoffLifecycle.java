@@ -133,7 +133,9 @@ final class HandoffLifecycle implements Handoff.Listener {
     step = HandoffStep.HANDOFF_STEP_TRANSFERRING;
     handoff.sendBarrier(
         new CheckpointId(trigger.getCheckpointId()),
-        new CheckpointId(trigger.getBaseCheckpointId()));
+        trigger.hasBaseCheckpointId()
+            ? new CheckpointId(trigger.getBaseCheckpointId())
+            : CheckpointId.NONE);
     if (failure != null) {
       failureHandler.accept(failure);
     }

@@ -141,6 +141,7 @@ public final class WorkerController {
     heartbeats.addReporter(attempts::addReport);
     heartbeats.addReporter(this::addReport);
     heartbeats.addReporter(ownership::addReport);
+    heartbeats.addReporter(checkpoints::addReport);
     heartbeats.addReporter(sourceProbes::addReports);
   }
 
@@ -207,8 +208,8 @@ public final class WorkerController {
   private void handleMessage(CoordinatorMessage message) {
     switch (message.getBodyCase()) {
       case LEADER_ANNOUNCEMENT -> {
-        heartbeats.sendHeartbeat();
         checkpoints.onLeaderAnnounced();
+        heartbeats.sendHeartbeat();
       }
       case REJECTION -> {
         stopWorker();

@@ -61,6 +61,7 @@ final class StatisticsSampler {
         .setProcessingNanos(sumOverStages(KeyedTaskStatistics::getProcessingNanos))
         .setStateBytes(sumOverStages(task -> task.getStateStatistics().stateBytes()))
         .setKeyCount(sumOverStages(task -> task.getStateStatistics().keyCount()))
+        .setStateChanged(sumOverStages(task -> task.getStateStatistics().dirtyBytes()) > 0)
         .setTaskStallMillis(NANOSECONDS.toMillis(stallNanos))
         .addAllHotKeys(hotKeys.estimateHotKeys());
   }

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ReplicationLifecycleTest {
+class BarrierLifecycleTest {
   @Test
   void replicatesFourTimesASecondWhileAnUploadRuns() {
     var leader = new LeaderFixture(3, Map.of());

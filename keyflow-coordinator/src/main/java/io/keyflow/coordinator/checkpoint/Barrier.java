@@ -1,9 +1,8 @@
-package io.keyflow.coordinator.replication;
+package io.keyflow.coordinator.checkpoint;
 
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.leader.LeaderContext;
-import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.InputPositions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -14,35 +13,40 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Holding;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The replication acknowledgements of one barrier (M1). Confined to the control thread. */
+/** One barrier that the workers have been sent, and its phase. Confined to the control thread. */
 final class Barrier {
   private final ReplicatedCheckpoint header;
   private final long triggerNanos;
   private final Map<WorkerSession, WorkerAssignment> shares;
+  private final Acknowledgements<ReplicationAcknowledgement> snapshots;
+  private final @Nullable Upload upload;
+  private BarrierPhase phase = BarrierPhase.ALIGNING;
+  private String abortCause = "";
 
-  /** The value is the worker's connection count when it was triggered. */
-  private final Map<WorkerSession, Integer> missingWorkers = new LinkedHashMap<>();
-
-  private final Map<WorkerSession, ReplicationAcknowledgement> acknowledgements = new HashMap<>();
-
-  Barrier(LeaderContext context, long checkpointId, Map<WorkerSession, WorkerAssignment> shares) {
+  /** {@code shares} is what each participant owns up to the barrier, in assignment order. */
+  Barrier(
+      LeaderContext context,
+      long checkpointId,
+      long triggerMillis,
+      Map<WorkerSession, WorkerAssignment> shares,
+      @Nullable Upload upload) {
     this.header =
         ReplicatedCheckpoint.newBuilder()
             .setCheckpointId(checkpointId)
             .setAttempt(context.getAttemptNumber().value())
             .setEpoch(context.getEpoch().value())
-            .setTriggerTimeMillis(context.getWallMillis())
+            .setTriggerTimeMillis(triggerMillis)
             .build();
     this.triggerNanos = context.getNowNanos();
     this.shares = shares;
-    shares.keySet().forEach(member -> missingWorkers.put(member, member.getConnectionCount()));
+    this.snapshots = new Acknowledgements<>(shares.keySet());
+    this.upload = upload;
   }
 
   long getId() {
@@ -61,48 +65,48 @@ final class Barrier {
     return shares.keySet();
   }
 
-  Set<WorkerSession> getMissingWorkers() {
-    return missingWorkers.keySet();
+  Acknowledgements<ReplicationAcknowledgement> getSnapshots() {
+    return snapshots;
   }
 
-  boolean isWaitingFor(WorkerSession worker, ReplicationAcknowledgement acknowledgement) {
-    return acknowledgement.getAttempt() == getAttempt()
-        && acknowledgement.getCheckpointId() == getId()
-        && missingWorkers.containsKey(worker);
+  /** Returns the second stage, or null if the checkpoint is only replicated. */
+  @Nullable Upload getUpload() {
+    return upload;
   }
 
-  /** Returns why the acknowledgement is refused, if it is. */
-  Optional<String> addAcknowledgement(
-      WorkerSession worker, ReplicationAcknowledgement acknowledgement) {
-    Optional<String> mismatch =
-        InputPositions.findSplitMismatch(
-            acknowledgement.getInput(), requireNonNull(shares.get(worker)));
-    if (mismatch.isEmpty()) {
-      missingWorkers.remove(worker);
-      acknowledgements.put(worker, acknowledgement);
+  BarrierPhase getPhase() {
+    return phase;
+  }
+
+  void changePhase(BarrierPhase next) {
+    if (!phase.canChangeTo(next)) {
+      throw new IllegalStateException(
+          "Barrier %d cannot change from %s to %s".formatted(getId(), phase, next));
     }
-    return mismatch;
+    phase = next;
   }
 
-  /** Returns a worker that has left, or whose messages may have been lost with its connection. */
-  Optional<WorkerSession> findUnavailableWorker(Membership membership) {
-    for (Map.Entry<WorkerSession, Integer> entry : missingWorkers.entrySet()) {
-      WorkerSession worker = entry.getKey();
-      if (!worker.isConnected()
-          || worker.getConnectionCount() != entry.getValue()
-          || !membership.isMember(worker)) {
-        return Optional.of(worker);
-      }
-    }
-    return Optional.empty();
+  String getAbortCause() {
+    return abortCause;
   }
 
-  /** Every worker must have acknowledged. */
-  ReplicatedCheckpoint createCheckpoint(ClusterMetadata metadata) {
+  /** Keeps the first cause. */
+  void recordAbortCause(String cause) {
+    abortCause = abortCause.isEmpty() ? cause : abortCause;
+  }
+
+  /** Describes how the splits in {@code input} differ from those of the worker, if they do. */
+  Optional<String> findSplitMismatch(WorkerSession worker, InputPosition input) {
+    return InputPositions.findSplitMismatch(input, requireNonNull(shares.get(worker)))
+        .map(mismatch -> worker.getName() + " " + mismatch);
+  }
+
+  /** Every worker must have acknowledged its snapshot. */
+  ReplicatedCheckpoint createReplicatedCheckpoint(ClusterMetadata metadata) {
     ReplicatedCheckpoint.Builder checkpoint = header.toBuilder();
     List<InputPosition> inputs = new ArrayList<>();
     for (WorkerSession worker : shares.keySet()) {
-      ReplicationAcknowledgement acknowledgement = requireNonNull(acknowledgements.get(worker));
+      ReplicationAcknowledgement acknowledgement = snapshots.getReceived(worker);
       inputs.add(acknowledgement.getInput());
       checkpoint.addHoldings(
           Holding.newBuilder()

@@ -1,0 +1,225 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.coordinator.leader.ControlLoop;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.replication.BackupController;
+import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.runtime.Backoff;
+import io.keyflow.runtime.config.CheckpointConfig;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides when the next barrier starts, whether it is uploaded, and how long each stage may take.
+ * An alignment blocks inputs, so barriers that are only replicated are in flight for at most half
+ * of the time (M6). Confined to the control thread.
+ */
+final class BarrierSchedule {
+  private static final Duration INITIAL_RETRY_DELAY = Duration.ofMillis(250);
+
+  /** Barriers slow a replay down, so only one that takes longer than this is replicated. */
+  private static final Duration REPLAY_DELAY = Duration.ofSeconds(1);
+
+  /** Queries that waited during a recovery are answered before an upload competes with them. */
+  private static final Duration DELAY_AFTER_REPLAY = Duration.ofMillis(750);
+
+  /** A snapshot occupies memory until it is uploaded, and a requested checkpoint waits for it. */
+  private static final Duration MAX_UPLOAD_SPREAD = Duration.ofSeconds(4);
+
+  private static final int MAX_UPLOAD_TIMEOUT_FACTOR = 16;
+  private static final Duration MIN_ALIGNMENT_TIMEOUT = Duration.ofSeconds(1);
+
+  /** The timeout follows the latest duration, so that barriers also complete under a backlog. */
+  private static final int ALIGNMENT_TIMEOUT_FACTOR = 3;
+
+  /** The catch-up after a recovery or a short pause stays below this. */
+  private static final Duration MIN_BACKLOG = Duration.ofSeconds(2);
+
+  /**
+   * Keys expire, and owners notice a lost backup, only at a barrier. So an idle job gets one after
+   * this long, which by default its durable checkpoint precedes.
+   */
+  private static final Duration MAX_IDLE_INTERVAL = Duration.ofSeconds(15);
+
+  private final LeaderContext context;
+  private final ControlLoop loop;
+  private final CheckpointConfig config;
+  private final Membership membership;
+  private final BackupController backups;
+  private final JobActivity activity;
+  private final long maxAlignmentTimeoutNanos;
+  private AttemptId attempt = AttemptId.NONE;
+  private long attemptStartNanos;
+  private long lastReplayNanos;
+  private long lastBarrierNanos;
+  private long nextBarrierNanos;
+  private long alignmentTimeoutNanos = MIN_ALIGNMENT_TIMEOUT.toNanos();
+  private long lastUploadNanos;
+  private long lastDurableNanos;
+  private long uploadRetryNanos;
+  private int uploadFailureCount;
+  private int uploadTimeoutFactor = 1;
+
+  BarrierSchedule(
+      LeaderContext context,
+      Membership membership,
+      BackupController backups,
+      JobActivity activity) {
+    this.context = context;
+    this.loop = context.getLoop();
+    this.config = context.getConfig().checkpoint();
+    this.membership = membership;
+    this.backups = backups;
+    this.activity = activity;
+    maxAlignmentTimeoutNanos = Math.max(config.interval().toNanos(), alignmentTimeoutNanos);
+    // A new leader continues its predecessor's period, so that frequent failovers cannot prevent
+    // durable checkpoints.
+    ClusterMetadata metadata = context.getMetadata();
+    recordUpload(
+        metadata.getCheckpointsCount() == 0
+            ? context.getWallMillis()
+            : MetadataQueries.getLatestCheckpoint(metadata).getTriggerTimeMillis());
+    lastDurableNanos = lastUploadNanos;
+  }
+
+  /** Call it once per step, before asking what is due. */
+  void observeAttempt() {
+    if (!attempt.equals(context.getAttemptNumber())) {
+      attempt = context.getAttemptNumber();
+      attemptStartNanos = context.getNowNanos();
+      // Promoted key groups get their backups at barriers, so no earlier pause delays the first.
+      nextBarrierNanos = 0;
+    }
+    if (!MetadataQueries.isServing(context.getMetadata())) {
+      lastReplayNanos = context.getNowNanos();
+    }
+  }
+
+  /** Returns whether barriers become replicated checkpoints. A handoff copies state by them. */
+  boolean isReplicationEnabled() {
+    return context.getMetadata().hasHandoff()
+        || (config.backups() && membership.getMembers().size() > 1);
+  }
+
+  boolean isReplicationDue() {
+    ClusterMetadata metadata = context.getMetadata();
+    return loop.hasReached(nextBarrierNanos)
+        && (MetadataQueries.isServing(metadata) || loop.hasElapsed(attemptStartNanos, REPLAY_DELAY))
+        && (metadata.hasHandoff()
+            || context.getNowNanos() - lastBarrierNanos >= computePauseNanos()
+            || backups.isSeeding());
+  }
+
+  /** {@code isRequested} overrides the interval, but not the delay after a failure. */
+  boolean isUploadDue(boolean isRequested) {
+    // Frequent recoveries from replicated checkpoints must not keep every later one from becoming
+    // durable (M2).
+    boolean isOverdue =
+        context.getMetadata().getAttempt().getReplicatedCheckpointId() != 0
+            && loop.hasElapsed(lastDurableNanos, config.interval().multipliedBy(2));
+    boolean isReplayOver =
+        isOverdue
+            || (MetadataQueries.isServing(context.getMetadata())
+                && loop.hasElapsed(lastReplayNanos, DELAY_AFTER_REPLAY))
+            || loop.hasElapsed(attemptStartNanos, config.interval());
+    return loop.hasReached(uploadRetryNanos)
+        && (isRequested
+            || (isReplayOver
+                && (uploadFailureCount > 0
+                    || loop.hasElapsed(lastUploadNanos, config.interval()))));
+  }
+
+  Duration getAlignmentTimeout() {
+    return Duration.ofNanos(alignmentTimeoutNanos);
+  }
+
+  /** Returns how long an upload may go without progress. */
+  Duration getUploadTimeout() {
+    return config.timeout().multipliedBy(uploadTimeoutFactor);
+  }
+
+  /** Returns the time over which the workers spread the uploads of a periodic checkpoint. */
+  Duration getUploadSpread() {
+    return Collections.min(
+        List.of(config.interval().dividedBy(3), config.timeout().dividedBy(4), MAX_UPLOAD_SPREAD));
+  }
+
+  /** Returns the number of uploads that have failed since the last durable checkpoint. */
+  int getUploadFailureCount() {
+    return uploadFailureCount;
+  }
+
+  /** Returns whether the upload has run for longer than {@code checkpoint.timeout}. */
+  boolean isOverdue(Upload upload) {
+    return context.getMillisSince(upload.getStartNanos()) > config.timeout().toMillis();
+  }
+
+  void recordBarrier() {
+    lastBarrierNanos = context.getNowNanos();
+    nextBarrierNanos = lastBarrierNanos + config.replicationInterval().toNanos();
+  }
+
+  /** Records that a barrier has been acknowledged by every worker, or has timed out. */
+  void recordAlignment(Barrier barrier) {
+    if (barrier.getUpload() != null) {
+      return; // A snapshot for the store takes longer, which says nothing of the next barrier.
+    }
+    long nowNanos = context.getNowNanos();
+    long durationNanos = nowNanos - barrier.getTriggerNanos();
+    alignmentTimeoutNanos =
+        Math.clamp(
+            ALIGNMENT_TIMEOUT_FACTOR * durationNanos,
+            MIN_ALIGNMENT_TIMEOUT.toNanos(),
+            maxAlignmentTimeoutNanos);
+    nextBarrierNanos =
+        Math.max(nextBarrierNanos, nowNanos + Math.min(durationNanos, maxAlignmentTimeoutNanos));
+  }
+
+  void recordUpload(long triggerMillis) {
+    long ageMillis =
+        Math.clamp(context.getWallMillis() - triggerMillis, 0, config.interval().toMillis());
+    lastUploadNanos = context.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+  }
+
+  /**
+   * Bytes in socket buffers and a manifest show no progress while they drain. So a timeout that
+   * interrupts them doubles the next one, until an upload needs less than the configured timeout.
+   */
+  void extendUploadTimeout() {
+    uploadTimeoutFactor = Math.min(2 * uploadTimeoutFactor, MAX_UPLOAD_TIMEOUT_FACTOR);
+  }
+
+  void recordDurable(Upload upload) {
+    uploadFailureCount = 0;
+    uploadTimeoutFactor = isOverdue(upload) ? uploadTimeoutFactor : 1;
+    lastDurableNanos = context.getNowNanos();
+  }
+
+  /** An upload that a recovery has interrupted is repeated without a backoff. */
+  void recordFailure(Upload upload) {
+    uploadFailureCount++;
+    if (upload.getAttempt().equals(context.getAttemptNumber())) {
+      var backoff = new Backoff(INITIAL_RETRY_DELAY, config.interval());
+      uploadRetryNanos = context.getNowNanos() + backoff.getDelay(uploadFailureCount).toNanos();
+    }
+  }
+
+  /**
+   * Under a backlog, rarer barriers merge more changes of a key, and a recovery then replays no
+   * more than the job is already behind (M6). See journal/replication-cost.md.
+   */
+  private long computePauseNanos() {
+    if (activity.isIdle()) {
+      return MAX_IDLE_INTERVAL.toNanos();
+    }
+    long backlogNanos = activity.estimateBacklog().toNanos();
+    return backlogNanos > MIN_BACKLOG.toNanos()
+        ? Math.min(backlogNanos, maxAlignmentTimeoutNanos)
+        : 0;
+  }
+}

@@ -1,0 +1,153 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.status.CheckpointStatus;
+import io.keyflow.protocol.control.CheckpointAcknowledgement;
+import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The second stage of a barrier: the workers write their snapshots to the store (C2). They start
+ * before the first stage has ended. Confined to the control thread.
+ */
+final class Upload {
+  private final Manifest header;
+  private final long startNanos;
+  private final CompletableFuture<CompletedCheckpoint> result;
+  private final boolean isAdopted;
+  private final Acknowledgements<CheckpointAcknowledgement> objects;
+  private final Map<WorkerSession, String> declines = new LinkedHashMap<>();
+  private final Map<WorkerSession, Long> progressNanosByWorker = new HashMap<>();
+  private long progressNanos;
+  private CheckpointStatus.@Nullable SlowestWorker slowestWorker;
+
+  Upload(
+      Manifest header,
+      long startNanos,
+      Set<WorkerSession> participants,
+      CompletableFuture<CompletedCheckpoint> result,
+      boolean isAdopted) {
+    this.header = header;
+    this.startNanos = startNanos;
+    this.progressNanos = startNanos;
+    this.result = result;
+    this.isAdopted = isAdopted;
+    this.objects = new Acknowledgements<>(participants);
+  }
+
+  CheckpointId getId() {
+    return new CheckpointId(header.getCheckpointId());
+  }
+
+  AttemptId getAttempt() {
+    return new AttemptId(header.getAttempt());
+  }
+
+  /** Returns whether an earlier leader has triggered the barrier. */
+  boolean isAdopted() {
+    return isAdopted;
+  }
+
+  Manifest getHeader() {
+    return header;
+  }
+
+  long getStartNanos() {
+    return startNanos;
+  }
+
+  CompletableFuture<CompletedCheckpoint> getResult() {
+    return result;
+  }
+
+  Acknowledgements<CheckpointAcknowledgement> getObjects() {
+    return objects;
+  }
+
+  /** Returns the time of the start, or of the latest progress of any worker. */
+  long getProgressNanos() {
+    return progressNanos;
+  }
+
+  /** Records an acknowledgement, or that the store has accepted more of the worker's object. */
+  void recordProgress(WorkerSession worker, long nowNanos) {
+    progressNanos = nowNanos;
+    progressNanosByWorker.put(worker, nowNanos);
+  }
+
+  /** Returns whether the worker's object is awaited, and has grown since {@code timeNanos}. */
+  boolean isProgressingSince(WorkerSession worker, long timeNanos) {
+    return objects.getMissingWorkers().contains(worker)
+        && progressNanosByWorker.getOrDefault(worker, Long.MIN_VALUE) >= timeNanos;
+  }
+
+  /** Returns whether the store has accepted bytes of an object that is still awaited. */
+  boolean hasUnfinishedObject() {
+    return objects.getMissingWorkers().stream().anyMatch(progressNanosByWorker::containsKey);
+  }
+
+  void addAcknowledgement(WorkerSession worker, CheckpointAcknowledgement acknowledgement) {
+    objects.addAcknowledgement(worker, acknowledgement);
+    slowestWorker =
+        new CheckpointStatus.SlowestWorker(
+            worker.getName(),
+            acknowledgement.getAlignmentMicros() / 1e3,
+            acknowledgement.getSnapshotMicros() / 1e3,
+            acknowledgement.getUploadMicros() / 1e3);
+  }
+
+  void addDecline(WorkerSession worker, String message) {
+    objects.addDecline(worker);
+    declines.put(worker, "%s declined it: %s".formatted(worker.getName(), message));
+  }
+
+  /** Describes the first decline, if there is one. */
+  Optional<String> findDeclineCause() {
+    return declines.values().stream().findFirst();
+  }
+
+  /**
+   * Returns the only worker that has not acknowledged, provided that another has shown the store to
+   * be writable.
+   */
+  Optional<WorkerSession> findSoleFailingWorker() {
+    if (objects.getMissingWorkers().size() + declines.size() != 1
+        || objects.listReceived().stream().noneMatch(CheckpointAcknowledgement::hasObject)) {
+      return Optional.empty();
+    }
+    return Stream.concat(objects.getMissingWorkers().stream(), declines.keySet().stream())
+        .findFirst();
+  }
+
+  CheckpointStatus createDurableStatus(CompletedCheckpoint checkpoint) {
+    return CheckpointHistory.createStatus(checkpoint, slowestWorker);
+  }
+
+  /**
+   * Returns the status of this checkpoint as aborted by {@code failure}, or as in progress if that
+   * is null.
+   */
+  CheckpointStatus createIncompleteStatus(long durationMillis, @Nullable String failure) {
+    return new CheckpointStatus(
+        getId().value(),
+        getAttempt().value(),
+        failure == null ? CheckpointStatus.Outcome.IN_PROGRESS : CheckpointStatus.Outcome.ABORTED,
+        header.getTriggerTimeMillis(),
+        durationMillis,
+        0,
+        0,
+        null,
+        null,
+        failure);
+  }
+}
