@@ -4,8 +4,10 @@ import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.control.ControlServer;
+import io.keyflow.coordinator.health.ControlThreadMonitor;
 import io.keyflow.coordinator.health.CoordinatorReachability;
 import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.lease.HeartbeatServer;
 import io.keyflow.coordinator.lease.LeaseGrantor;
 import io.keyflow.coordinator.liveness.FailureDetector;
 import io.keyflow.coordinator.log.CoordinatorGroup;
@@ -27,6 +29,7 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.OutputCommand;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
+import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * LeaderSession} while it leads.
  *
  * <p>Thread ownership: public methods may be called from any thread. All state belongs to the
- * control thread, except that of the {@link LeaseGrantor}.
+ * control thread, except for heartbeats and leases, which have the liveness thread (S1).
  */
 public final class Coordinator implements CoordinatorOperations, LeadershipListener {
   private final CoordinatorConfig config;
@@ -55,6 +58,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
   private final Scheduler leaseScheduler;
   private final LeaseGrantor leaseGrantor;
   private final ControlServer server;
+  private final ControlThreadMonitor controlMonitor;
   private final CoordinatorGroup group;
   private final CoordinatorReachability reachability;
   private final Map<Long, CompletableFuture<?>> pendingOperations = new LinkedHashMap<>();
@@ -76,9 +80,12 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     this.stateMachine = stateMachine;
     this.log = log;
     this.serviceFactory = serviceFactory;
-    Transport transport = environment.createControlTransport("leases");
+    Transport transport = environment.createControlTransport("control-io");
+    DatagramTransport datagrams = environment.createDatagramTransport("liveness");
     this.scheduler = environment.createScheduler("control");
-    this.leaseScheduler = transport.getScheduler();
+    this.leaseScheduler = datagrams.getScheduler();
+    this.controlMonitor =
+        new ControlThreadMonitor(environment, group, config.recovery().unhealthyTimeout());
     this.leaseGrantor =
         new LeaseGrantor(
             config.name(),
@@ -95,7 +102,10 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
             config.recovery(),
             config.lease().renewalInterval(),
             this::requestStep);
-    this.server = new ControlServer(transport, scheduler, leaseGrantor, detector);
+    var heartbeats =
+        new HeartbeatServer(datagrams, environment.getClock(), leaseGrantor, config.lease());
+    this.server =
+        new ControlServer(transport, scheduler, heartbeats, environment.getRandom(), detector);
     this.group = group;
     this.reachability =
         new CoordinatorReachability(environment, scheduler, detector, dependencyProbes);
@@ -107,6 +117,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     leaseScheduler.execute(leaseGrantor::applyMetadata);
     stateMachine.addListener(_ -> scheduler.execute(this::requestStep));
     server.listen(config.controlPort());
+    controlMonitor.startMonitoring(scheduler, leaseScheduler);
     reachability.startProbing();
     group.setViewSupplier(
         () ->
@@ -116,16 +127,18 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
 
   /** Returns whether this coordinator has caught up (C6) and takes part in leases (L3). */
   public boolean isReady() {
-    return leaseGrantor.hasStarted() && log.isCaughtUp();
+    return leaseGrantor.hasStarted() && log.isCaughtUp() && !controlMonitor.isStuck();
   }
 
   @Override
   public void onLeadershipAcquired(long term) {
+    controlMonitor.setLeader(true);
     scheduler.execute(() -> startSession(term));
   }
 
   @Override
   public void onLeadershipLost() {
+    controlMonitor.setLeader(false);
     scheduler.execute(this::endSession);
   }
 

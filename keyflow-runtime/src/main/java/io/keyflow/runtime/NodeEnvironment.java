@@ -1,6 +1,7 @@
 package io.keyflow.runtime;
 
 import io.keyflow.runtime.events.EventLog;
+import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
@@ -38,12 +39,15 @@ public interface NodeEnvironment {
   Transport createTransport(String name);
 
   /**
-   * Creates a transport for heartbeats and leases. Its thread preempts busy ones when it wakes up,
-   * where the operating system supports that.
+   * Creates a transport for control messages. Its thread preempts busy ones when it wakes up, where
+   * the operating system supports that.
    */
   default Transport createControlTransport(String name) {
     return createTransport(name);
   }
+
+  /** Creates an unbound socket whose thread is scheduled like that of a control transport. */
+  DatagramTransport createDatagramTransport(String name);
 
   /**
    * Delays the next step of every tasklet until {@code duration} from now, to free the cores.

@@ -169,7 +169,9 @@ final class FailureRecovery {
                       "no heartbeat for %d ms, and its machine does not answer"
                           .formatted(silenceMillis);
                   case RESPONSIVE, SUSPECTED, TIMED_OUT ->
-                      "no heartbeat for %d ms".formatted(silenceMillis);
+                      first.getLiveness().isControlStuck()
+                          ? "its control thread is stuck"
+                          : "no heartbeat for %d ms".formatted(silenceMillis);
                 });
     return new AttemptCause(
         "lost %s: %s".formatted(AttemptCause.formatNames(membership.getSuspects()), evidence),

@@ -93,7 +93,7 @@ final class RestartPolicy {
     return context.getLoop().hasElapsed(current.reportNanos(), current.delay())
         && (current.isCopyMissing()
             || membership.getMembers().stream()
-                .allMatch(member -> member.getLastHeartbeatNanos() >= current.reportNanos()));
+                .allMatch(member -> member.getLastContactNanos() >= current.reportNanos()));
   }
 
   private Duration selectDelay(AttemptFailure.Kind kind) {

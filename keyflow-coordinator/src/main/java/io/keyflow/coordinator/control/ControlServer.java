@@ -1,8 +1,10 @@
 package io.keyflow.coordinator.control;
 
-import io.keyflow.coordinator.lease.LeaseGrantor;
+import io.keyflow.coordinator.lease.HeartbeatServer;
+import io.keyflow.coordinator.lease.HeartbeatSession;
 import io.keyflow.coordinator.liveness.FailureDetector;
 import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.transport.Connection;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * reconnection, and so that each coordinator knows which workers are alive (L7).
  *
  * <p>Thread ownership: the transport's thread parses each message and passes a heartbeat to the
- * {@link LeaseGrantor}, so that no grant waits for the control thread, to which all other state is
- * confined.
+ * {@link HeartbeatServer}, so that no grant waits for the control thread, to which all other state
+ * is confined.
  *
  * <p>Invariant: at most one open connection per incarnation.
  */
@@ -33,7 +36,7 @@ public final class ControlServer {
   private static final Duration HELLO_TIMEOUT = Duration.ofSeconds(30);
 
   /** A later heartbeat repeats what a dropped one reports. */
-  private static final int MAX_QUEUED_HEARTBEAT_COUNT = 16;
+  private static final int MAX_QUEUED_HEARTBEAT_COUNT = 64;
 
   private static final int MAX_QUEUED_MESSAGE_COUNT = 4096;
 
@@ -48,7 +51,8 @@ public final class ControlServer {
 
   private final Transport transport;
   private final Executor controlThread;
-  private final LeaseGrantor leaseGrantor;
+  private final HeartbeatServer heartbeats;
+  private final RandomGenerator random;
   private final FailureDetector detector;
   private final Map<Long, WorkerConnection> connections = new LinkedHashMap<>();
   private Optional<Listener> listener = Optional.empty();
@@ -56,15 +60,19 @@ public final class ControlServer {
   public ControlServer(
       Transport transport,
       Executor controlThread,
-      LeaseGrantor leaseGrantor,
+      HeartbeatServer heartbeats,
+      RandomGenerator random,
       FailureDetector detector) {
     this.transport = transport;
     this.controlThread = controlThread;
-    this.leaseGrantor = leaseGrantor;
+    this.heartbeats = heartbeats;
+    this.random = random;
     this.detector = detector;
   }
 
+  /** Binds {@code port} for both TCP and UDP. */
   public void listen(int port) {
+    heartbeats.bindPort(port);
     transport.listen(port, FrameHandler::new);
   }
 
@@ -84,17 +92,22 @@ public final class ControlServer {
     if (replaced != null) {
       replaced.close();
     }
-    detector.recordConnection(accepted.getHello().getWorker());
+    detector.recordConnection(
+        accepted.getHello().getWorker(), accepted.getHeartbeats()::getLatestReceipt);
     listener.ifPresent(current -> current.onConnected(accepted));
   }
 
   private void handleMessage(WorkerConnection sender, WorkerMessage message) {
     if (sender.isOpen()) {
-      if (message.hasHeartbeat()) {
-        detector.recordHeartbeat(
-            sender.getHello().getWorker(), message.getHeartbeat().getSequence());
-      }
+
       listener.ifPresent(current -> current.onMessage(sender, message));
+    }
+  }
+
+  private void recordResumption(WorkerConnection worker) {
+    if (worker.isOpen()) {
+      detector.readHeartbeats(
+          worker.getHello().getWorker(), worker.getHeartbeats()::getLatestReceipt);
     }
   }
 
@@ -111,6 +124,7 @@ public final class ControlServer {
     private final Connection connection;
     private final Scheduler.Cancellable helloTimer;
     private final AtomicInteger queuedMessageCount = new AtomicInteger();
+    private final AtomicInteger queuedHeartbeatCount = new AtomicInteger();
     private @Nullable WorkerConnection worker;
 
     FrameHandler(Connection connection) {
@@ -129,21 +143,36 @@ public final class ControlServer {
       }
       if (sender == null) {
         helloTimer.cancel();
-        var accepted = new WorkerConnection(connection, message.getHello());
+        WorkerDescriptor descriptor = message.getHello().getWorker();
+        var accepted =
+            new WorkerConnection(
+                connection,
+                message.getHello(),
+                new HeartbeatSession(connection, descriptor.getIncarnation(), random));
         worker = accepted;
         controlThread.execute(() -> acceptHello(accepted));
+        heartbeats.openSession(
+            accepted.getHeartbeats(),
+            () -> controlThread.execute(() -> recordResumption(accepted)));
         return;
       }
-      if (message.hasEnteredAttempt()) {
-        leaseGrantor.releaseGrant(sender.getIncarnation(), message.getEnteredAttempt());
+      if (message.hasPing()) {
+        sender.getHeartbeats().sendReceipt();
         return;
       }
-      if (message.hasHeartbeat()) {
-        leaseGrantor.handleHeartbeat(connection, sender.getIncarnation(), message.getHeartbeat());
+      if (message.hasLeaseRequest()) {
+        if (queuedHeartbeatCount.get() < MAX_QUEUED_HEARTBEAT_COUNT) {
+          queuedHeartbeatCount.incrementAndGet();
+          heartbeats.submitHeartbeat(
+              sender.getHeartbeats(),
+              message.getLeaseRequest(),
+              queuedHeartbeatCount::decrementAndGet);
+        }
+        return;
       }
       if (queuedMessageCount.get() >= MAX_QUEUED_MESSAGE_COUNT) {
         connection.close();
-      } else if (!message.hasHeartbeat() || queuedMessageCount.get() < MAX_QUEUED_HEARTBEAT_COUNT) {
+      } else {
         queuedMessageCount.incrementAndGet();
         controlThread.execute(
             () -> {
@@ -156,9 +185,10 @@ public final class ControlServer {
     @Override
     public void onClosed(String cause) {
       helloTimer.cancel();
-      leaseGrantor.removeConnection(connection);
+
       WorkerConnection closed = worker;
       if (closed != null) {
+        heartbeats.closeSession(closed.getHeartbeats());
         controlThread.execute(() -> removeConnection(closed));
       }
     }

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.control;
 
+import io.keyflow.coordinator.lease.HeartbeatSession;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.runtime.transport.Connection;
@@ -13,15 +14,21 @@ public final class WorkerConnection {
 
   private final Connection connection;
   private final Hello hello;
+  private final HeartbeatSession heartbeats;
   private boolean isOpen = true;
 
-  WorkerConnection(Connection connection, Hello hello) {
+  WorkerConnection(Connection connection, Hello hello, HeartbeatSession heartbeats) {
+    this.heartbeats = heartbeats;
     this.connection = connection;
     this.hello = hello;
   }
 
   public Hello getHello() {
     return hello;
+  }
+
+  public HeartbeatSession getHeartbeats() {
+    return heartbeats;
   }
 
   public long getIncarnation() {

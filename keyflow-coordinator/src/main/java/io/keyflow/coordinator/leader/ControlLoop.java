@@ -14,11 +14,17 @@ public final class ControlLoop implements Executor {
   /** The longest time between two steps while the process is running. */
   public static final Duration MAX_STEP_INTERVAL = Duration.ofMillis(100);
 
+  /** Steps for workers' messages take at most one part in this many of the thread's time. */
+  private static final int MESSAGE_STEP_PERIOD_FACTOR = 4;
+
+  private static final Duration MAX_MESSAGE_STEP_DELAY = Duration.ofMillis(5);
+
   private final Scheduler scheduler;
   private final Clock clock;
   private Runnable step = () -> {};
   private Scheduler.Cancellable timer = () -> {};
   private long nextStepNanos;
+  private long nextMessageStepNanos;
   private boolean isStepQueued;
   private boolean isStopped;
 
@@ -59,6 +65,18 @@ public final class ControlLoop implements Executor {
     }
   }
 
+  /**
+   * Requests a step for a worker's message. A step takes time in proportion to the worker count, so
+   * the messages that arrive soon after one share the next.
+   */
+  public void requestBatchedStep() {
+    if (clock.getElapsedNanos() >= nextMessageStepNanos) {
+      requestStep();
+    } else {
+      requestStepAt(nextMessageStepNanos);
+    }
+  }
+
   /** Ensures that a step starts no later than {@code deadlineNanos}. */
   public void requestStepAt(long deadlineNanos) {
     if (deadlineNanos < nextStepNanos) {
@@ -86,8 +104,15 @@ public final class ControlLoop implements Executor {
   private void runStep() {
     isStepQueued = false;
     if (!isStopped) {
-      nextStepNanos = clock.getElapsedNanos() + MAX_STEP_INTERVAL.toNanos();
+      long startNanos = clock.getElapsedNanos();
+      nextStepNanos = startNanos + MAX_STEP_INTERVAL.toNanos();
       step.run();
+      long endNanos = clock.getElapsedNanos();
+      nextMessageStepNanos =
+          endNanos
+              + Math.min(
+                  (MESSAGE_STEP_PERIOD_FACTOR - 1) * (endNanos - startNanos),
+                  MAX_MESSAGE_STEP_DELAY.toNanos());
       restartTimer();
     }
   }

@@ -2,14 +2,13 @@ package io.keyflow.coordinator.lease;
 
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.control.CoordinatorMessage;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.HeartbeatReceipt;
 import io.keyflow.protocol.control.LeaseGrant;
+import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.config.LeaseConfig;
-import io.keyflow.runtime.transport.Connection;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -33,8 +33,8 @@ import java.util.function.Supplier;
  * Two majorities share a coordinator, so two attempts never have a lease at the same time (L3).
  * {@code models/quorum-lease.pml} checks this rule.
  *
- * <p>Thread ownership: the I/O thread of the control transport, which does no other work. Any
- * thread may call {@link #hasStarted}.
+ * <p>Thread ownership: the liveness thread, which does no other work. Any thread may call {@link
+ * #hasStarted}.
  *
  * <p>Invariant: after STARTING, every grant that a worker can still use is for {@code
  * grantedAttempt}, which never decreases, and is in {@code expiriesByIncarnation}.
@@ -42,10 +42,7 @@ import java.util.function.Supplier;
 public final class LeaseGrantor {
   private static final Duration CATCH_UP_CHECK_INTERVAL = Duration.ofMillis(20);
 
-  /** A worker that does not read would receive further replies too late to use them. */
-  private static final long MAX_QUEUED_BYTES = 1 << 20;
-
-  private static final CoordinatorMessage HEARTBEAT_RECEIPT =
+  static final CoordinatorMessage HEARTBEAT_RECEIPT =
       CoordinatorMessage.newBuilder()
           .setHeartbeatReceipt(HeartbeatReceipt.getDefaultInstance())
           .build();
@@ -67,7 +64,12 @@ public final class LeaseGrantor {
       Supplier<ClusterMetadata> metadata, BooleanSupplier isCaughtUp, IntSupplier memberCount) {}
 
   private record Request(
-      long incarnation, long attempt, long sequence, long durationNanos, long receiptNanos) {}
+      long incarnation,
+      long attempt,
+      long sequence,
+      long durationNanos,
+      long receiptNanos,
+      Consumer<CoordinatorMessage> replySender) {}
 
   private final String name;
   private final LeaseConfig config;
@@ -77,8 +79,8 @@ public final class LeaseGrantor {
   private final long startNanos;
   private final Map<Long, Long> expiriesByIncarnation = new LinkedHashMap<>();
 
-  /** The latest request of each connection, unless it has been granted. */
-  private final Map<Connection, Request> pendingRequests = new LinkedHashMap<>();
+  /** The latest request of each session, unless it has been granted. */
+  private final Map<HeartbeatSession, Request> pendingRequests = new LinkedHashMap<>();
 
   private volatile State state = State.CATCHING_UP;
   private Scheduler.Cancellable timer = () -> {};
@@ -102,6 +104,10 @@ public final class LeaseGrantor {
   /** Returns whether the wait after this coordinator's start is over. */
   public boolean hasStarted() {
     return state == State.FENCING || state == State.GRANTING;
+  }
+
+  boolean isFencing() {
+    return state == State.FENCING;
   }
 
   /** Reads the log's state. Call it once at start-up, and after each change. */
@@ -135,8 +141,10 @@ public final class LeaseGrantor {
   }
 
   /** Applies the releases in {@code heartbeat}, and replies with a grant or else a receipt. */
-  public void handleHeartbeat(Connection connection, long incarnation, Heartbeat heartbeat) {
-    pendingRequests.remove(connection);
+  void handleHeartbeat(
+      HeartbeatSession session, LeaseRequest heartbeat, Consumer<CoordinatorMessage> replySender) {
+    long incarnation = session.incarnation;
+    pendingRequests.remove(session);
     heartbeat.getDeadIncarnationsList().forEach(expiriesByIncarnation::remove);
     releaseGrant(incarnation, heartbeat.getAttempt());
     var request =
@@ -145,15 +153,16 @@ public final class LeaseGrantor {
             heartbeat.getAttempt(),
             heartbeat.getSequence(),
             config.selectDurationNanos(heartbeat.getRenewalGapNanos()),
-            clock.getElapsedNanos());
-    if (!grantIfAllowed(connection, request)) {
-      pendingRequests.put(connection, request);
-      sendReply(connection, HEARTBEAT_RECEIPT);
+            clock.getElapsedNanos(),
+            replySender);
+    if (!grantIfAllowed(request)) {
+      pendingRequests.put(session, request);
+      replySender.accept(HEARTBEAT_RECEIPT);
     }
   }
 
   /** Ends the worker's grant if that is for an attempt below {@code enteredAttempt} (L2). */
-  public void releaseGrant(long incarnation, long enteredAttempt) {
+  private void releaseGrant(long incarnation, long enteredAttempt) {
     if (enteredAttempt > grantedAttempt) {
       expiriesByIncarnation.remove(incarnation);
     }
@@ -162,9 +171,9 @@ public final class LeaseGrantor {
     }
   }
 
-  /** Forgets the request of a closed connection. The worker's grant remains (L3). */
-  public void removeConnection(Connection connection) {
-    pendingRequests.remove(connection);
+  /** Forgets the request of a closed session. The worker's grant remains (L3). */
+  void removeRequest(HeartbeatSession session) {
+    pendingRequests.remove(session);
   }
 
   private void endWaitIfDue() {
@@ -198,10 +207,10 @@ public final class LeaseGrantor {
   }
 
   private void grantPendingRequests() {
-    pendingRequests.entrySet().removeIf(entry -> grantIfAllowed(entry.getKey(), entry.getValue()));
+    pendingRequests.values().removeIf(this::grantIfAllowed);
   }
 
-  private boolean grantIfAllowed(Connection connection, Request request) {
+  private boolean grantIfAllowed(Request request) {
     if (state != State.GRANTING
         || request.attempt() != grantedAttempt
         || !members.contains(request.incarnation())) {
@@ -213,16 +222,19 @@ public final class LeaseGrantor {
         request.incarnation(),
         computeExpiryNanos(request.receiptNanos(), durationNanos),
         Math::max);
-    sendReply(
-        connection,
-        CoordinatorMessage.newBuilder()
-            .setLeaseGrant(
-                LeaseGrant.newBuilder()
-                    .setHeartbeatSequence(request.sequence())
-                    .setDurationNanos(durationNanos)
-                    .setCoordinatorName(name)
-                    .setCoordinatorCount(coordinatorCount))
-            .build());
+    request
+        .replySender()
+        .accept(
+            CoordinatorMessage.newBuilder()
+                .setLeaseGrant(
+                    LeaseGrant.newBuilder()
+                        .setHeartbeatSequence(request.sequence())
+                        .setDurationNanos(durationNanos)
+                        .setIncarnation(request.incarnation())
+                        .setAttempt(request.attempt())
+                        .setCoordinatorName(name)
+                        .setCoordinatorCount(coordinatorCount))
+                .build());
     return true;
   }
 
@@ -233,11 +245,5 @@ public final class LeaseGrantor {
   private void restartTimer(Duration delay, Runnable task) {
     timer.cancel();
     timer = scheduler.schedule(delay, task);
-  }
-
-  private static void sendReply(Connection connection, CoordinatorMessage reply) {
-    if (connection.getQueuedBytes() < MAX_QUEUED_BYTES) {
-      connection.sendMessage(reply);
-    }
   }
 }

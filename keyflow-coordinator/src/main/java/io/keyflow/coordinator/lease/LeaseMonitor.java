@@ -58,7 +58,8 @@ public final class LeaseMonitor implements LeaderComponent {
   public void advance() {
     long maxGapNanos =
         membership.getMembers().stream()
-            .mapToLong(member -> member.getHeartbeat().getRenewalGapNanos())
+            .mapToLong(
+                member -> member.getLiveness().getLatestHeartbeat().request().getRenewalGapNanos())
             .max()
             .orElse(0);
     long durationNanos = context.getConfig().lease().selectDurationNanos(maxGapNanos);

@@ -58,6 +58,10 @@ final class DetectionTimeouts {
     return config.suspicionTimeout().toNanos();
   }
 
+  long getControlStallTimeoutMillis() {
+    return config.unhealthyTimeout().toMillis();
+  }
+
   long getEvictionTimeoutNanos() {
     return evictionTimeoutNanos;
   }

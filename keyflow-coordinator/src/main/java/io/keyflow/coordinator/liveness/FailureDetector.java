@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.liveness;
 
+import io.keyflow.coordinator.lease.HeartbeatSession;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.runtime.NodeEnvironment;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
  * Keeps a {@link LivenessState} on every worker, whether this coordinator leads or follows. A
@@ -76,14 +78,24 @@ public final class FailureDetector {
     return added;
   }
 
-  public void recordConnection(WorkerDescriptor worker) {
-    recordMessage(trackWorker(worker));
+  /** Records a new connection, whose latest heartbeat {@code heartbeats} supplies. */
+  public void recordConnection(
+      WorkerDescriptor worker, Supplier<HeartbeatSession.Receipt> heartbeats) {
+    WorkerLiveness liveness = trackWorker(worker);
+    liveness.setHeartbeatSource(heartbeats);
+    if (liveness.recordMessage(getNowNanos())) {
+      stateListener.run();
+    }
   }
 
-  public void recordHeartbeat(WorkerDescriptor worker, long sequence) {
+  /** Reads the worker's latest heartbeat from {@code heartbeats} now, and in each later update. */
+  public void readHeartbeats(
+      WorkerDescriptor worker, Supplier<HeartbeatSession.Receipt> heartbeats) {
     WorkerLiveness liveness = trackWorker(worker);
-    liveness.recordSequence(sequence);
-    recordMessage(liveness);
+    liveness.setHeartbeatSource(heartbeats);
+    if (liveness.readHeartbeat()) {
+      stateListener.run();
+    }
   }
 
   /** Records that the worker's latest connection has closed. */
@@ -113,12 +125,6 @@ public final class FailureDetector {
     return Duration.ofNanos(timeouts.getProbeDelayNanos() + timeouts.getProbeTimeoutNanos());
   }
 
-  private void recordMessage(WorkerLiveness liveness) {
-    if (liveness.recordMessage(getNowNanos())) {
-      stateListener.run();
-    }
-  }
-
   private void updateStates() {
     long startNanos = getNowNanos();
     long stallNanos = startNanos - nextUpdateNanos;
@@ -127,6 +133,7 @@ public final class FailureDetector {
     timeouts.updateTimeouts(startNanos, workers.size());
     for (Iterator<WorkerLiveness> iterator = workers.values().iterator(); iterator.hasNext(); ) {
       WorkerLiveness liveness = iterator.next();
+      hasChanged |= liveness.readHeartbeat();
       if (stallNanos >= MIN_STALL_NANOS) {
         liveness.discountStall(stallNanos, startNanos);
       }

@@ -1,6 +1,8 @@
 package io.keyflow.coordinator.liveness;
 
+import io.keyflow.coordinator.lease.HeartbeatSession;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ public final class WorkerLiveness {
   private final ProbeRoute route;
   private LivenessState state = LivenessState.RESPONSIVE;
   private @Nullable ProbeSeries probes;
+  private Supplier<HeartbeatSession.Receipt> heartbeatSource = () -> HeartbeatSession.Receipt.NONE;
   private long silenceStartNanos;
   private long stateChangeNanos;
   private long heartbeatSequence;
@@ -54,8 +57,35 @@ public final class WorkerLiveness {
     return heartbeatSequence;
   }
 
-  void recordSequence(long sequence) {
-    heartbeatSequence = sequence;
+  /** Returns the latest heartbeat of the open connection, which may be newer than the state. */
+  public HeartbeatSession.Receipt getLatestHeartbeat() {
+    return heartbeatSource.get();
+  }
+
+  /**
+   * Returns whether the worker's control thread has been stuck for {@code
+   * recovery.unhealthy-timeout}.
+   */
+  public boolean isControlStuck() {
+    return getLatestHeartbeat().request().getControlStallMillis()
+        >= timeouts.getControlStallTimeoutMillis();
+  }
+
+  void setHeartbeatSource(Supplier<HeartbeatSession.Receipt> source) {
+    heartbeatSource = source;
+  }
+
+  /**
+   * Returns whether the state has changed. A worker whose control thread is stuck counts as silent
+   * (S1).
+   */
+  boolean readHeartbeat() {
+    HeartbeatSession.Receipt receipt = getLatestHeartbeat();
+    if (receipt.request().getSequence() <= heartbeatSequence || isControlStuck()) {
+      return false;
+    }
+    heartbeatSequence = receipt.request().getSequence();
+    return recordMessage(Math.max(silenceStartNanos, receipt.timeNanos()));
   }
 
   /** Records a message from the worker, and returns whether the state has changed. */
@@ -71,6 +101,7 @@ public final class WorkerLiveness {
 
   void recordDisconnection() {
     isDisconnected = true;
+    heartbeatSource = () -> HeartbeatSession.Receipt.NONE;
     discardProbes();
   }
 

@@ -143,9 +143,16 @@ public final class WorkerSession {
                 + (isSuspected() ? context.getMillisSince(lastHeartbeatNanos) : 0));
   }
 
-  /** Returns when this term received the latest heartbeat, or else the creation time. */
+  /** Returns when this term received {@link #getHeartbeat}, or else the creation time. */
   public long getLastHeartbeatNanos() {
     return lastHeartbeatNanos;
+  }
+
+  /** Returns the time of the latest report or lease request. */
+  public long getLastContactNanos() {
+    return connection == null
+        ? lastHeartbeatNanos
+        : Math.max(lastHeartbeatNanos, connection.getHeartbeats().getLatestReceipt().timeNanos());
   }
 
   /** Returns this coordinator's evidence about the worker, which may be older than the term. */
@@ -160,7 +167,9 @@ public final class WorkerSession {
 
   /** Returns the end of the latest period in which the worker was suspected or unknown. */
   public long getResponsiveSinceNanos() {
-    return responsiveSinceNanos;
+    return isSuspected()
+        ? responsiveSinceNanos
+        : Math.max(responsiveSinceNanos, liveness.getStateChangeNanos());
   }
 
   /** Returns a number that changes whenever messages to or from the worker may have been lost. */

@@ -58,6 +58,9 @@ public final class LeaderSession implements ControlServer.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
   private static final Duration WAIT_REPORT_INTERVAL = Duration.ofSeconds(2);
 
+  /** The least time between two steps that look for workers with an outdated cluster state. */
+  private static final Duration STATE_CHECK_INTERVAL = Duration.ofMillis(50);
+
   private final LeaderContext context;
   private final LeaderService service;
   private final Membership membership;
@@ -70,6 +73,7 @@ public final class LeaderSession implements ControlServer.Listener {
   private final List<LeaderComponent> components = new ArrayList<>();
   private Set<WaitReason.Code> reportedWaitCodes = Set.of();
   private long lastWaitReportNanos;
+  private long nextStateCheckNanos;
 
   /** {@code context} must hold the state after every entry of earlier terms. */
   public LeaderSession(
@@ -180,6 +184,12 @@ public final class LeaderSession implements ControlServer.Listener {
   /** Runs one step of every component on {@code metadata}, in the order of {@link StepPhase}. */
   public void advance(ClusterMetadata metadata) {
     context.setMetadata(metadata);
+    if (context.getNowNanos() >= nextStateCheckNanos) {
+      nextStateCheckNanos = context.getNowNanos() + STATE_CHECK_INTERVAL.toNanos();
+      membership.getWorkers().stream()
+          .filter(worker -> !worker.isSuspected())
+          .forEach(notifier::recordHeartbeat);
+    }
     components.forEach(LeaderComponent::advance);
     if (context.isStoreOwner()) {
       service.advance(metadata);
@@ -199,7 +209,7 @@ public final class LeaderSession implements ControlServer.Listener {
   @Override
   public void onConnected(WorkerConnection connection) {
     membership.addConnection(connection);
-    context.getLoop().requestStep();
+    context.getLoop().requestBatchedStep();
   }
 
   @Override
@@ -217,7 +227,7 @@ public final class LeaderSession implements ControlServer.Listener {
                     checkpoints.recordMessage(worker, message);
                 case HELD_EVENTS_RESPONSE ->
                     heldEvents.recordResponse(worker, message.getHeldEventsResponse());
-                case HELLO, ENTERED_ATTEMPT, BODY_NOT_SET -> connection.close();
+                case HELLO, LEASE_REQUEST, PING, BODY_NOT_SET -> connection.close();
               }
             });
   }
@@ -229,7 +239,7 @@ public final class LeaderSession implements ControlServer.Listener {
 
   private void recordHeartbeat(WorkerSession worker, Heartbeat heartbeat) {
     if (membership.recordHeartbeat(worker, heartbeat)) {
-      context.getLoop().requestStep();
+      context.getLoop().requestBatchedStep();
     }
     notifier.recordHeartbeat(worker);
   }

@@ -201,7 +201,7 @@ final class StatusReporter {
             .map(range -> new WorkerStatus.KeyGroupRange(range.start(), range.end() - 1))
             .toList(),
         owned.getSplitsCount(),
-        context.getMillisSince(worker.getLastHeartbeatNanos()),
+        context.getMillisSince(worker.getLastContactNanos()),
         worker.getStatisticsAgeMillis(),
         load.getLoad(worker),
         rates.recordsPerSecond(),

@@ -10,16 +10,19 @@ import io.keyflow.runtime.Tasklet;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
+import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.PortProbe;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.buffer.ByteBufAllocator;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +33,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: confined to the thread that calls {@link #runTasks}.
  */
-final class IsolatedEnvironment implements NodeEnvironment, Transport, Scheduler, Clock {
+final class IsolatedEnvironment
+    implements NodeEnvironment, Transport, DatagramTransport, Scheduler, Clock {
   private final long wallMillis;
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(0);
@@ -136,4 +140,21 @@ final class IsolatedEnvironment implements NodeEnvironment, Transport, Scheduler
   public MeterRegistry getMeterRegistry() {
     return meterRegistry;
   }
+
+  @Override
+  public DatagramTransport createDatagramTransport(String name) {
+    return this;
+  }
+
+  @Override
+  public void bindPort(int port) {}
+
+  @Override
+  public void sendDatagram(InetSocketAddress destination, byte[] datagram) {}
+
+  @Override
+  public void receiveDatagrams(BiConsumer<InetSocketAddress, byte[]> handler) {}
+
+  @Override
+  public void setArrivalListener(@Nullable Runnable listener) {}
 }

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.warmup;
 import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.runtime.transport.Connection;
@@ -31,6 +32,12 @@ final class SyntheticWorker implements Connection {
   }
 
   void sendHeartbeat(Heartbeat heartbeat) throws IOException {
+    deliverMessage(
+        WorkerMessage.newBuilder()
+            .setLeaseRequest(
+                LeaseRequest.newBuilder()
+                    .setSequence(heartbeat.getSequence())
+                    .setAttempt(heartbeat.getAttempt())));
     deliverMessage(WorkerMessage.newBuilder().setHeartbeat(heartbeat));
   }
 

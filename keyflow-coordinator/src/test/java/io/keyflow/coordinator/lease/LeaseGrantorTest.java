@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.coordinator.control.ControlServer;
 import io.keyflow.coordinator.liveness.FailureDetector;
 import io.keyflow.protocol.control.CoordinatorMessage;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.LeaseGrant;
+import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
@@ -20,14 +20,18 @@ import io.keyflow.runtime.config.RecoveryConfig;
 import io.keyflow.runtime.config.Settings;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
+import io.keyflow.runtime.transport.DatagramAuthenticator;
+import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
 import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -124,7 +128,7 @@ class LeaseGrantorTest {
     assertThat(
             workers
                 .get(1)
-                .requestLease(Heartbeat.newBuilder().setAttempt(2).addDeadIncarnations(1)))
+                .requestLease(LeaseRequest.newBuilder().setAttempt(2).addDeadIncarnations(1)))
         .isFalse();
     assertThat(workers.get(2).requestLease(2)).isTrue();
     assertThat(workers.get(1).isLastRequestGranted()).isTrue();
@@ -140,11 +144,11 @@ class LeaseGrantorTest {
     applyAttempt(2);
     waitingWorker.requestLease(2);
 
-    slowWorker.connection.sendMessage(WorkerMessage.newBuilder().setEnteredAttempt(1).build());
+    slowWorker.requestLease(1);
     events.runDueEvents();
     assertThat(waitingWorker.isLastRequestGranted()).isFalse();
 
-    slowWorker.connection.sendMessage(WorkerMessage.newBuilder().setEnteredAttempt(2).build());
+    slowWorker.requestLease(2);
     events.runDueEvents();
     assertThat(waitingWorker.isLastRequestGranted()).isTrue();
   }
@@ -217,8 +221,8 @@ class LeaseGrantorTest {
   void lengthensALeaseAfterGapsOnlyUpToTheLoggedLimit() {
     startWithAttempt(1);
     var worker = new Worker(1);
-    Heartbeat.Builder request =
-        Heartbeat.newBuilder().setAttempt(1).setRenewalGapNanos(ofMillis(400).toNanos());
+    LeaseRequest.Builder request =
+        LeaseRequest.newBuilder().setAttempt(1).setRenewalGapNanos(ofMillis(400).toNanos());
     worker.requestLease(request);
     assertThat(worker.getLastGrant().getDurationNanos()).isEqualTo(TIMEOUT.toNanos());
 
@@ -235,6 +239,54 @@ class LeaseGrantorTest {
     survivor.assertGrantedAfter(ofMillis(630));
   }
 
+  /** S1. */
+  @Test
+  void answersOnlyAuthenticAndNewDatagramsOfAnOpenConnection() {
+    startWithAttempt(1);
+    var worker = new Worker(1);
+    events.runDueEvents();
+    LeaseRequest.Builder request = LeaseRequest.newBuilder().setAttempt(1);
+    byte[] datagram = worker.authenticator.encodeDatagram(request.setSequence(1).build());
+
+    for (int index = 0; index < datagram.length; index++) {
+      byte[] corrupt = datagram.clone();
+      corrupt[index] ^= 1;
+      assertThat(exchangeDatagram(corrupt)).isEmpty();
+      assertThat(exchangeDatagram(Arrays.copyOf(datagram, index))).isEmpty();
+    }
+    byte[] reply = exchangeDatagram(datagram).getFirst();
+    assertThat(
+            worker
+                .authenticator
+                .decodeDatagram(reply, CoordinatorMessage.parser())
+                .orElseThrow()
+                .getLeaseGrant()
+                .getIncarnation())
+        .isOne();
+    assertThat(exchangeDatagram(datagram)).as("replies to a repetition").isEmpty();
+    assertThat(worker.authenticator.decodeDatagram(datagram, CoordinatorMessage.parser()))
+        .as("a reflected datagram")
+        .isEmpty();
+
+    worker.connection.close();
+    events.runDueEvents();
+    assertThat(
+            exchangeDatagram(worker.authenticator.encodeDatagram(request.setSequence(2).build())))
+        .isEmpty();
+  }
+
+  private List<byte[]> exchangeDatagram(byte[] datagram) {
+    DatagramTransport socket =
+        new SimulatedProcess(events, network, "sender").createDatagramTransport("liveness");
+    socket.bindPort(0);
+    socket.sendDatagram(
+        InetSocketAddress.createUnresolved(ENDPOINT.host(), ENDPOINT.port()), datagram);
+    events.runDueEvents();
+    List<byte[]> replies = new ArrayList<>();
+    socket.receiveDatagrams((_, reply) -> replies.add(reply));
+    return replies;
+  }
+
   private void startWithAttempt(long attempt) {
     startCoordinator();
     metadata.setMaxLeaseDurationNanos(TIMEOUT.toNanos());
@@ -244,13 +296,14 @@ class LeaseGrantorTest {
   private void startCoordinator() {
     var process = new SimulatedProcess(events, network, ENDPOINT.host());
     Transport transport = process.createTransport("leases");
+    DatagramTransport datagrams = process.createDatagramTransport("liveness");
     LeaseConfig config = Settings.bind(LeaseConfig.class, Map.of());
     grantor =
         new LeaseGrantor(
             ENDPOINT.host(),
             config,
             process.getClock(),
-            transport.getScheduler(),
+            datagrams.getScheduler(),
             new LeaseGrantor.LogView(metadata::build, () -> isCaughtUp, () -> 3));
     var detector =
         new FailureDetector(
@@ -260,7 +313,13 @@ class LeaseGrantorTest {
             Settings.bind(RecoveryConfig.class, Map.of()),
             config.renewalInterval(),
             () -> {});
-    new ControlServer(transport, controlTasks::add, grantor, detector).listen(ENDPOINT.port());
+    new ControlServer(
+            transport,
+            controlTasks::add,
+            new HeartbeatServer(datagrams, process.getClock(), grantor, config),
+            process.getRandom(),
+            detector)
+        .listen(ENDPOINT.port());
     applyMetadata();
   }
 
@@ -289,6 +348,7 @@ class LeaseGrantorTest {
   private final class Worker implements ConnectionHandler {
     private final Connection connection;
     private final List<LeaseGrant> grants = new ArrayList<>();
+    private DatagramAuthenticator authenticator;
     private int receiptCount;
     private long sequence;
 
@@ -304,13 +364,13 @@ class LeaseGrantorTest {
     }
 
     boolean requestLease(long attempt) {
-      return requestLease(Heartbeat.newBuilder().setAttempt(attempt));
+      return requestLease(LeaseRequest.newBuilder().setAttempt(attempt));
     }
 
     /** Returns whether the request is granted at once. */
-    boolean requestLease(Heartbeat.Builder heartbeat) {
+    boolean requestLease(LeaseRequest.Builder heartbeat) {
       connection.sendMessage(
-          WorkerMessage.newBuilder().setHeartbeat(heartbeat.setSequence(++sequence)).build());
+          WorkerMessage.newBuilder().setLeaseRequest(heartbeat.setSequence(++sequence)).build());
       events.runDueEvents();
       return isLastRequestGranted();
     }
@@ -335,6 +395,10 @@ class LeaseGrantorTest {
       CoordinatorMessage message = CoordinatorMessage.parseFrom(frame.nioBuffer());
       if (message.hasLeaseGrant()) {
         grants.add(message.getLeaseGrant());
+      } else if (message.hasDatagramSession()) {
+        authenticator =
+            new DatagramAuthenticator(
+                message.getDatagramSession(), DatagramAuthenticator.Role.WORKER);
       } else {
         receiptCount++;
       }

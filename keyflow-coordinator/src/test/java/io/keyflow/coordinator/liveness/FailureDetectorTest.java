@@ -3,6 +3,8 @@ package io.keyflow.coordinator.liveness;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.lease.HeartbeatSession;
+import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.runtime.GapHistory;
 import io.keyflow.runtime.config.RecoveryConfig;
@@ -15,7 +17,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** One coordinator's states with the default settings. All times are virtual. */
+/** One coordinator's states with a probe timeout of 175 ms. All times are virtual. */
 public class FailureDetectorTest {
   private static final Duration RENEWAL_INTERVAL = ofMillis(50);
   private static final WorkerDescriptor WORKER =
@@ -37,7 +39,7 @@ public class FailureDetectorTest {
             coordinator,
             transport,
             transport.getScheduler(),
-            Settings.bind(Sections.class, Map.of()).recovery(),
+            Settings.bind(Sections.class, Map.of("recovery.probe-timeout", "175ms")).recovery(),
             RENEWAL_INTERVAL,
             () -> {});
     worker
@@ -220,7 +222,7 @@ public class FailureDetectorTest {
   @Test
   void lengthensTheProbeTimeoutWithTheWorkerCount() {
     for (int incarnation = 1; incarnation <= 1_024; incarnation++) {
-      detector.recordHeartbeat(WORKER.toBuilder().setIncarnation(incarnation).build(), 1);
+      recordHeartbeat(WORKER.toBuilder().setIncarnation(incarnation).build(), 1);
       if (incarnation == 200) {
         events.runFor(RENEWAL_INTERVAL);
         assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(300));
@@ -248,10 +250,10 @@ public class FailureDetectorTest {
 
   /** Ends with a heartbeat. */
   private void sendHeartbeatsFor(Duration duration) {
-    detector.recordHeartbeat(WORKER, ++sequence);
+    recordHeartbeat(WORKER, ++sequence);
     for (long count = duration.dividedBy(RENEWAL_INTERVAL); count > 0; count--) {
       events.runFor(RENEWAL_INTERVAL);
-      detector.recordHeartbeat(WORKER, ++sequence);
+      recordHeartbeat(WORKER, ++sequence);
     }
   }
 
@@ -280,5 +282,13 @@ public class FailureDetectorTest {
       events.runFor(ofMillis(1));
     }
     return ofMillis(elapsedMillis);
+  }
+
+  private void recordHeartbeat(WorkerDescriptor sender, long heartbeatSequence) {
+    var receipt =
+        new HeartbeatSession.Receipt(
+            LeaseRequest.newBuilder().setSequence(heartbeatSequence).build(),
+            coordinator.getClock().getElapsedNanos());
+    detector.readHeartbeats(sender, () -> receipt);
   }
 }

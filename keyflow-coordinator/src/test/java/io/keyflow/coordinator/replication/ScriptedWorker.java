@@ -12,6 +12,7 @@ import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.HandoffStep;
 import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.LoadReport;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.control.TriggerCheckpoint;
@@ -231,6 +232,12 @@ final class ScriptedWorker implements ConnectionHandler {
     send(
         WorkerMessage.newBuilder()
             .setHeartbeat(heartbeat.setSequence(heartbeat.getSequence() + 1)));
+    send(
+        WorkerMessage.newBuilder()
+            .setLeaseRequest(
+                LeaseRequest.newBuilder()
+                    .setSequence(heartbeat.getSequence())
+                    .setAttempt(heartbeat.getAttempt())));
     var _ = scheduler.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeats);
   }
 

@@ -11,6 +11,8 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.codec.LengthFieldPrepender;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -99,6 +101,12 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
   @Override
   public long getQueuedBytes() {
     return queuedBytes.get();
+  }
+
+  @Override
+  public Optional<InetSocketAddress> findRemoteAddress() {
+    return Optional.ofNullable(activeChannel)
+        .map(channel -> (InetSocketAddress) channel.remoteAddress());
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.security.NodeSecurity;
+import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.security.SecureRandom;
@@ -77,6 +78,13 @@ public final class ProcessEnvironment implements NodeEnvironment {
   @Override
   public Transport createControlTransport(String name) {
     Transport transport = createTransport(name);
+    transport.getScheduler().execute(ThreadScheduling::requestShortSlice);
+    return transport;
+  }
+
+  @Override
+  public DatagramTransport createDatagramTransport(String name) {
+    var transport = new UdpTransport(name, listenHost);
     transport.getScheduler().execute(ThreadScheduling::requestShortSlice);
     return transport;
   }

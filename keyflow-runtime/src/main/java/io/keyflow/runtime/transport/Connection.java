@@ -3,6 +3,8 @@ package io.keyflow.runtime.transport;
 import com.google.protobuf.MessageLite;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import java.net.InetSocketAddress;
+import java.util.Optional;
 
 /**
  * A bidirectional connection. The peer receives a prefix of the sent frames, in order. Thread-safe.
@@ -27,6 +29,11 @@ public interface Connection {
 
   /** Returns the size of the frames that the operating system has not accepted yet. */
   long getQueuedBytes();
+
+  /** Returns the peer's address, or empty while connecting. Call it on the transport's thread. */
+  default Optional<InetSocketAddress> findRemoteAddress() {
+    return Optional.empty();
+  }
 
   /** Closes the connection; {@link ConnectionHandler#onClosed} follows. Idempotent. */
   void close();

@@ -9,7 +9,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a TCP connection. The peer receives a prefix of the sent frames. */
@@ -75,6 +77,15 @@ final class SimulatedConnection implements Connection {
   @Override
   public long getQueuedBytes() {
     return 0;
+  }
+
+  @Override
+  public Optional<InetSocketAddress> findRemoteAddress() {
+    return Optional.ofNullable(peer)
+        .map(
+            remote ->
+                InetSocketAddress.createUnresolved(
+                    remote.transport.process().getHost(), serverEndpoint.port()));
   }
 
   @Override

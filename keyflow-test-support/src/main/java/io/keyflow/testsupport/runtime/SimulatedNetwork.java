@@ -3,6 +3,7 @@ package io.keyflow.testsupport.runtime;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -24,6 +25,7 @@ public final class SimulatedNetwork {
   private record Partition(BiPredicate<String, String> blocksPath, long endNanos) {}
 
   private static final double LOSS_PROBABILITY = 0.1;
+  private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
   private final EventQueue events;
   private final Map<String, SimulatedProcess> processesByHost = new HashMap<>();
@@ -31,6 +33,8 @@ public final class SimulatedNetwork {
   private final List<Partition> partitions = new ArrayList<>();
   private final Set<String> hostsWithRejectedProbes = new HashSet<>();
   private final Map<Endpoint, Long> blockEndNanosByServer = new HashMap<>();
+  private final Map<InetSocketAddress, SimulatedDatagramTransport> datagramPorts = new HashMap<>();
+  private final FaultPeriod datagramLoss;
   private final FaultPeriod packetLoss;
   private final FaultPeriod probeLoss;
   private long delayEndNanos;
@@ -42,6 +46,7 @@ public final class SimulatedNetwork {
     this.events = events;
     this.packetLoss = new FaultPeriod(events);
     this.probeLoss = new FaultPeriod(events);
+    this.datagramLoss = new FaultPeriod(events);
   }
 
   public FaultPeriod getPacketLoss() {
@@ -144,11 +149,39 @@ public final class SimulatedNetwork {
 
   /** Sends one packet of a probe, which is not retransmitted. */
   void sendProbePacket(String sourceHost, String destinationHost, Runnable onArrival) {
+    sendPacketOnce(sourceHost, destinationHost, probeLoss, onArrival);
+  }
+
+  /** While active, a firewall drops all datagrams, and leaves TCP alone. */
+  public FaultPeriod getDatagramLoss() {
+    return datagramLoss;
+  }
+
+  InetSocketAddress bindDatagramPort(String host, int port, SimulatedDatagramTransport transport) {
+    var address =
+        InetSocketAddress.createUnresolved(
+            host, port == 0 ? FIRST_EPHEMERAL_PORT + datagramPorts.size() : port);
+    datagramPorts.put(address, transport);
+    return address;
+  }
+
+  void sendDatagram(InetSocketAddress source, InetSocketAddress destination, byte[] datagram) {
+    sendPacketOnce(
+        source.getHostString(),
+        destination.getHostString(),
+        datagramLoss,
+        () ->
+            Optional.ofNullable(datagramPorts.get(destination))
+                .ifPresent(receiver -> receiver.enqueueDatagram(source, datagram)));
+  }
+
+  private void sendPacketOnce(
+      String sourceHost, String destinationHost, FaultPeriod firewall, Runnable onArrival) {
     events.scheduleAt(
         Math.max(events.getNowNanos(), delayEndNanos)
             + events.drawDelayNanos(Pipe.MIN_LATENCY_NANOS, Pipe.MAX_LATENCY_NANOS),
         () -> {
-          if (!probeLoss.isActive() && transmitPacket(sourceHost, destinationHost)) {
+          if (!firewall.isActive() && transmitPacket(sourceHost, destinationHost)) {
             onArrival.run();
           }
         });

@@ -1,16 +1,21 @@
 package io.keyflow.testsupport.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
 import io.keyflow.runtime.events.EventLog;
+import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -31,6 +36,7 @@ public final class SimulatedProcess implements NodeEnvironment {
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<SimulatedTasklet> tasklets = new ArrayList<>();
   private final List<Runnable> heldBlockingCalls = new ArrayList<>();
+  private final Map<String, Scheduler> threadsByName = new HashMap<>();
   private boolean holdsBlockingCalls;
   private long blockingCallCount;
   private int pauseCount;
@@ -105,6 +111,11 @@ public final class SimulatedProcess implements NodeEnvironment {
         });
   }
 
+  /** Makes the latest thread with {@code name} run no task for {@code duration}. */
+  public void stallThread(String name, Duration duration) {
+    requireNonNull(threadsByName.get(name)).execute(() -> clock.addTaskCost(duration));
+  }
+
   /** Ends the process as SIGKILL does. */
   public void killProcess() {
     isAlive = false;
@@ -148,7 +159,9 @@ public final class SimulatedProcess implements NodeEnvironment {
 
   @Override
   public Scheduler createScheduler(String name) {
-    return new SimulatedThread(events, this);
+    var thread = new SimulatedThread(events, this);
+    threadsByName.put(name, thread);
+    return thread;
   }
 
   @Override
@@ -175,6 +188,11 @@ public final class SimulatedProcess implements NodeEnvironment {
   @Override
   public Transport createTransport(String name) {
     return new SimulatedTransport(network, this, createScheduler(name));
+  }
+
+  @Override
+  public DatagramTransport createDatagramTransport(String name) {
+    return new SimulatedDatagramTransport(network, this, createScheduler(name));
   }
 
   @Override

@@ -6,7 +6,6 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
-import io.keyflow.protocol.control.LeaseGrant;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
@@ -118,31 +117,6 @@ final class AttemptLifecycle {
         progress.phaseTimes.getRollbackMicros() / 1000,
         progress.phaseTimes.getRestoreMicros() / 1000,
         progress.phaseTimes.getSeekMicros() / 1000);
-  }
-
-  /** Returns whether {@code grant} gave this worker a lease that it did not hold. */
-  boolean applyLeaseGrant(LeaseGrant grant) {
-    long previousDeadlineNanos = lease.getDeadlineNanos();
-    serving.applyLeaseGrant(grant);
-    long lapseNanos = environment.getClock().getElapsedNanos() - previousDeadlineNanos;
-    if (lapseNanos < 0 || !holdsLease()) {
-      return false;
-    }
-    if (!progress.hasHeldLease) {
-      progress.hasHeldLease = true;
-      recordEvent("lease_acquired");
-    } else if (!progress.ownedKeyGroups.isEmpty()) {
-      environment
-          .getEventLog()
-          .recordEvent(
-              "lease_lapsed",
-              Map.of(
-                  "attempt",
-                  progress.attempt.value(),
-                  "duration_ms",
-                  NANOSECONDS.toMillis(lapseNanos)));
-    }
-    return true;
   }
 
   boolean holdsLease() {

@@ -30,7 +30,7 @@ final class AttemptProgress {
 
   final PhaseTimes.Builder phaseTimes = PhaseTimes.newBuilder();
   WorkerPhase phase;
-  boolean hasHeldLease;
+
   @Nullable AttemptFailure failure;
 
   AttemptProgress(

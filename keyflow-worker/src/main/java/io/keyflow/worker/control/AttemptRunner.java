@@ -69,7 +69,7 @@ final class AttemptRunner {
     lifecycle.enterAttempt(plan, assignment);
     AttemptProgress progress = lifecycle.getProgress();
     // Every worker's next lease waits for this, and the rest is slow on a saturated machine.
-    link.sendRelease(progress.attempt);
+    link.sendRelease(progress);
     dataflow.startAttempt(
         new DataflowPlan(
             progress.attempt,

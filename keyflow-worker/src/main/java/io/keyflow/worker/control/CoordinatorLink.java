@@ -4,8 +4,8 @@ import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.control.Ping;
 import io.keyflow.protocol.control.WorkerMessage;
-import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
@@ -37,19 +37,23 @@ final class CoordinatorLink {
   private static final Backoff RECONNECT_BACKOFF =
       new Backoff(Duration.ofMillis(10), Duration.ofMillis(250));
   private static final int MAX_SILENCE_TIMEOUT_FACTOR = 4;
-  private static final long MAX_QUEUED_HEARTBEAT_BYTES = 64 << 10;
+  private static final Duration IDLE_TIME_BEFORE_PING = Duration.ofSeconds(1);
+
+  /** A later heartbeat or report repeats what a dropped one contains. */
+  static final long MAX_QUEUED_HEARTBEAT_BYTES = 64 << 10;
 
   private final Transport transport;
   private final Clock clock;
   private final RandomGenerator random;
   private final LeaseConfig leaseConfig;
   private final Consumer<CoordinatorMessage> receiver;
+  private final LeaseRenewer renewer;
   private final List<Peer> peers;
   private Hello hello;
   private @Nullable Peer leader;
   private boolean isClosed;
   private long highestTerm;
-  private long lastHeartbeatNanos;
+  private long lastCheckNanos;
   private long leaderSilenceNanos;
   private boolean hasReportedLeaderSilence;
 
@@ -59,18 +63,20 @@ final class CoordinatorLink {
       List<NodeAddress> coordinators,
       LeaseConfig leaseConfig,
       Hello hello,
+      LeaseRenewer renewer,
       Consumer<CoordinatorMessage> receiver) {
     this.transport = transport;
     this.clock = environment.getClock();
     this.random = environment.getRandom();
     this.leaseConfig = leaseConfig;
     this.hello = hello;
+    this.renewer = renewer;
     this.receiver = receiver;
     this.peers = coordinators.stream().map(Peer::new).toList();
   }
 
   void openConnections() {
-    lastHeartbeatNanos = clock.getElapsedNanos();
+    lastCheckNanos = clock.getElapsedNanos();
     peers.forEach(Peer::openConnection);
   }
 
@@ -84,34 +90,32 @@ final class CoordinatorLink {
     return hello.getClusterId();
   }
 
-  /** Sends {@code heartbeat} to every coordinator: a lease and an eviction need a majority. */
-  void sendHeartbeat(Heartbeat heartbeat) {
+  /** Replaces silent connections. {@code interval} is the planned time since the previous call. */
+  void checkConnections(Duration interval) {
     long nowNanos = clock.getElapsedNanos();
-    // While this process is paused, it sends nothing that a coordinator could answer.
-    long waitNanos =
-        Math.min(nowNanos - lastHeartbeatNanos, 2 * leaseConfig.renewalInterval().toNanos());
-    lastHeartbeatNanos = nowNanos;
-    WorkerMessage message = WorkerMessage.newBuilder().setHeartbeat(heartbeat).build();
-    for (Peer peer : peers) {
-      Connection connection = peer.connection;
-      if (connection != null && connection.getQueuedBytes() < MAX_QUEUED_HEARTBEAT_BYTES) {
-        connection.sendMessage(message);
-      }
-      peer.addSilence(waitNanos);
-    }
+    // While this thread is stalled, it reads no reply.
+    long waitNanos = Math.min(nowNanos - lastCheckNanos, 2 * interval.toNanos());
+    lastCheckNanos = nowNanos;
+    peers.forEach(peer -> peer.addSilence(waitNanos));
     leaderSilenceNanos += waitNanos;
     reportLeaderSilence(leaderSilenceNanos);
   }
 
-  /** Tells every coordinator at once that the leases below {@code attempt} are released. */
-  void sendRelease(AttemptId attempt) {
-    WorkerMessage message = WorkerMessage.newBuilder().setEnteredAttempt(attempt.value()).build();
-    for (Peer peer : peers) {
-      if (peer.connection != null) {
-        peer.connection.sendMessage(message);
-        peer.connection.flush();
-      }
+  /** Tells every coordinator at once that the leases of earlier attempts are released. */
+  void sendRelease(AttemptProgress progress) {
+    renewer.publishProgress(progress);
+    renewer.requestHeartbeat();
+  }
+
+  /** Returns false, and drops {@code report}, if no leader is connected or its queue is full. */
+  boolean trySendReport(Heartbeat report) {
+    if (leader == null
+        || leader.connection == null
+        || leader.connection.getQueuedBytes() >= MAX_QUEUED_HEARTBEAT_BYTES) {
+      return false;
     }
+    sendToLeader(WorkerMessage.newBuilder().setHeartbeat(report).build());
+    return true;
   }
 
   /** Drops {@code message} if no leader is connected. */
@@ -138,13 +142,8 @@ final class CoordinatorLink {
     }
   }
 
-  private void handleMessage(Peer sender, CoordinatorMessage message) {
-    sender.silenceNanos = 0;
-    sender.silenceTimeoutFactor = 1;
-    if (message.hasHeartbeatReceipt()) {
-      return;
-    }
-    if (message.hasLeaseGrant() || message.hasRejection()) {
+  private void handleCommand(Peer sender, CoordinatorMessage message) {
+    if (message.hasRejection()) {
       receiver.accept(message);
       return;
     }
@@ -175,7 +174,9 @@ final class CoordinatorLink {
   private final class Peer implements ConnectionHandler {
     private final NodeAddress address;
     private @Nullable Connection connection;
+    private @Nullable HeartbeatRoute route;
     private long connectTimeNanos;
+    private long idleNanos;
     private int failureCount;
     private long silenceNanos;
     private int silenceTimeoutFactor = 1;
@@ -191,6 +192,9 @@ final class CoordinatorLink {
       connectTimeNanos = clock.getElapsedNanos();
       connection = transport.connect(address.getInternalEndpoint(), this);
       connection.sendMessage(WorkerMessage.newBuilder().setHello(hello).build());
+      idleNanos = 0;
+      route = new HeartbeatRoute(connection);
+      renewer.addRoute(route);
     }
 
     /**
@@ -199,6 +203,18 @@ final class CoordinatorLink {
      * that has returned at another address.
      */
     void addSilence(long durationNanos) {
+      if (connection != null
+          && route != null
+          && !route.usesConnection()
+          && idleNanos < IDLE_TIME_BEFORE_PING.toNanos()) {
+        // No reply is due on an idle connection until a ping has asked for one.
+        idleNanos += durationNanos;
+        if (idleNanos >= IDLE_TIME_BEFORE_PING.toNanos()) {
+          connection.sendMessage(
+              WorkerMessage.newBuilder().setPing(Ping.getDefaultInstance()).build());
+        }
+        return;
+      }
       silenceNanos += durationNanos;
       if (silenceNanos > leaseConfig.getContactTimeout().toNanos() * silenceTimeoutFactor) {
         silenceNanos = 0;
@@ -210,20 +226,45 @@ final class CoordinatorLink {
     void closeConnection() {
       if (connection != null) {
         connection.close();
-        connection = null;
+        forgetConnection();
+      }
+    }
+
+    /**
+     * Stops the heartbeats too: a coordinator must not count on a worker that it cannot command.
+     */
+    private void forgetConnection() {
+      connection = null;
+      if (route != null) {
+        renewer.removeRoute(route);
+        route = null;
       }
     }
 
     @Override
     public void onFrame(ByteBuf frame) throws IOException {
-      if (connection != null) {
-        handleMessage(this, CoordinatorMessage.parseFrom(frame.nioBuffer()));
+      HeartbeatRoute current = route;
+      if (connection == null || current == null) {
+        return;
+      }
+      CoordinatorMessage message = CoordinatorMessage.parseFrom(frame.nioBuffer());
+      idleNanos = 0;
+      silenceNanos = 0;
+      silenceTimeoutFactor = 1;
+      switch (message.getBodyCase()) {
+        case LEASE_GRANT, HEARTBEAT_RECEIPT -> renewer.submitReply(current, message);
+        case DATAGRAM_SESSION ->
+            connection
+                .findRemoteAddress()
+                .ifPresent(
+                    remote -> renewer.startSession(current, remote, message.getDatagramSession()));
+        default -> handleCommand(this, message);
       }
     }
 
     @Override
     public void onClosed(String cause) {
-      connection = null;
+      forgetConnection();
       if (clock.getElapsedNanos() - connectTimeNanos > leaseConfig.getContactTimeout().toNanos()) {
         failureCount = 0;
       }

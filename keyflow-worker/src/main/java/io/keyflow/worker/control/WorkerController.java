@@ -31,6 +31,7 @@ import io.keyflow.worker.serving.ServingState;
 import io.keyflow.worker.serving.WarmUpServing;
 import io.keyflow.worker.serving.WorkerQueryBackend;
 import io.keyflow.worker.upload.SnapshotUploader;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +45,8 @@ import org.jspecify.annotations.Nullable;
  * The worker's control plane: creates its components, routes the leader's commands and the
  * dataflow's progress to them, and stops them.
  *
- * <p>Thread ownership: the thread of a transport that carries no data traffic, so that nothing
- * delays a lease renewal. Any thread may call the public methods.
+ * <p>Thread ownership: the thread of a transport that carries no data traffic. The {@link
+ * LeaseRenewer} has its own. Any thread may call the public methods.
  */
 public final class WorkerController {
   private static final long STATISTICS_INTERVAL_NANOS = 900_000_000;
@@ -56,6 +57,7 @@ public final class WorkerController {
   private final OwnershipLease lease;
   private final ServingState serving;
   private final AttemptLifecycle lifecycle;
+  private final LeaseRenewer renewer;
   private final CoordinatorLink link;
   private final HeartbeatSender heartbeats;
   private final Dataflow dataflow;
@@ -100,6 +102,7 @@ public final class WorkerController {
             .setWorker(settings.descriptor())
             .setJobFingerprint(settings.jobFingerprint())
             .build();
+    renewer = new LeaseRenewer(environment, settings, lease, serving, this::reportAcquiredLease);
     link =
         new CoordinatorLink(
             environment,
@@ -107,8 +110,9 @@ public final class WorkerController {
             settings.coordinators(),
             settings.lease(),
             hello,
+            renewer,
             this::handleMessage);
-    heartbeats = new HeartbeatSender(scheduler, link, lease);
+    heartbeats = new HeartbeatSender(scheduler, link, renewer);
     dataflow = dataflowFactory.apply(scheduler, new ProgressListener());
 
     metrics = new WorkerMetrics(environment, dataflow, serving);
@@ -151,8 +155,15 @@ public final class WorkerController {
    */
   public void joinCluster(Runnable statusListener) {
     serving.setStatusListener(statusListener);
-    scheduler.execute(link::openConnections);
-    scheduler.scheduleRepeatedly(settings.lease().renewalInterval(), this::sendPeriodicHeartbeat);
+    renewer.startRenewals(
+        () ->
+            metrics.recordPeriodicHeartbeat(
+                clock.getElapsedNanos(), settings.lease().renewalInterval()));
+    scheduler.execute(
+        () -> {
+          link.openConnections();
+          schedulePoll();
+        });
   }
 
   /** Sets what starts the queries of a warm-up, without blocking. Call it before joining. */
@@ -215,11 +226,7 @@ public final class WorkerController {
         stopWorker();
         termination.completeExceptionally(new ConfigException(message.getRejection().getMessage()));
       }
-      case LEASE_GRANT -> {
-        if (lifecycle.applyLeaseGrant(message.getLeaseGrant())) {
-          heartbeats.requestHeartbeat();
-        }
-      }
+
       case CLUSTER_STATE -> applyClusterState(message.getClusterState());
       case ATTEMPT_PLAN -> startAttempt(message.getAttemptPlan());
       case TRIGGER_CHECKPOINT -> checkpoints.triggerCheckpoint(message.getTriggerCheckpoint());
@@ -234,7 +241,7 @@ public final class WorkerController {
       case OWNERSHIP_UPDATE -> ownership.applyOwnership(message.getOwnershipUpdate());
       case PROBE_SOURCES -> sourceProbes.requestProbes();
       case BACKUP_PLAN -> dataflow.getBackups().applyPlan(message.getBackupPlan());
-      case HEARTBEAT_RECEIPT, BODY_NOT_SET -> {}
+      case LEASE_GRANT, DATAGRAM_SESSION, HEARTBEAT_RECEIPT, BODY_NOT_SET -> {}
     }
   }
 
@@ -265,10 +272,20 @@ public final class WorkerController {
     drain.applyDrainState(state.getDrainState());
   }
 
-  private void sendPeriodicHeartbeat() {
-    metrics.recordPeriodicHeartbeat(clock.getElapsedNanos(), settings.lease().renewalInterval());
-    heartbeats.sendHeartbeat();
-    endDrainWithoutLeader();
+  private void reportAcquiredLease() {
+    scheduler.execute(heartbeats::sendChanges);
+  }
+
+  private void schedulePoll() {
+    Duration interval = heartbeats.getPollInterval();
+    scheduler.schedule(
+        interval,
+        () -> {
+          link.checkConnections(interval);
+          heartbeats.sendChanges();
+          endDrainWithoutLeader();
+          schedulePoll();
+        });
   }
 
   private void endDrainWithoutLeader() {
@@ -278,6 +295,7 @@ public final class WorkerController {
   }
 
   private void addReport(Heartbeat.Builder heartbeat) {
+    renewer.publishProgress(lifecycle.getProgress());
     heartbeat
         .addAllWaitConditions(queryBackend.getWaitConditions())
         .setLeaseHeld(lifecycle.holdsLease())

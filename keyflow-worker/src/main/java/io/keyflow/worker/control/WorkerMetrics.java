@@ -9,12 +9,14 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
  * Samples the worker's statistics for heartbeats, and exposes the latest sample as meters.
  *
- * <p>Thread ownership: the control thread samples; any thread reads the meters.
+ * <p>Thread ownership: the control thread samples, and the liveness thread records heartbeats; any
+ * thread reads the meters.
  */
 final class WorkerMetrics {
   private static final String PREFIX = "keyflow.worker.";
@@ -31,7 +33,7 @@ final class WorkerMetrics {
   private volatile AttemptId attempt = AttemptId.NONE;
   private long heartbeatDueNanos = Long.MAX_VALUE;
   private long nextLatenessSampleNanos;
-  private long lateHeartbeatCount;
+  private final AtomicLong lateHeartbeatCount = new AtomicLong();
 
   WorkerMetrics(NodeEnvironment environment, Dataflow dataflow, ServingState serving) {
     this.environment = environment;
@@ -81,7 +83,7 @@ final class WorkerMetrics {
         dataflow.sampleStatistics().toBuilder()
             .setQueryCount(serving.getAnsweredQueryCount() + refusedQueryCount)
             .setRefusedQueryCount(refusedQueryCount)
-            .setLateHeartbeatCount(lateHeartbeatCount)
+            .setLateHeartbeatCount(lateHeartbeatCount.get())
             .setProcessCpuNanos(environment.getClock().getProcessCpuNanos())
             .setProcessorCount(environment.getProcessorCount())
             .build();
@@ -95,7 +97,7 @@ final class WorkerMetrics {
     if (heartbeatDueNanos >= nextLatenessSampleNanos) {
       nextLatenessSampleNanos = nowNanos + LATENESS_SAMPLE_INTERVAL_NANOS;
       if (nowNanos - MAX_TIMER_DELAY_NANOS > heartbeatDueNanos) {
-        lateHeartbeatCount++;
+        lateHeartbeatCount.incrementAndGet();
       }
     }
     heartbeatDueNanos = nowNanos + interval.toNanos();

@@ -44,6 +44,7 @@ public final class OwnershipLease {
   private final Clock clock;
   private final long[] requestTimesNanos = new long[TRACKED_REQUEST_COUNT];
   private final Map<String, Grant> grantsByCoordinator = new LinkedHashMap<>();
+  private final Map<String, Long> latestRequestNanosByCoordinator = new LinkedHashMap<>();
   private final GapHistory gaps = new GapHistory(GAP_WINDOW);
   private long renewalRequestNanos;
   private long lastSequence;
@@ -78,6 +79,7 @@ public final class OwnershipLease {
     if (attempt > validity.attempt) {
       validity = new Validity(attempt, LeaseTerm.NONE);
       grantsByCoordinator.clear();
+      latestRequestNanosByCoordinator.clear();
       firstSequenceOfAttempt = lastSequence + 1;
     }
     lastSequence++;
@@ -98,7 +100,9 @@ public final class OwnershipLease {
         new Grant(requestNanos, requestNanos + grant.getDurationNanos()),
         BinaryOperator.minBy(LATEST_FIRST));
     int majorityCount = grant.getCoordinatorCount() / 2 + 1;
+    latestRequestNanosByCoordinator.merge(grant.getCoordinatorName(), requestNanos, Math::max);
     if (grantsByCoordinator.size() >= majorityCount) {
+      recordRenewalGap(majorityCount);
       renewLease(
           grantsByCoordinator.values().stream().sorted(LATEST_FIRST).limit(majorityCount).toList());
     }
@@ -128,20 +132,33 @@ public final class OwnershipLease {
         && attempt == currentAttempt;
   }
 
+  /** A renewal counts even if a longer grant outlasts it, or shortening a lease would be a gap. */
+  private void recordRenewalGap(int majorityCount) {
+    long requestNanos =
+        latestRequestNanosByCoordinator.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .toList()
+            .get(majorityCount - 1);
+    if (requestNanos == renewalRequestNanos) {
+      return;
+    }
+    long nowNanos = clock.getElapsedNanos();
+    long gapNanos = nowNanos - renewalRequestNanos;
+    if (validity.term.deadlineNanos() != 0
+        && gapNanos > MIN_GAP_NANOS
+        && gapNanos < LeaseConfig.MAX_LENGTHENED_DURATION.toNanos()) {
+      gaps.recordGap(nowNanos, gapNanos);
+    }
+    renewalRequestNanos = requestNanos;
+  }
+
   private void renewLease(List<Grant> majority) {
     Grant majorityGrant = majority.getLast();
     Validity current = validity;
     if (majorityGrant.deadlineNanos <= current.term.deadlineNanos()) {
       return;
     }
-    long nowNanos = clock.getElapsedNanos();
-    long gapNanos = nowNanos - renewalRequestNanos;
-    if (current.term.deadlineNanos() != 0
-        && gapNanos > MIN_GAP_NANOS
-        && gapNanos < LeaseConfig.MAX_LENGTHENED_DURATION.toNanos()) {
-      gaps.recordGap(nowNanos, gapNanos);
-    }
-    renewalRequestNanos = majorityGrant.requestNanos;
+
     // With grants of different durations, the first to end need not be the first requested.
     long requestNanos = majority.stream().mapToLong(Grant::requestNanos).min().orElseThrow();
     validity =

@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.operators.ViewReader;
 import io.keyflow.protocol.control.AttemptFailure;
-import io.keyflow.protocol.control.Heartbeat;
+import io.keyflow.protocol.control.LeaseGrant;
+import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.id.AttemptId;
@@ -34,7 +35,7 @@ class QueryFencingTest {
   void countsTheLeaseFromTheRequest() {
     worker.sendFromLeader(worker.createPlan(1, 0, 0));
     worker.finishCatchUp(1);
-    Heartbeat request = worker.getLastHeartbeat();
+    LeaseRequest request = worker.getLastLeaseRequest();
 
     worker.events.skipTime(LEASE.timeout().minusNanos(1));
     worker.grantLease(request);
@@ -49,11 +50,11 @@ class QueryFencingTest {
   void holdsTheLeaseOnlyWhileTheGrantsOfAMajorityLast() {
     worker.sendFromLeader(worker.createPlan(1, 0, 0));
     worker.finishCatchUp(1);
-    worker.sendGrant(0, createGrant(0, worker.getLastHeartbeat()));
+    worker.sendGrant(0, createGrant(0, worker.getLastLeaseRequest()));
     assertThat(worker.answersQuery(0)).isFalse();
 
     worker.advanceTime(LEASE.renewalInterval());
-    worker.sendGrant(2, createGrant(2, worker.getLastHeartbeat()));
+    worker.sendGrant(2, createGrant(2, worker.getLastLeaseRequest()));
     assertThat(worker.answersQuery(0)).isTrue();
     assertThat(worker.getLastHeartbeat().getLeaseHeld()).isTrue();
 
@@ -67,8 +68,8 @@ class QueryFencingTest {
     worker.sendFromLeader(worker.createPlan(1, 0, 0));
     worker.finishCatchUp(1);
 
-    worker.sendGrant(0, createGrant(0, worker.getLastHeartbeat()));
-    worker.sendGrant(1, createGrant(0, worker.getLastHeartbeat()));
+    worker.sendGrant(0, createGrant(0, worker.getLastLeaseRequest()));
+    worker.sendGrant(1, createGrant(0, worker.getLastLeaseRequest()));
 
     assertThat(worker.answersQuery(0)).isFalse();
   }
@@ -79,7 +80,7 @@ class QueryFencingTest {
     worker.sendFromLeader(worker.createPlan(1, 0, 0));
     worker.finishCatchUp(1);
 
-    worker.sendGrant(0, createGrant(0, worker.getLastHeartbeat()).setCoordinatorCount(1));
+    worker.sendGrant(0, createGrant(0, worker.getLastLeaseRequest()).setCoordinatorCount(1));
 
     assertThat(worker.answersQuery(0)).isTrue();
   }
@@ -91,16 +92,31 @@ class QueryFencingTest {
     worker.sendFromLeader(worker.createPlan(2, 0, 0));
     worker.finishCatchUp(2);
 
-    worker.sendGrant(2, createGrant(2, worker.getLastHeartbeat()));
+    worker.sendGrant(2, createGrant(2, worker.getLastLeaseRequest()));
 
     assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  /** S1. */
+  @Test
+  void ignoresGrantsThatNameAnotherIncarnationOrAttempt() {
+    worker.sendFromLeader(worker.createPlan(2, 0, 0));
+    worker.finishCatchUp(2);
+    LeaseGrant grant = createGrant(0, worker.getLastLeaseRequest()).setCoordinatorCount(1).build();
+
+    worker.sendGrant(0, grant.toBuilder().setIncarnation(WorkerFixture.PEER_INCARNATION));
+    worker.sendGrant(0, grant.toBuilder().setAttempt(1));
+    assertThat(worker.answersQuery(0)).isFalse();
+
+    worker.sendGrant(0, grant.toBuilder());
+    assertThat(worker.answersQuery(0)).isTrue();
   }
 
   /** L2 and L3. */
   @Test
   void ignoresGrantsForRequestsOfAReleasedAttempt() {
     worker.startServing(1);
-    Heartbeat oldRequest = worker.getLastHeartbeat();
+    LeaseRequest oldRequest = worker.getLastLeaseRequest();
     worker.sendFromLeader(worker.createPlan(2, 0, 0));
     worker.finishCatchUp(2);
 
@@ -158,7 +174,8 @@ class QueryFencingTest {
     worker.sendFromLeader(worker.createPlan(2, 0, 0));
 
     assertThat(messagesBeforeRollback)
-        .containsExactly(WorkerMessage.newBuilder().setEnteredAttempt(2).build());
+        .extracting(message -> message.getLeaseRequest().getAttempt())
+        .containsExactly(2L);
   }
 
   /** L6. */
@@ -169,7 +186,7 @@ class QueryFencingTest {
     assertThat(worker.answersQuery(0)).isFalse();
     worker.statusChangeCount = 0;
 
-    worker.grantLease(worker.getLastHeartbeat());
+    worker.grantLease(worker.getLastLeaseRequest());
 
     assertThat(worker.answersQuery(0)).isTrue();
     assertThat(worker.statusChangeCount).isPositive();
@@ -180,7 +197,7 @@ class QueryFencingTest {
   void refusesUntilCaughtUpDespiteALease() {
     worker.sendFromLeader(worker.createPlan(1, 0, 0));
     worker.getListener().onRestored(new AttemptId(1));
-    worker.grantLease(worker.getLastHeartbeat());
+    worker.grantLease(worker.getLastLeaseRequest());
     assertThat(worker.answersQuery(0)).isFalse();
 
     worker.getListener().onCaughtUp(new AttemptId(1));

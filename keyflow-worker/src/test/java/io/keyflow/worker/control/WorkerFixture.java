@@ -17,6 +17,7 @@ import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.LeaderAnnouncement;
 import io.keyflow.protocol.control.LeaseGrant;
+import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
@@ -189,7 +190,7 @@ final class WorkerFixture {
   void startServing(long attempt) {
     sendFromLeader(createPlan(attempt, 0, 0));
     finishCatchUp(attempt);
-    grantLease(getLastHeartbeat());
+    grantLease(getLastLeaseRequest());
   }
 
   void finishCatchUp(long attempt) {
@@ -199,15 +200,17 @@ final class WorkerFixture {
   }
 
   /** Grants {@code request} from a majority, followed by the leader's state. */
-  void grantLease(Heartbeat request) {
+  void grantLease(LeaseRequest request) {
     sendGrant(0, createGrant(0, request));
     sendGrant(1, createGrant(1, request));
     sendClusterState(ClusterState.newBuilder().setAttempt(request.getAttempt()).setActivated(true));
   }
 
-  static LeaseGrant.Builder createGrant(int coordinatorIndex, Heartbeat request) {
+  static LeaseGrant.Builder createGrant(int coordinatorIndex, LeaseRequest request) {
     return LeaseGrant.newBuilder()
         .setHeartbeatSequence(request.getSequence())
+        .setIncarnation(INCARNATION)
+        .setAttempt(request.getAttempt())
         .setDurationNanos(LEASE.timeout().toNanos())
         .setCoordinatorName("coordinator-" + coordinatorIndex)
         .setCoordinatorCount(COORDINATORS.size());
@@ -235,6 +238,14 @@ final class WorkerFixture {
         .toList()
         .getLast()
         .getHeartbeat();
+  }
+
+  LeaseRequest getLastLeaseRequest() {
+    return getLeaderMessages().stream()
+        .filter(WorkerMessage::hasLeaseRequest)
+        .toList()
+        .getLast()
+        .getLeaseRequest();
   }
 
   boolean answersQuery(int keyGroup) {

@@ -29,8 +29,8 @@ class WorkerMembershipTest {
     for (int heartbeatIndex = 0; heartbeatIndex < 30; heartbeatIndex++) {
       worker.advanceTime(LEASE.renewalInterval());
       assertThat(worker.answersQuery(0)).isTrue();
-      worker.sendGrant(1, WorkerFixture.createGrant(1, worker.getLastHeartbeat()));
-      worker.sendGrant(2, WorkerFixture.createGrant(2, worker.getLastHeartbeat()));
+      worker.sendGrant(1, WorkerFixture.createGrant(1, worker.getLastLeaseRequest()));
+      worker.sendGrant(2, WorkerFixture.createGrant(2, worker.getLastLeaseRequest()));
     }
     worker.electLeader(1);
 
@@ -55,8 +55,8 @@ class WorkerMembershipTest {
     worker.advanceTime(LEASE.renewalInterval());
 
     assertThat(worker.getConnection(2).takeSentMessages(WorkerMessage.parser()))
-        .extracting(WorkerMessage::getHeartbeat)
-        .containsExactly(worker.getLastHeartbeat());
+        .extracting(WorkerMessage::getLeaseRequest)
+        .containsExactly(worker.getLastLeaseRequest());
   }
 
   @Test
@@ -141,7 +141,7 @@ class WorkerMembershipTest {
     assertThat(worker.getLastHeartbeat().getDeadIncarnationsList())
         .containsExactly(PEER_INCARNATION);
 
-    worker.grantLease(worker.getLastHeartbeat());
+    worker.grantLease(worker.getLastLeaseRequest());
     worker.advanceTime(LEASE.renewalInterval());
     assertThat(worker.getLastHeartbeat().getDeadIncarnationsList()).isEmpty();
   }
