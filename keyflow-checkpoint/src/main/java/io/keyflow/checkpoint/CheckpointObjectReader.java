@@ -35,6 +35,20 @@ public final class CheckpointObjectReader {
     this.object = object;
   }
 
+  /**
+   * Reads the index offset, which precedes the final checksum, of an object that no manifest
+   * describes.
+   */
+  public static long readIndexOffset(CheckpointStore store, CheckpointStore.ObjectInfo object)
+      throws IOException {
+    long offset = Math.max(0, object.sizeBytes() - Long.BYTES - Integer.BYTES);
+    try (InputStream input = store.openRange(object.name(), offset, Long.BYTES)) {
+      byte[] bytes = input.readAllBytes();
+      checkField(object.name(), "the size of the index offset", bytes.length, Long.BYTES);
+      return new ByteReader(bytes).readLong();
+    }
+  }
+
   /** Returns the entries of all blocks in offset order. */
   public synchronized List<BlockEntry> readIndex() throws IOException {
     if (entries == null) {

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.connector.RecordAttributes;
+import io.keyflow.protocol.manifest.HeldRecord;
+import io.keyflow.protocol.manifest.SplitId;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
@@ -37,6 +39,19 @@ public final class RejectedRecordJson implements RecordAttributes.Visitor {
 
   public RejectedRecordJson() {
     json.beginObject();
+  }
+
+  public static RejectedRecordJson formatHeldRecord(SplitId split, HeldRecord record) {
+    return new RejectedRecordJson()
+        .addOrigin(split.getSource(), split.getSplit(), record.getOffset())
+        .addCause(record.getCause())
+        .addNumber("timestamp", record.getTimestampMillis())
+        .addAttributes(AttributeBuffer.getAttributes(record))
+        .addBytes("value", record.hasValue() ? record.getValue().toByteArray() : null);
+  }
+
+  public RejectedRecordJson addOrigin(String source, String partition, long offset) {
+    return addText("source", source).addText("partition", partition).addNumber("offset", offset);
   }
 
   public RejectedRecordJson addCause(String cause) {

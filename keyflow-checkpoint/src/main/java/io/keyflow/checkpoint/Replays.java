@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.rejected.Replay;
 import io.keyflow.protocol.rejected.ReplayPosition;
@@ -56,5 +57,43 @@ public final class Replays {
     OutputRecords.readRecords(
         block, length, (_, value) -> records.add(ReplayRecord.parseFrom(requireNonNull(value))));
     return records;
+  }
+
+  /** Returns {@code record} as a rejected record again. */
+  public static RejectedRecordJson formatRecord(ReplayRecord record, String cause) {
+    var json = new RejectedRecordJson();
+    if (!record.getSource().isEmpty()) {
+      json.addOrigin(record.getSource(), record.getPartition(), record.getOffset());
+    }
+    json.addCause(cause);
+    if (!record.getStage().isEmpty()) {
+      json.addText("stage", record.getStage());
+    }
+    if (!record.getSink().isEmpty()) {
+      json.addText("sink", record.getSink());
+    }
+    if (record.hasInputIndex()) {
+      json.addNumber("input", record.getInputIndex());
+    }
+    if (record.hasTimestampMillis()) {
+      json.addNumber("timestamp", record.getTimestampMillis());
+    }
+    return json.addAttributes(visitor -> visitAttributes(record, visitor))
+        .addBytes("value", record.hasValue() ? record.getValue().toByteArray() : null);
+  }
+
+  public static void visitAttributes(ReplayRecord record, RecordAttributes.Visitor visitor) {
+    if (record.hasKey()) {
+      visitor.onKey(record.getKey().toByteArray(), 0, record.getKey().size());
+    }
+    for (ReplayRecord.Header header : record.getHeadersList()) {
+      visitor.onHeader(
+          header.getName().toByteArray(),
+          0,
+          header.getName().size(),
+          header.hasValue() ? header.getValue().toByteArray() : null,
+          0,
+          header.getValue().size());
+    }
   }
 }

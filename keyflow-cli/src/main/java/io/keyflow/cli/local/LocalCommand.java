@@ -31,17 +31,18 @@ public final class LocalCommand {
   @Command(name = "restart", description = "Kills one node if it is running and starts it again.")
   void restartNode(
       @Mixin DirectoryOption option, @Parameters(paramLabel = "NODE_NAME") String nodeName) {
-    printStartedNode(LocalCluster.open(option.directory).restartNode(nodeName));
+    reportStart(LocalCluster.open(option.directory).restartNode(nodeName));
   }
 
   @Command(
       name = "add-worker",
       description = "Starts one more worker, which then takes its share of the key groups.")
   void addWorker(@Mixin DirectoryOption option) {
-    printStartedNode(LocalCluster.open(option.directory).addWorker());
+    reportStart(LocalCluster.open(option.directory).addWorker());
   }
 
-  private static void printStartedNode(LocalNode node) {
+  private static void reportStart(LocalNode node) {
+    NodeProcesses.waitUntilListening(node);
     System.out.printf(
         "Started %s at %s as process %d.%n", node.name(), node.respAddress(), node.pid());
   }

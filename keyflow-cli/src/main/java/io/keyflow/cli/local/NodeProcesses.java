@@ -8,6 +8,7 @@ import io.keyflow.cli.KeyflowCommand;
 import io.keyflow.cli.Polling;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -42,6 +43,27 @@ public final class NodeProcesses {
       return process.pid();
     } catch (IOException e) {
       throw new CommandException("Cannot start %s: %s".formatted(node.name(), e.getMessage()), e);
+    }
+  }
+
+  /** Throws if the node exits before it accepts connections. */
+  static void waitUntilListening(LocalNode node) {
+    if (!Polling.waitUntil(
+        PROCESS_TIMEOUT, () -> node.findProcess().isEmpty() || isListening(node))) {
+      throw new CommandException(
+          "%s (process %d) does not accept connections after %d s. Its log is %s"
+              .formatted(node.name(), node.pid(), PROCESS_TIMEOUT.toSeconds(), node.getLogFile()));
+    }
+    if (node.findProcess().isEmpty()) {
+      throw createExitException(node);
+    }
+  }
+
+  private static boolean isListening(LocalNode node) {
+    try (var _ = new Socket(node.getAddress().host(), node.getAddress().port())) {
+      return true;
+    } catch (IOException _) {
+      return false;
     }
   }
 

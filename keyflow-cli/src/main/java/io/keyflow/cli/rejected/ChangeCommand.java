@@ -1,18 +1,24 @@
 package io.keyflow.cli.rejected;
 
+import io.keyflow.cli.TerminalText;
 import io.keyflow.cli.admin.ClusterOptions;
 import io.keyflow.cli.savepoint.RemoteOperation;
 import io.keyflow.runtime.config.ConfigException;
-import io.keyflow.server.Json;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
-/** A subcommand of {@code keyflow rejected} that changes the selected records. */
-abstract class ChangeCommand implements Runnable {
+/**
+ * A subcommand of {@code keyflow rejected} that changes the selected records. It exits with 1
+ * unless it has seen that succeed for all of them.
+ */
+abstract class ChangeCommand implements Callable<Integer> {
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
   @Mixin private SelectionOptions selection = new SelectionOptions();
 
@@ -27,7 +33,7 @@ abstract class ChangeCommand implements Runnable {
   abstract String formatResult(JsonNode result);
 
   @Override
-  public final void run() {
+  public final Integer call() {
     Map<String, Object> request = new TreeMap<>(selection.getConditions());
     if (!selection.getIds().isEmpty()) {
       request.put("ids", selection.getIds());
@@ -39,7 +45,21 @@ abstract class ChangeCommand implements Runnable {
     JsonNode result =
         RemoteOperation.runOperation(
             clusterOptions, getPath(), request.isEmpty() ? Map.of("all", true) : request);
-    System.out.println(json ? Json.MAPPER.writeValueAsString(result) : formatResult(result));
+    System.out.println(json ? TerminalText.formatJson(result) : formatResult(result));
+    boolean hasFailures =
+        Stream.of("skipped_count", "failed_count", "waiting_failed_count")
+            .anyMatch(name -> result.path(name).asLong() > 0);
+    return hasFailures || isPending(result) ? ExitCode.SOFTWARE : ExitCode.OK;
+  }
+
+  static boolean isPending(JsonNode result) {
+    return result.path("pending").asBoolean();
+  }
+
+  static String formatPendingSetAside(JsonNode result) {
+    return "Records to set aside: "
+        + result.path("waiting_record_count").asLong()
+        + ". Not all are stored yet; `keyflow status` shows the cause.";
   }
 
   /** Returns {@code format} with the count {@code name}, or empty text if that is 0. */
@@ -60,14 +80,20 @@ abstract class ChangeCommand implements Runnable {
 
     @Override
     String formatResult(JsonNode result) {
-      return "Records replayed: "
-          + result.path("record_count").asLong()
-          + "."
-          + (result.path("pending").asBoolean()
-              ? " The job has yet to save them in a checkpoint, and will do so by itself."
-              : "")
+      long recordCount =
+          result.path("record_count").asLong() - result.path("failed_count").asLong();
+      return (isPending(result)
+              ? "Records queued: "
+                  + recordCount
+                  + ". The outcome is not known yet. The job continues by itself; see `keyflow status` and `keyflow rejected list`."
+              : "Records replayed: " + recordCount + ".")
+          + formatCount(
+              result,
+              "failed_count",
+              " Failed again: %d. `keyflow rejected list` shows the causes.")
           + formatCount(result, "skipped_count", " Kept, because they cannot be replayed: %d.")
-          + formatCount(result, "waiting_record_count", " Held or refused records retried: %d.");
+          + formatCount(result, "waiting_record_count", " Held or refused records retried: %d.")
+          + formatCount(result, "waiting_failed_count", " Of those, failed again: %d.");
     }
   }
 
@@ -86,10 +112,12 @@ abstract class ChangeCommand implements Runnable {
       return "Records deleted: "
           + result.path("record_count").asLong()
           + "."
-          + formatCount(
-              result,
-              "waiting_record_count",
-              " Held or refused records set aside: %d. They are stored under new IDs.");
+          + (isPending(result)
+              ? " " + formatPendingSetAside(result)
+              : formatCount(
+                  result,
+                  "waiting_record_count",
+                  " Held or refused records set aside: %d. They are stored under new IDs."));
     }
   }
 
@@ -105,7 +133,9 @@ abstract class ChangeCommand implements Runnable {
 
     @Override
     String formatResult(JsonNode result) {
-      return "Records set aside: " + result.path("waiting_record_count").asLong() + ".";
+      return isPending(result)
+          ? formatPendingSetAside(result)
+          : "Records set aside: " + result.path("waiting_record_count").asLong() + ".";
     }
   }
 }

@@ -64,6 +64,9 @@ final class ListCommand implements Runnable {
     }
     try (var client = new AdminClient(clusterOptions.resolveAccess())) {
       client.waitForLeader();
+      if (!json && !client.getStatus().path("state").asString().equals("RUNNING")) {
+        System.err.println("The job is not running, so held events may be missing from this list.");
+      }
       Optional<String> cursor = startCursor;
       do {
         JsonNode page = client.getJson(createPath(cursor), PAGE_TIMEOUT);

@@ -71,6 +71,11 @@ public final class RestoreCommand implements Runnable {
     for (JsonNode range : result.path("reread_input")) {
       System.out.println("Reading again from " + SafeText.escapeLine(range.asString()));
     }
+    if (result.path("kept_record_count").asLong() > 0) {
+      System.out.printf(
+          "Held or rejected records kept: %d. `keyflow rejected list` shows them.%n",
+          result.path("kept_record_count").asLong());
+    }
     System.out.printf(
         "Restored %s as checkpoint %d. `keyflow status` shows when the job serves it.%n",
         empty ? "an empty state" : "checkpoint " + result.path("source_checkpoint_id").asLong(),

@@ -1,5 +1,7 @@
 package io.keyflow.cli.savepoint;
 
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.admin.AdminClient;
 import io.keyflow.cli.admin.ClusterOptions;
 import io.keyflow.coordinator.savepoint.SavepointRequest;
 import picocli.CommandLine.Command;
@@ -13,6 +15,9 @@ import tools.jackson.databind.JsonNode;
     name = "savepoint",
     description = "Writes a self-contained copy of the job's state and input positions.")
 public final class SavepointCommand implements Runnable {
+  private static final String STOPPED_MESSAGE =
+      "The job is stopped. `keyflow resume` continues it.";
+
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 
   @Parameters(
@@ -26,12 +31,28 @@ public final class SavepointCommand implements Runnable {
   @Override
   public void run() {
     var request = new SavepointRequest(RemoteOperation.resolveUri(uri), stop);
-    JsonNode result = RemoteOperation.runOperation(clusterOptions, "/v1/savepoints", request);
+    JsonNode result;
+    try {
+      result = RemoteOperation.runOperation(clusterOptions, "/v1/savepoints", request);
+    } catch (CommandException e) {
+      throw stop ? new CommandException(e.getMessage() + "\n" + describeJobState(), e) : e;
+    }
     System.out.printf(
         "Wrote checkpoint %d (%d bytes) to %s%n",
         result.path("checkpoint_id").asLong(), result.path("size_bytes").asLong(), request.uri());
     if (stop) {
-      System.out.println("The job is stopped. `keyflow resume` continues it.");
+      System.out.println(STOPPED_MESSAGE);
+    }
+  }
+
+  /** A savepoint can fail after it has stopped the job. */
+  private String describeJobState() {
+    try (var client = new AdminClient(clusterOptions.resolveAccess())) {
+      return client.getStatus().path("state").asString().equals("SUSPENDED")
+          ? STOPPED_MESSAGE
+          : "The job is not stopped.";
+    } catch (CommandException _) {
+      return "`keyflow status` shows whether the job is stopped.";
     }
   }
 }

@@ -140,7 +140,11 @@ public final class CheckpointImport {
             .setJob(imported.getJob())
             .addAllObjects(
                 imported.getObjectsList().stream()
-                    .map(object -> object.toBuilder().clearOutputs().build())
+                    .map(
+                        object ->
+                            object.getCheckpointId() == header.getCheckpointId()
+                                ? object
+                                : object.toBuilder().clearOutputs().build())
                     .toList())
             .setInput(
                 imported.getInput().toBuilder()

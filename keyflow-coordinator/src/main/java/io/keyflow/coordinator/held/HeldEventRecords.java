@@ -14,9 +14,11 @@ import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsRequest.Action;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -32,6 +34,9 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
   private static final int MAX_TRY_COUNT = 3;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
+  /** Exceeds the default {@code worker.function-timeout}. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
   @Override
   public RecordPage listRecords(RecordSelection selection, @Nullable String cursor, int limit) {
     // The stored records must remain listable while the workers restore or are missing.
@@ -43,30 +48,27 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
   }
 
   @Override
-  public long retryRecords(RecordSelection selection) throws IOException {
+  public Outcome retryRecords(RecordSelection selection) throws IOException {
     return resolveRecords(selection, Action.ACTION_RETRY);
   }
 
   @Override
-  public long rejectRecords(RecordSelection selection) throws IOException {
+  public Outcome rejectRecords(RecordSelection selection) throws IOException {
     return resolveRecords(selection, Action.ACTION_REJECT);
   }
 
-  private long resolveRecords(RecordSelection selection, Action action) throws IOException {
-    if (!selection.includesKind(RecordSelection.HELD)) {
-      return 0;
-    }
-    List<String> ids = listIds(selection);
+  private Outcome resolveRecords(RecordSelection selection, Action action) throws IOException {
+    Map<String, Long> failureCountsById =
+        selection.includesKind(RecordSelection.HELD) ? listFailureCounts(selection) : Map.of();
     HeldEventsRequest request =
         HeldEventsRequest.newBuilder()
             .setAction(action)
             .setRejectsLaterFailures(selection.ids().isEmpty() && selection.cause() == null)
             .build();
-    for (int tryCount = 1; !ids.isEmpty(); tryCount++) {
+    for (int tryCount = 1; !failureCountsById.isEmpty(); tryCount++) {
       MetadataWaiter.waitUntil(operations, RECOVERY_TIMEOUT, MetadataQueries::isServing);
       try {
-        applyDurably(request, ids);
-        break;
+        return applyDurably(request, failureCountsById);
       } catch (CompletionException e) {
         if (tryCount == MAX_TRY_COUNT
             || !(e.getCause() instanceof OperationException failure)
@@ -75,17 +77,20 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
         }
       }
     }
-    return ids.size();
+    return Outcome.NONE;
   }
 
-  /** Returns once a checkpoint of the same attempt has followed the request. */
-  private void applyDurably(HeldEventsRequest request, List<String> ids) throws IOException {
+  /** Returns once a checkpoint of the same attempt has followed the request's effect. */
+  private Outcome applyDurably(HeldEventsRequest request, Map<String, Long> failureCountsById)
+      throws IOException {
     long attempt = operations.getMetadata().getAttempt().getNumber();
+    List<String> ids = List.copyOf(failureCountsById.keySet());
     for (int start = 0; start < ids.size(); start += PAGE_SIZE) {
       List<String> page = ids.subList(start, Math.min(ids.size(), start + PAGE_SIZE));
       var _ =
           operations.submitHeldEventsRequest(request.toBuilder().addAllIds(page).build()).join();
     }
+    Outcome outcome = awaitOutcome(request.getAction(), failureCountsById);
     try (PinnedCheckpoint _ = operations.takeCheckpoint().join()) {
       if (operations.getMetadata().getAttempt().getNumber() != attempt) {
         throw new CompletionException(
@@ -94,21 +99,58 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
                 "The job rolled back during the command. Repeat it."));
       }
     }
-    MetadataWaiter.waitUntilPublished(
-        operations,
-        OutputRecords.REJECTED_SINK,
-        MetadataQueries.getLatestCheckpointId(operations.getMetadata()).value());
+    long checkpointId = MetadataQueries.getLatestCheckpointId(operations.getMetadata()).value();
+    return MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, checkpointId)
+        ? outcome
+        : new Outcome(ids.size(), outcome.failedCount(), ids.size() - outcome.failedCount());
   }
 
-  private List<String> listIds(RecordSelection selection) {
-    List<String> ids = new ArrayList<>();
+  /** Waits until every event is gone or has failed again, for as long as further ones do. */
+  private Outcome awaitOutcome(Action action, Map<String, Long> failureCountsById)
+      throws IOException {
+    var latest =
+        new AtomicReference<>(new Outcome(failureCountsById.size(), 0, failureCountsById.size()));
+    boolean hasProgress = true;
+    while (hasProgress && latest.get().pendingCount() > 0) {
+      long pendingCount = latest.get().pendingCount();
+      hasProgress =
+          MetadataWaiter.waitUntil(
+              operations,
+              PROGRESS_TIMEOUT,
+              _ -> {
+                latest.set(observeOutcome(action, failureCountsById));
+                return latest.get().pendingCount() < pendingCount;
+              });
+    }
+    return latest.get();
+  }
+
+  private Outcome observeOutcome(Action action, Map<String, Long> failureCountsById) {
+    Map<String, Long> remaining = listFailureCounts(RecordSelection.ALL);
+    remaining.keySet().retainAll(failureCountsById.keySet());
+    long failedCount =
+        remaining.entrySet().stream()
+            .filter(
+                entry ->
+                    action == Action.ACTION_RETRY
+                        && !entry.getValue().equals(failureCountsById.get(entry.getKey())))
+            .count();
+    return new Outcome(failureCountsById.size(), failedCount, remaining.size() - failedCount);
+  }
+
+  private Map<String, Long> listFailureCounts(RecordSelection selection) {
+    Map<String, Long> failureCountsById = new LinkedHashMap<>();
     String cursor = null;
     do {
       RecordPage page = listPage(selection, cursor, PAGE_SIZE);
-      page.records().forEach(record -> ids.add(record.get("id").asString()));
+      page.records()
+          .forEach(
+              record ->
+                  failureCountsById.put(
+                      record.path("id").asString(), record.path("failure_count").asLong()));
       cursor = page.nextCursor();
     } while (cursor != null);
-    return ids;
+    return failureCountsById;
   }
 
   private RecordPage listPage(RecordSelection selection, @Nullable String cursor, int limit) {

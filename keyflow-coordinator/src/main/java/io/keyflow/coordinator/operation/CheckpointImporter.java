@@ -8,9 +8,9 @@ import java.io.IOException;
 public interface CheckpointImporter {
   /**
    * Returns a manifest whose objects are durable in this cluster's store: either pinned, or copied
-   * under names that carry the given IDs. The coordinator sets the manifest's three IDs, clears its
-   * outputs, checks that its job is compatible and writes it. A split that it omits starts at the
-   * source's start offset.
+   * under names that carry the given IDs. The coordinator sets the manifest's three IDs, clears the
+   * outputs of earlier checkpoints, checks that its job is compatible and writes it. A split that
+   * it omits starts at the source's start offset.
    */
   Manifest importObjects(String clusterId, long attempt, long checkpointId) throws IOException;
 }

@@ -6,14 +6,17 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.function.Predicate;
 
-/** Blocks an operator's command until its effect is visible. A timeout only ends the wait. */
+/**
+ * Blocks an operator's command until its effect is visible. Each method returns false after its
+ * timeout.
+ */
 public final class MetadataWaiter {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration PUBLICATION_TIMEOUT = Duration.ofSeconds(30);
 
   private MetadataWaiter() {}
 
-  public static void waitUntil(
+  public static boolean waitUntil(
       CoordinatorOperations operations, Duration timeout, Predicate<ClusterMetadata> condition)
       throws InterruptedIOException {
     try {
@@ -22,6 +25,7 @@ public final class MetadataWaiter {
           pollCount--) {
         Thread.sleep(POLL_INTERVAL);
       }
+      return condition.test(operations.getMetadata());
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("The coordinator is stopping");
@@ -29,10 +33,10 @@ public final class MetadataWaiter {
   }
 
   /** Waits until {@code sink} has its output of {@code checkpointId} and all lower checkpoints. */
-  public static void waitUntilPublished(
+  public static boolean waitUntilPublished(
       CoordinatorOperations operations, String sink, long checkpointId)
       throws InterruptedIOException {
-    waitUntil(
+    return waitUntil(
         operations,
         PUBLICATION_TIMEOUT,
         metadata ->

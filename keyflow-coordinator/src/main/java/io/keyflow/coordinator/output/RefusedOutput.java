@@ -7,8 +7,10 @@ import io.keyflow.coordinator.operation.MetadataWaiter;
 import io.keyflow.coordinator.rejected.HeldRecords;
 import io.keyflow.coordinator.rejected.RecordPage;
 import io.keyflow.coordinator.rejected.RecordSelection;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.OutputCommand;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -16,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -26,6 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
  * <p>Thread ownership: thread-safe. It outlives terms, and is empty on a follower.
  */
 public final class RefusedOutput {
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
 
   private final Map<String, Refusal> refusalsBySink = new ConcurrentSkipListMap<>();
   private final Set<String> sinksToRetry = ConcurrentHashMap.newKeySet();
@@ -63,20 +67,26 @@ public final class RefusedOutput {
       }
 
       @Override
-      public long retryRecords(RecordSelection selection) {
-        Map<String, Refusal> selected = selectRefusals(selection);
-        sinksToRetry.addAll(selected.keySet());
-        return countRecords(selected);
+      public Outcome retryRecords(RecordSelection selection) throws IOException {
+        Outcome outcome = Outcome.NONE;
+        for (Map.Entry<String, Refusal> selected : selectRefusals(selection).entrySet()) {
+          outcome = outcome.add(retryOutput(operations, selected.getKey(), selected.getValue()));
+        }
+        return outcome;
       }
 
       @Override
-      public long rejectRecords(RecordSelection selection) throws IOException {
-        Map<String, Refusal> selected = selectRefusals(selection);
-        for (String sink : selected.keySet()) {
-          MetadataWaiter.waitUntilPublished(
-              operations, sink, setAsideOutput(operations, sink).join());
+      public Outcome rejectRecords(RecordSelection selection) throws IOException {
+        Outcome outcome = Outcome.NONE;
+        for (Map.Entry<String, Refusal> selected : selectRefusals(selection).entrySet()) {
+          String sink = selected.getKey();
+          int recordCount = selected.getValue().causesByIndex().size();
+          boolean isPublished =
+              MetadataWaiter.waitUntilPublished(
+                  operations, sink, setAsideOutput(operations, sink).join());
+          outcome = outcome.add(new Outcome(recordCount, 0, isPublished ? 0 : recordCount));
         }
-        return countRecords(selected);
+        return outcome;
       }
     };
   }
@@ -101,7 +111,24 @@ public final class RefusedOutput {
     return selected;
   }
 
-  private static long countRecords(Map<String, Refusal> refusals) {
-    return refusals.values().stream().mapToLong(refusal -> refusal.causesByIndex().size()).sum();
+  @SuppressWarnings(
+      "ReferenceEquality") // Each refused publication reports a new, often equal, instance.
+  private HeldRecords.Outcome retryOutput(
+      CoordinatorOperations operations, String sink, Refusal refusal) throws IOException {
+    Predicate<ClusterMetadata> isPublished =
+        metadata ->
+            OutputQueries.getPublishedCheckpointId(metadata, sink) >= refusal.checkpointId();
+    sinksToRetry.add(sink);
+    boolean hasOutcome =
+        MetadataWaiter.waitUntil(
+            operations,
+            RETRY_TIMEOUT,
+            metadata ->
+                isPublished.test(metadata)
+                    || refusalsBySink.getOrDefault(sink, refusal) != refusal);
+    int recordCount = refusal.causesByIndex().size();
+    boolean hasFailed = hasOutcome && !isPublished.test(operations.getMetadata());
+    return new HeldRecords.Outcome(
+        recordCount, hasFailed ? recordCount : 0, hasOutcome ? 0 : recordCount);
   }
 }

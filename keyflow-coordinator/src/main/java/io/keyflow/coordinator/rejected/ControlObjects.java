@@ -7,6 +7,7 @@ import com.google.protobuf.Parser;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.FileFraming;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -14,9 +15,12 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.OutputState;
 import io.keyflow.protocol.rejected.RefusedRecords;
 import io.keyflow.protocol.rejected.RejectedCatalog;
+import io.keyflow.protocol.rejected.Replay;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -77,6 +81,36 @@ public final class ControlObjects {
     return name.isEmpty()
         ? RejectedCatalog.getDefaultInstance()
         : readMessage(name, RejectedCatalog.parser());
+  }
+
+  /** Reads every catalog of a cluster whose log is lost, whether it was committed or not. */
+  List<RejectedCatalog> readAllCatalogs(String clusterId) throws IOException {
+    List<RejectedCatalog> catalogs = new ArrayList<>();
+    for (CheckpointStore.ObjectInfo object : store.listAllObjects(getPrefix(clusterId))) {
+      if (object.name().endsWith(".catalog")) {
+        catalogs.add(readMessage(object.name(), RejectedCatalog.parser()));
+      }
+    }
+    return catalogs;
+  }
+
+  /** Lists every replay of a cluster whose log is lost, oldest first. */
+  List<Replay> listAllReplays(String clusterId) throws IOException {
+    String prefix = getPrefix(clusterId);
+    List<Replay> replays = new ArrayList<>();
+    for (CheckpointStore.ObjectInfo object : store.listAllObjects(prefix)) {
+      Matcher matcher = FILE_NAME.matcher(object.name().substring(prefix.length()));
+      if (matcher.matches() && "replay".equals(matcher.group(2))) {
+        replays.add(
+            Replay.newBuilder()
+                .setSequence(Long.parseLong(requireNonNull(matcher.group(1))))
+                .setObjectName(object.name())
+                .setSizeBytes(object.sizeBytes())
+                .setIndexOffset(CheckpointObjectReader.readIndexOffset(store, object))
+                .build());
+      }
+    }
+    return replays;
   }
 
   String createReplayName(String clusterId, long sequence) {

@@ -26,7 +26,10 @@ public final class LatestRecordReader {
   private static final int MAX_READ_BYTES = 4 << 20;
 
   private record Version(
-      long catalogVersion, long publishedCheckpointId, List<Long> refusalCheckpointIds) {}
+      long catalogVersion,
+      long rejectedRecordCount,
+      long publishedCheckpointId,
+      List<Long> refusalCheckpointIds) {}
 
   /** {@code isFinal} is false if a file was omitted because a sweep has yet to compact it. */
   private record Sample(List<JsonNode> records, boolean isFinal) {}
@@ -34,7 +37,7 @@ public final class LatestRecordReader {
   private final CheckpointStore store;
   private final ControlObjects objects;
   private final Executor blockingExecutor;
-  private Version cachedVersion = new Version(0, 0, List.of());
+  private Version cachedVersion = new Version(0, 0, 0, List.of());
   private CompletableFuture<Sample> cachedSample =
       CompletableFuture.completedFuture(new Sample(List.of(), true));
 
@@ -49,6 +52,9 @@ public final class LatestRecordReader {
     var version =
         new Version(
             metadata.getOutput().getCatalogVersion(),
+            metadata.getCheckpointsCount() == 0
+                ? 0
+                : metadata.getCheckpointsList().getLast().getRejectedRecordCount(),
             OutputQueries.getPublishedCheckpointId(metadata, OutputRecords.REJECTED_SINK),
             metadata.getOutput().getSinksMap().values().stream()
                 .map(

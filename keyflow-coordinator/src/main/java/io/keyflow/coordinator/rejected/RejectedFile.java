@@ -28,19 +28,35 @@ public record RejectedFile(String name, long checkpointId, String sink, long siz
         + String.format(Locale.ROOT, "%012d%s.jsonl", checkpointId, formatSink(sink));
   }
 
-  /** Returns the files of the checkpoints that their sinks have published, in name order. */
+  /**
+   * Returns the checkpoint up to which the files of {@code sink} are complete. Files that precede
+   * every retained checkpoint were published, or {@linkplain PredecessorRecords copied} by a
+   * restore.
+   */
+  static long getLastCheckpointId(ClusterMetadata metadata, String sink) {
+    long firstRetainedId =
+        metadata.getCheckpointsCount() == 0 ? 0 : metadata.getCheckpoints(0).getCheckpointId();
+    return Math.max(firstRetainedId - 1, OutputQueries.getPublishedCheckpointId(metadata, sink));
+  }
+
+  /** Returns the complete files, in name order. */
   static List<RejectedFile> listFiles(CheckpointStore store, ClusterMetadata metadata)
       throws IOException {
-    String prefix = getPrefix(metadata.getClusterId());
+    return listAllFiles(store, metadata.getClusterId()).stream()
+        .filter(file -> file.checkpointId() <= getLastCheckpointId(metadata, file.sink()))
+        .toList();
+  }
+
+  static List<RejectedFile> listAllFiles(CheckpointStore store, String clusterId)
+      throws IOException {
+    String prefix = getPrefix(clusterId);
     List<RejectedFile> files = new ArrayList<>();
     for (CheckpointStore.ObjectInfo object : store.listAllObjects(prefix)) {
       Matcher matcher = FILE_NAME.matcher(object.name().substring(prefix.length()));
       if (matcher.matches()) {
         long checkpointId = Long.parseLong(requireNonNull(matcher.group(1)));
         String sink = requireNonNullElse(matcher.group(2), OutputRecords.REJECTED_SINK);
-        if (checkpointId <= OutputQueries.getPublishedCheckpointId(metadata, sink)) {
-          files.add(new RejectedFile(object.name(), checkpointId, sink, object.sizeBytes()));
-        }
+        files.add(new RejectedFile(object.name(), checkpointId, sink, object.sizeBytes()));
       }
     }
     return files;

@@ -2,7 +2,6 @@ package io.keyflow.coordinator.rejected;
 
 import com.google.protobuf.ByteString;
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.RejectedCatalog;
 import io.keyflow.protocol.rejected.RemoveRecords;
@@ -50,7 +49,7 @@ public final class RejectedRecordEditor {
       var scan = new Scan(selection, metadata.getInput().getReplay(), replay);
       for (RejectedFile file : remaining.files()) {
         catalog.putCoveredCheckpointIds(
-            file.sink(), OutputQueries.getPublishedCheckpointId(metadata, file.sink()));
+            file.sink(), RejectedFile.getLastCheckpointId(metadata, file.sink()));
         if (file.mayMatch(selection)) {
           scan.removeRecords(file, remaining.copyRemovedIndexes(file))
               .ifPresent(lines -> catalog.putFiles(file.name(), lines));

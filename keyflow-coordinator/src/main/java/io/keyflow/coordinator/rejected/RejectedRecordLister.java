@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -102,6 +104,22 @@ public final class RejectedRecordLister {
       }
     }
     return new RecordPage(records, null);
+  }
+
+  /** Visits the records that were stored between two states of the log. */
+  void visitNewRecords(ClusterMetadata earlier, ClusterMetadata later, Consumer<JsonNode> visitor)
+      throws IOException {
+    for (RejectedFile file : RemainingFiles.readFiles(store, objects, later).files()) {
+      if (file.checkpointId() > RejectedFile.getLastCheckpointId(earlier, file.sink())) {
+        try (var lines = new LineReader(store, file, 0, 0)) {
+          while (lines.readLine()) {
+            if (!lines.isBlank()) {
+              visitor.accept(RecordJson.describeRecord(file, lines, later.getInput().getReplay()));
+            }
+          }
+        }
+      }
+    }
   }
 
   /** Reads from the start if a sweep has replaced the file since the previous page. */

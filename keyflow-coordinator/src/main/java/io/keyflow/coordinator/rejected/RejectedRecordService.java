@@ -2,18 +2,25 @@ package io.keyflow.coordinator.rejected;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.checkpoint.Replays;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.operation.MetadataWaiter;
 import io.keyflow.coordinator.savepoint.OperationProgress;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.rejected.RemoveRecords;
+import io.keyflow.protocol.rejected.Replay;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -29,15 +36,24 @@ public final class RejectedRecordService {
   /**
    * The outcome of a command.
    *
-   * @param recordCount stored records that were replayed or deleted
+   * @param recordCount stored records that were passed to the job or deleted
    * @param skippedCount selected stored records that cannot be replayed, and remain
-   * @param waitingRecordCount held or refused records that were retried or set aside
-   * @param pending no checkpoint reflects the whole replay yet
+   * @param waitingRecordCount held or refused records that the job was asked to retry or set aside
+   * @param failedCount the part of {@code recordCount} that is rejected, held or refused again
+   * @param waitingFailedCount the part of {@code waitingRecordCount} whose retry has failed
+   * @param pending the outcome for some records is not known yet, so the failed counts may be too
+   *     low
    */
   public record Result(
-      long recordCount, long skippedCount, long waitingRecordCount, boolean pending) {}
+      long recordCount,
+      long skippedCount,
+      long waitingRecordCount,
+      long failedCount,
+      long waitingFailedCount,
+      boolean pending) {}
 
   private final CoordinatorOperations operations;
+  private final CheckpointStore store;
   private final RejectedRecordLister lister;
   private final RejectedRecordEditor editor;
   private final List<HeldRecords> heldRecords;
@@ -48,6 +64,7 @@ public final class RejectedRecordService {
       NodeEnvironment environment,
       List<HeldRecords> heldRecords) {
     this.operations = operations;
+    this.store = store;
     this.lister = new RejectedRecordLister(store, environment);
     this.editor = new RejectedRecordEditor(store, environment);
     this.heldRecords = List.copyOf(heldRecords);
@@ -86,22 +103,28 @@ public final class RejectedRecordService {
    */
   public Result replayRecords(RecordSelection selection, OperationProgress progress)
       throws IOException {
+    FailureTracker failures = trackFailures(selection);
     Removal removal = removeRecords(selection, true, progress);
-    long retriedCount = 0;
+    HeldRecords.Outcome retried = HeldRecords.Outcome.NONE;
     for (HeldRecords held : heldRecords) {
-      retriedCount += held.retryRecords(selection);
+      retried = retried.add(held.retryRecords(selection));
     }
     progress.startPhase("replaying records");
-    MetadataWaiter.waitUntil(
-        operations,
-        REPLAY_TIMEOUT,
-        metadata ->
-            metadata.getSuspended() || OutputQueries.listPendingReplays(metadata).isEmpty());
-    boolean isPending = !OutputQueries.listPendingReplays(operations.getMetadata()).isEmpty();
-    // Lets the next listing show the records that were rejected again.
-    long checkpointId = MetadataQueries.getLatestCheckpointId(operations.getMetadata()).value();
-    MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, checkpointId);
-    return new Result(removal.recordCount(), removal.skippedCount(), retriedCount, isPending);
+    Replay replay =
+        removal.command().map(RemoveRecords::getReplay).orElse(Replay.getDefaultInstance());
+    boolean isApplied = waitUntilApplied(replay);
+    progress.startPhase("checking the outcome");
+    collectNewFailures(failures);
+    return new Result(
+        removal.recordCount(),
+        removal.skippedCount(),
+        retried.recordCount(),
+        removal.recordCount() == 0
+            ? 0
+            : failures.countFailedRecords(Replays.openReplay(store, replay)),
+        // A failure policy can reject an event after its retry, which also ends its holding.
+        Math.min(retried.recordCount(), retried.failedCount() + failures.getRejectedHeldCount()),
+        !isApplied || retried.pendingCount() > 0);
   }
 
   /** Deletes stored records. The others are only set aside, and a second call deletes them. */
@@ -114,19 +137,76 @@ public final class RejectedRecordService {
     } catch (NoSuchFileException _) {
       // The leader's own sweep, which repeats until it succeeds, was faster.
     }
+    Result setAside = setAsideRecords(selection, progress);
     return new Result(
-        removal.recordCount(), 0, setAsideRecords(selection, progress).waitingRecordCount(), false);
+        removal.recordCount(), 0, setAside.waitingRecordCount(), 0, 0, setAside.pending());
   }
 
   /** Moves held records and refused output to the stored records. */
   public Result setAsideRecords(RecordSelection selection, OperationProgress progress)
       throws IOException {
     progress.startPhase("setting records aside");
-    long recordCount = 0;
+    FailureTracker failures = trackFailures(selection);
+    HeldRecords.Outcome outcome = HeldRecords.Outcome.NONE;
     for (HeldRecords held : heldRecords) {
-      recordCount += held.rejectRecords(selection);
+      outcome = outcome.add(held.rejectRecords(selection));
     }
-    return new Result(0, 0, recordCount, false);
+    if (outcome.recordCount() > 0) {
+      collectStoredFailures(failures);
+    }
+    // Records that waited behind the selected ones, and then failed, are set aside too.
+    long recordCount =
+        Math.max(
+            outcome.recordCount(), failures.getRejectedHeldCount() + failures.getOutputCount());
+    return new Result(0, 0, recordCount, 0, 0, outcome.pendingCount() > 0);
+  }
+
+  /** Returns whether a listing now shows every record of {@code replay} that has failed again. */
+  private boolean waitUntilApplied(Replay replay) throws IOException {
+    Predicate<ClusterMetadata> isApplied =
+        metadata ->
+            OutputQueries.listPendingReplays(metadata).isEmpty()
+                && (replay.getRecordCount() == 0 || MetadataQueries.isServing(metadata));
+    MetadataWaiter.waitUntil(
+        operations, REPLAY_TIMEOUT, isApplied.or(ClusterMetadata::getSuspended));
+    ClusterMetadata metadata = operations.getMetadata();
+    long checkpointId = MetadataQueries.getLatestCheckpointId(metadata).value();
+    boolean isPublished =
+        isApplied.test(metadata)
+            && MetadataWaiter.waitUntilPublished(
+                operations, OutputRecords.REJECTED_SINK, checkpointId);
+    for (String sink : replay.getSinksList()) {
+      isPublished =
+          isPublished && MetadataWaiter.waitUntilPublished(operations, sink, checkpointId);
+    }
+    return isPublished;
+  }
+
+  private FailureTracker trackFailures(RecordSelection selection) throws IOException {
+    var failures = new FailureTracker(operations.getMetadata());
+    visitWaitingRecords(record -> failures.addEarlierRecord(record, selection.matches(record)));
+    return failures;
+  }
+
+  private void collectNewFailures(FailureTracker failures) throws IOException {
+    visitWaitingRecords(failures::addWaitingRecord);
+    collectStoredFailures(failures);
+  }
+
+  private void collectStoredFailures(FailureTracker failures) throws IOException {
+    lister.visitNewRecords(
+        failures.getStartMetadata(), operations.getMetadata(), failures::addStoredRecord);
+  }
+
+  private void visitWaitingRecords(Consumer<JsonNode> visitor) throws IOException {
+    for (HeldRecords held : heldRecords) {
+      String cursor = null;
+      do {
+        RecordPage page = held.listRecords(RecordSelection.ALL, cursor, MAX_PAGE_SIZE);
+        page.records().forEach(visitor);
+        cursor = page.nextCursor();
+      } while (cursor != null);
+    }
   }
 
   private RecordPage listStoredRecords(

@@ -20,12 +20,14 @@ record RemainingFiles(
     var result =
         new RemainingFiles(objects.readCatalog(metadata), new ArrayList<>(), new ArrayList<>());
     for (RejectedFile file : RejectedFile.listFiles(store, metadata)) {
-      boolean remains =
-          file.checkpointId() > result.catalog.getCoveredCheckpointIdsOrDefault(file.sink(), -1)
-              || result.catalog.containsFiles(file.name());
-      (remains ? result.files : result.removedFiles).add(file);
+      (isRemoved(result.catalog, file) ? result.removedFiles : result.files).add(file);
     }
     return result;
+  }
+
+  static boolean isRemoved(RejectedCatalog catalog, RejectedFile file) {
+    return file.checkpointId() <= catalog.getCoveredCheckpointIdsOrDefault(file.sink(), -1)
+        && !catalog.containsFiles(file.name());
   }
 
   RemovedLines getRemovedLines(RejectedFile file) {

@@ -53,15 +53,16 @@ final class InputMigration {
     List<SplitPosition> positions = new ArrayList<>(repair.manifest().getInput().getSplitsList());
     positions.addAll(positionsByIsRead.getOrDefault(false, List.of()));
     List<String> descriptions = new ArrayList<>(match.getConflicts());
+    List<SplitPosition> droppedSplits = new ArrayList<>(repair.droppedSplits());
     stored.stream()
         .filter(position -> conflictingIds.contains(position.getId()))
-        .forEach(
-            position -> InputRepair.describeHeldRecords(position).ifPresent(descriptions::add));
+        .forEach(droppedSplits::add);
     descriptions.addAll(repair.skippedInput());
     if (!match.describeReboundSources().isEmpty()) {
       changes.getAddedList().forEach(split -> descriptions.add(describeStart(split)));
     }
-    return new InputRepair(replaceSplits(repair.manifest(), positions), descriptions);
+    return new InputRepair(
+        replaceSplits(repair.manifest(), positions), descriptions, droppedSplits);
   }
 
   /** Returns the splits of all sources, with their start offsets. Blocks. */

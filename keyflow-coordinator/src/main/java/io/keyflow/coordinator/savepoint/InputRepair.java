@@ -8,7 +8,6 @@ import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
-import io.keyflow.protocol.manifest.HeldRecord;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitId;
@@ -25,8 +24,12 @@ import java.util.Set;
  * needed.
  *
  * @param skippedInput empty if {@code manifest} is the original
+ * @param droppedSplits the positions that {@code manifest} no longer has
  */
-record InputRepair(Manifest manifest, List<String> skippedInput) {
+record InputRepair(
+    Manifest manifest,
+    List<String> skippedInput,
+    List<io.keyflow.protocol.manifest.SplitPosition> droppedSplits) {
   /** Compares {@code original} with what the sources have now. Blocks. */
   static InputRepair planRepair(Manifest original, Map<String, Source> sources) throws IOException {
     Map<SplitId, Optional<Repair>> repairs = new HashMap<>();
@@ -35,6 +38,7 @@ record InputRepair(Manifest manifest, List<String> skippedInput) {
     }
     InputPosition.Builder repaired = original.getInput().toBuilder().clearSplits();
     List<String> changes = new ArrayList<>();
+    List<io.keyflow.protocol.manifest.SplitPosition> droppedSplits = new ArrayList<>();
     for (var position : original.getInput().getSplitsList()) {
       SplitId id = position.getId();
       String prefix = "source %s, split %s: ".formatted(id.getSource(), id.getSplit());
@@ -44,7 +48,7 @@ record InputRepair(Manifest manifest, List<String> skippedInput) {
             prefix
                 + "it no longer exists; any input from offset %d is lost"
                     .formatted(position.getNextOffset()));
-        describeHeldRecords(position).ifPresent(changes::add);
+        droppedSplits.add(position);
       } else if (repair.isEmpty()) {
         repaired.addSplits(position);
       } else {
@@ -53,22 +57,12 @@ record InputRepair(Manifest manifest, List<String> skippedInput) {
             position.toBuilder()
                 .setIdentity(repair.get().position().identity())
                 .setNextOffset(repair.get().position().offset())
-                .clearFingerprint());
+                .clearFingerprint()
+                .clearRetryProgress()
+                .clearUnreadEnds());
       }
     }
-    return new InputRepair(original.toBuilder().setInput(repaired).build(), changes);
-  }
-
-  /** Describes the held records that are lost with {@code position}, if it has any. */
-  static Optional<String> describeHeldRecords(io.keyflow.protocol.manifest.SplitPosition position) {
-    return position.getHeldRecordsCount() == 0
-        ? Optional.empty()
-        : Optional.of(
-            "source %s, split %s: the held records at offsets %s are lost, unless `keyflow rejected set-aside --kind held` has kept them first"
-                .formatted(
-                    position.getId().getSource(),
-                    position.getId().getSplit(),
-                    position.getHeldRecordsList().stream().map(HeldRecord::getOffset).toList()));
+    return new InputRepair(original.toBuilder().setInput(repaired).build(), changes, droppedSplits);
   }
 
   /** Returns an entry for each split of {@code input} that {@code source} still has. */

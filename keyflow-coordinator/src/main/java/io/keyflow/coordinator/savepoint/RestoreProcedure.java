@@ -13,13 +13,14 @@ import io.keyflow.coordinator.operation.CheckpointImporter;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.coordinator.output.SinkWriter;
+import io.keyflow.coordinator.rejected.PredecessorRecords;
 import io.keyflow.coordinator.store.TakeoverCheck;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.runtime.NodeEnvironment;
+import io.keyflow.runtime.SafeText;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * Replaces the job's state with a savepoint, a checkpoint or nothing. The result always gets a new
@@ -40,15 +42,24 @@ public final class RestoreProcedure {
    *
    * @param skippedInput every position that was moved, with the input that is lost
    * @param rereadInput the offsets that the replaced state reflected and the restored one does not
+   * @param keptRecordCount the held records of dropped splits, and the rejected records of a
+   *     cluster whose log is lost, that are now rejected records of this cluster
    */
   public record Result(
       long checkpointId,
       long sourceCheckpointId,
       List<String> skippedInput,
-      List<String> rereadInput) {
+      List<String> rereadInput,
+      long keptRecordCount) {
     private Result withRereadInput(List<String> ranges) {
-      return new Result(checkpointId, sourceCheckpointId, skippedInput, ranges);
+      return new Result(checkpointId, sourceCheckpointId, skippedInput, ranges, keptRecordCount);
     }
+  }
+
+  /** A {@link CheckpointImporter} that also tells how it has changed the input. */
+  @FunctionalInterface
+  private interface RepairImporter {
+    InputRepair importObjects(String clusterId, long attempt, long checkpointId) throws IOException;
   }
 
   private final CoordinatorOperations operations;
@@ -94,7 +105,8 @@ public final class RestoreProcedure {
               RereadInput.listRanges(previous, operations.getMetadata().getInput()));
     }
     if (request.discardUnpublishedOutput()) {
-      operations.markPublished(result.checkpointId()).join();
+      // The imported checkpoint's own output is the held records that the restore keeps.
+      operations.markPublished(result.checkpointId() - 1).join();
     }
     environment
         .getEventLog()
@@ -157,7 +169,8 @@ public final class RestoreProcedure {
     List<SplitPosition> starts = InputMigration.discoverSplits(deployment.sources());
     claimStore.run();
     Manifest empty = Manifest.newBuilder().setJob(deployment.describeJob()).build();
-    long checkpointId = operations.importCheckpoint(1, (_, _, _) -> empty).join().getCheckpointId();
+    long checkpointId =
+        importRepair(1, (_, _, _) -> new InputRepair(empty, List.of(), List.of())).checkpointId();
     List<String> skippedInput =
         starts.stream()
             .filter(start -> start.getNextOffset() > 0)
@@ -173,7 +186,8 @@ public final class RestoreProcedure {
         checkpointId,
         0,
         skippedInput,
-        RereadInput.listRanges(previous, InputPosition.newBuilder().addAllSplits(starts).build()));
+        RereadInput.listRanges(previous, InputPosition.newBuilder().addAllSplits(starts).build()),
+        0);
   }
 
   private Result restoreSavepoint(
@@ -219,8 +233,7 @@ public final class RestoreProcedure {
       checkState(deployment.store(), manifest, progress);
       InputRepair repair = checkInput(manifest, request);
       claimStore.run();
-      return createResult(
-          operations.importCheckpoint(1, (_, _, _) -> repair.manifest()).join(), repair);
+      return importRepair(1, (_, _, _) -> repair);
     }
   }
 
@@ -233,14 +246,7 @@ public final class RestoreProcedure {
       throws IOException {
     checkInput(readLatestManifest(), request);
     claimStore.run();
-    var repair = new CompletableFuture<InputRepair>();
-    CheckpointImporter importer =
-        (_, _, _) -> {
-          repair.complete(checkInput(readLatestManifest(), request));
-          return repair.join().manifest();
-        };
-    CompletedCheckpoint imported = operations.importCheckpoint(1, importer).join();
-    return createResult(imported, repair.join());
+    return importRepair(1, (_, _, _) -> checkInput(readLatestManifest(), request));
   }
 
   private void checkState(CheckpointStore source, Manifest manifest, OperationProgress progress)
@@ -264,7 +270,11 @@ public final class RestoreProcedure {
     if (!repair.skippedInput().isEmpty() && !request.skipMissingInput()) {
       throw new IOException(
           "Input after checkpoint %d is missing. `keyflow restore --skip-missing-input` continues without it:\n  %s"
-              .formatted(manifest.getCheckpointId(), String.join("\n  ", repair.skippedInput())));
+              .formatted(
+                  manifest.getCheckpointId(),
+                  repair.skippedInput().stream()
+                      .map(SafeText::escapeLine)
+                      .collect(Collectors.joining("\n  "))));
     }
     return repair;
   }
@@ -273,26 +283,58 @@ public final class RestoreProcedure {
       CheckpointStore source, InputRepair repair, OperationProgress progress) {
     progress.startPhase("copying state");
     var copier = new CheckpointCopier(source, repair.manifest(), progress::addBytes);
-    CheckpointImporter importer =
+    RepairImporter importer =
         (clusterId, attempt, checkpointId) ->
-            copier.copyObjects(
-                deployment.store(),
-                index -> ObjectNames.getObjectName(clusterId, checkpointId, attempt, index));
+            new InputRepair(
+                copier.copyObjects(
+                    deployment.store(),
+                    index -> ObjectNames.getObjectName(clusterId, checkpointId, attempt, index)),
+                repair.skippedInput(),
+                repair.droppedSplits());
     Manifest manifest = repair.manifest();
     long minimumId =
         manifest.getClusterId().equals(operations.getMetadata().getClusterId())
             ? manifest.getCheckpointId() + 1
             : CounterFloors.exceedSavepoint(manifest, environment.getClock().getWallMillis())
                 .checkpointId();
-    return createResult(operations.importCheckpoint(minimumId, importer).join(), repair);
+    return importRepair(minimumId, importer);
   }
 
-  private static Result createResult(CompletedCheckpoint imported, InputRepair repair) {
-    return new Result(
-        imported.getCheckpointId(),
-        repair.manifest().getCheckpointId(),
-        repair.skippedInput(),
-        List.of());
+  /** Imports a checkpoint together with the records that would otherwise be lost with it. */
+  private Result importRepair(long minimumId, RepairImporter importer) {
+    CheckpointStore store = deployment.store();
+    var result = new CompletableFuture<Result>();
+    CheckpointImporter recordImporter =
+        (clusterId, attempt, checkpointId) -> {
+          InputRepair repair = importer.importObjects(clusterId, attempt, checkpointId);
+          Manifest.Builder manifest = repair.manifest().toBuilder();
+          long keptCount = OrphanedRecords.countRecords(repair.droppedSplits());
+          if (keptCount > 0) {
+            String name =
+                ObjectNames.getObjectName(
+                    clusterId, checkpointId, attempt, manifest.getObjectsCount());
+            manifest
+                .addObjects(
+                    OrphanedRecords.writeRecords(repair.droppedSplits(), store, name, checkpointId))
+                .setRejectedRecordCount(manifest.getRejectedRecordCount() + keptCount);
+          }
+          if (operations.getMetadata().getCheckpointsCount() == 0
+              && !manifest.getClusterId().equals(clusterId)) {
+            keptCount +=
+                new PredecessorRecords(store, environment.getRandom(), repair.manifest(), clusterId)
+                    .copyRecords();
+          }
+          result.complete(
+              new Result(
+                  checkpointId,
+                  manifest.getCheckpointId(),
+                  repair.skippedInput(),
+                  List.of(),
+                  keptCount));
+          return manifest.build();
+        };
+    var _ = operations.importCheckpoint(minimumId, recordImporter).join();
+    return result.join();
   }
 
   /** Publishes under the former cluster ID, by which sinks recognize what they already have. */

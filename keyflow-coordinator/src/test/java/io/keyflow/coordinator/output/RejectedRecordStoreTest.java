@@ -7,12 +7,14 @@ import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Replays;
 import io.keyflow.coordinator.metadata.OutputQueries;
+import io.keyflow.coordinator.rejected.PredecessorRecords;
 import io.keyflow.coordinator.rejected.RecordPage;
 import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.RejectedRecordLister;
 import io.keyflow.coordinator.rejected.Removal;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.Replay;
 import io.keyflow.protocol.rejected.ReplayPosition;
@@ -24,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lines are in the format of version 0.1.0, of which today's is a superset. */
 class RejectedRecordStoreTest {
@@ -143,6 +147,48 @@ class RejectedRecordStoreTest {
     assertThat(leader.store.listAllObjects("replays/"))
         .noneMatch(object -> object.name().endsWith(".replay"));
     assertThat(OutputQueries.hasExpiredReplays(leader.getMetadata(), earlier)).isTrue();
+  }
+
+  /**
+   * Offset 0 was never replayed, 1 is in the state, 2 waits in a replay, and 3 in two that did not
+   * commit.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void listsEachUnappliedRecordOnceAfterTheLogIsLost(boolean isSwept) throws IOException {
+    rejectRecords(
+        1, createLine(0, "a"), createLine(1, "b"), createLine(2, "c"), createLine(3, "d"));
+    rejectRecords(5, createLine(4, "x"));
+    removeRecords(selectCause("b"), true);
+    removeRecords(selectCause("c"), true);
+    if (isSwept) {
+      leader.runForSeconds(1);
+    }
+    for (int tryCount = 0; tryCount < 2; tryCount++) {
+      var _ = editor.prepareRemoval(leader.getMetadata(), selectCause("d"), true, _ -> {});
+    }
+    Manifest.Builder restored =
+        Manifest.newBuilder().setClusterId(OutputFixture.CLUSTER_ID).setCheckpointId(4);
+    restored.getInputBuilder().getReplayBuilder().setSequence(2);
+    leader.store.writeObject(
+        "rejected/successor/000000000003.jsonl",
+        createLine(9, "of a restore that failed").getBytes(UTF_8));
+
+    long copiedCount =
+        new PredecessorRecords(
+                leader.store, leader.environment.getRandom(), restored.build(), "successor")
+            .copyRecords();
+
+    ClusterMetadata successor =
+        ClusterMetadata.newBuilder()
+            .setClusterId("successor")
+            .addCheckpoints(CompletedCheckpoint.newBuilder().setCheckpointId(1_000_000))
+            .build();
+    assertThat(copiedCount).isEqualTo(3);
+    assertThat(lister.listRecords(successor, RecordSelection.ALL, null, 10, true).records())
+        .allMatch(record -> record.path("replayable").asBoolean())
+        .map(record -> record.path("offset").asLong())
+        .containsExactly(0L, 2L, 3L);
   }
 
   private static String createLine(long offset, String cause) {

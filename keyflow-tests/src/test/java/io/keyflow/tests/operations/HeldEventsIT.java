@@ -48,7 +48,8 @@ class HeldEventsIT {
           latest ->
               latest.path("attempt").asLong() > 1
                   && latest.path("state").asString().equals("RUNNING"));
-      cluster.runCommand("rejected", "replay", "--key", THROWING_ID).assertSuccess();
+      assertThat(cluster.runCommand("rejected", "replay", "--key", THROWING_ID).assertFailure())
+          .contains("retried: 1. Of those, failed again: 1.");
       assertThat(listRecords(cluster, "held"))
           .filteredOn(record -> record.path("key").asString().equals("" + STUCK_OUTPUT_ID))
           .map(record -> record.path("failure_count").asInt())

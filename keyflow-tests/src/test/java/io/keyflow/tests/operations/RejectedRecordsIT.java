@@ -42,16 +42,16 @@ class RejectedRecordsIT {
     assertThat(cluster.awaitWaitReason("INPUT_REJECTED")).contains("100%");
     awaitRecordCount(cluster, CounterTraffic.KEY_COUNT);
     assertThat(cluster.runCommand("rejected", "replay").exitCode()).isEqualTo(2);
-    assertThat(cluster.runCommand("rejected", "replay", "--all").assertSuccess())
-        .contains("replayed: 100.");
+    assertThat(cluster.runCommand("rejected", "replay", "--all").assertFailure())
+        .contains("replayed: 0. Failed again: 100.");
     assertThat(listRecords(cluster)).as("rejected again, once").hasSize(CounterTraffic.KEY_COUNT);
 
     cluster.killNodes(NodeRole.WORKER);
     cluster
         .runCommand("savepoint", "--stop", cluster.getStoreDirectory().resolveSibling("savepoint"))
         .assertSuccess();
-    assertThat(cluster.runCommand("rejected", "replay", "--source", "events").assertSuccess())
-        .contains("replayed: 100.", "yet to save");
+    assertThat(cluster.runCommand("rejected", "replay", "--source", "events").assertFailure())
+        .contains("queued: 100.", "not known yet");
     restartLeader(cluster);
     cluster.overrideSetting("source.max-record-size", "1MiB");
     cluster.restartNodes(NodeRole.WORKER);
@@ -101,11 +101,14 @@ class RejectedRecordsIT {
       traffic.produceEvents(0);
       traffic.awaitExactState(cluster);
       assertThat(listRecords(cluster).findValuesAsString("kind")).containsExactly("refused");
+      assertThat(cluster.runCommand("rejected", "replay", "--kind", "refused").assertFailure())
+          .contains("retried: 1. Of those, failed again: 1.");
 
       assertThat(cluster.runCommand("rejected", "set-aside", "--sink", "copies").assertSuccess())
           .contains("set aside: 1.");
       traffic.awaitExactOutput();
-      cluster.runCommand("rejected", "replay", "--kind", "output").assertSuccess();
+      assertThat(cluster.runCommand("rejected", "replay", "--kind", "output").assertFailure())
+          .contains("replayed: 0. Failed again: 1.");
       assertThat(awaitRecordCount(cluster, 1).get(0).path("key").asString())
           .as("set aside again")
           .isEqualTo(key);

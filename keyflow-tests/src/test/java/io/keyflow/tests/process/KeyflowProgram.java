@@ -17,6 +17,12 @@ public final class KeyflowProgram {
 
   /** {@code output} is standard output and standard error together. */
   public record Result(int exitCode, String output) {
+    /** Asserts that the command's operation failed, and returns its output. */
+    public String assertFailure() {
+      assertThat(exitCode).as(output).isOne();
+      return output;
+    }
+
     /** Asserts that the command succeeded, and returns its output. */
     public String assertSuccess() {
       assertThat(exitCode).as(output).isZero();

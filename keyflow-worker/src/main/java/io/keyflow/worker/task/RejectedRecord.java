@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A rejected record with its origin and cause, to which the caller adds the content. */
 public final class RejectedRecord {
-  private final RejectedRecordJson json = new RejectedRecordJson();
+  private final RejectedRecordJson json;
+
+  public RejectedRecord(RejectedRecordJson json) {
+    this.json = json;
+  }
 
   public RejectedRecord(SplitCatalog splits, int splitNumber, long offset, String cause) {
     this(splits.findSplit(splitNumber).orElse(null), offset, cause);
@@ -17,10 +21,9 @@ public final class RejectedRecord {
 
   /** {@code split} is null for a record that derives from a timer. */
   public RejectedRecord(@Nullable SplitId split, long offset, String cause) {
+    this(new RejectedRecordJson());
     if (split != null) {
-      json.addText("source", split.getSource())
-          .addText("partition", split.getSplit())
-          .addNumber("offset", offset);
+      json.addOrigin(split.getSource(), split.getSplit(), offset);
     }
     json.addCause(cause);
   }

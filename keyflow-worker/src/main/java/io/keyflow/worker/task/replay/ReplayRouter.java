@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.JsonReader;
-import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.format.Formats;
 import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.TopicRecord;
@@ -18,7 +17,7 @@ import io.keyflow.api.graph.SinkNode;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.Transform;
-import io.keyflow.checkpoint.RejectedRecordJson;
+import io.keyflow.checkpoint.Replays;
 import io.keyflow.operators.CallGuard;
 import io.keyflow.operators.CallTimeoutException;
 import io.keyflow.operators.RecordMetadata;
@@ -123,8 +122,7 @@ final class ReplayRouter {
   }
 
   private void rejectRecord(ReplayRecord record, String cause) {
-    output.rejectRecord(
-        createRejection(record, record.getSource().isEmpty() ? null : getSplit(record), cause));
+    output.rejectRecord(new RejectedRecord(Replays.formatRecord(record, cause)));
   }
 
   private static SplitId getSplit(ReplayRecord record) {
@@ -146,7 +144,7 @@ final class ReplayRouter {
                 0,
                 record.getValue().size(),
                 metadata.getTimestamp(),
-                visitor -> visitAttributes(record, visitor),
+                visitor -> Replays.visitAttributes(record, visitor),
                 metadata);
       }
     }
@@ -224,42 +222,6 @@ final class ReplayRouter {
     var payload = new ByteWriter();
     codec.encode(new JsonReader().readDocument(codec, json, 0, json.length), payload);
     return payload;
-  }
-
-  private static RejectedRecord createRejection(
-      ReplayRecord record, @Nullable SplitId split, String cause) {
-    var rejection = new RejectedRecord(split, record.getOffset(), cause);
-    if (!record.getStage().isEmpty()) {
-      rejection.addText("stage", record.getStage());
-    }
-    if (!record.getSink().isEmpty()) {
-      rejection.addText("sink", record.getSink());
-    }
-    RejectedRecordJson json = rejection.getJson();
-    if (record.hasInputIndex()) {
-      json.addNumber("input", record.getInputIndex());
-    }
-    if (record.hasTimestampMillis()) {
-      json.addNumber("timestamp", record.getTimestampMillis());
-    }
-    json.addAttributes(visitor -> visitAttributes(record, visitor))
-        .addBytes("value", record.hasValue() ? record.getValue().toByteArray() : null);
-    return rejection;
-  }
-
-  private static void visitAttributes(ReplayRecord record, RecordAttributes.Visitor visitor) {
-    if (record.hasKey()) {
-      visitor.onKey(record.getKey().toByteArray(), 0, record.getKey().size());
-    }
-    for (ReplayRecord.Header header : record.getHeadersList()) {
-      visitor.onHeader(
-          header.getName().toByteArray(),
-          0,
-          header.getName().size(),
-          header.hasValue() ? header.getValue().toByteArray() : null,
-          0,
-          header.getValue().size());
-    }
   }
 
   /** Returns the edges of all sources, and a direct edge to each stage input and each sink. */

@@ -3,6 +3,7 @@ package io.keyflow.worker.task.source;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordAttributes;
+import io.keyflow.checkpoint.AttributeBuffer;
 import io.keyflow.operators.CallAbandonedError;
 import io.keyflow.operators.CallGuard;
 import io.keyflow.worker.task.CallSupervisor;

@@ -1,9 +1,9 @@
 package io.keyflow.worker.task.source;
 
 import com.google.protobuf.ByteString;
-import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordAttributes;
+import io.keyflow.checkpoint.AttributeBuffer;
 import io.keyflow.operators.CallTimeoutException;
 import io.keyflow.protocol.manifest.HeldRecord;
 import io.keyflow.protocol.manifest.HeldRecord.FailureKind;
@@ -54,16 +54,6 @@ final class RecordCopies {
 
   static byte @Nullable [] getValue(HeldRecord record) {
     return record.hasValue() ? record.getValue().toByteArray() : null;
-  }
-
-  static RecordAttributes getAttributes(HeldRecord record) {
-    return visitor -> {
-      var buffer = new ByteWriter();
-      buffer.writeBytes(record.getAttributes().toByteArray());
-      new AttributeBuffer(buffer)
-          .readAttributes(new ByteReader(buffer.getArray()))
-          .visitAttributes(visitor);
-    };
   }
 
   /** Returns {@code record} with one more failure. */

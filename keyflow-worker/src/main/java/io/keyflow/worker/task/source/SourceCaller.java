@@ -1,6 +1,8 @@
 package io.keyflow.worker.task.source;
 
 import io.keyflow.api.connector.RecordAttributes;
+import io.keyflow.checkpoint.AttributeBuffer;
+import io.keyflow.checkpoint.RejectedRecordJson;
 import io.keyflow.operators.CallGuard;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.operators.SourceRecordProcessor;
@@ -90,7 +92,7 @@ final class SourceCaller<T> {
         RecordCopies.getValue(record),
         0,
         record.getValue().size(),
-        RecordCopies.getAttributes(record));
+        AttributeBuffer.getAttributes(record));
   }
 
   /** Returns whether a record would produce output at present. It keeps none. */
@@ -102,7 +104,7 @@ final class SourceCaller<T> {
             0,
             record.getValue().size(),
             record.getTimestampMillis(),
-            RecordCopies.getAttributes(record));
+            AttributeBuffer.getAttributes(record));
     boolean hasOutput = failure == null && output.hasProvisionalRecords();
     output.discardProvisionalOutput();
     return hasOutput;
@@ -110,12 +112,8 @@ final class SourceCaller<T> {
 
   /** Moves a record that has failed to the rejected records. */
   void rejectRecord(SplitState split, HeldRecord record) {
-    var rejection = new RejectedRecord(split.getId(), record.getOffset(), record.getCause());
-    rejection
-        .addSourceMetadata(record.getTimestampMillis(), RecordCopies.getAttributes(record))
-        .getJson()
-        .addBytes("value", RecordCopies.getValue(record));
-    output.rejectRecord(rejection);
+    output.rejectRecord(
+        new RejectedRecord(RejectedRecordJson.formatHeldRecord(split.getId(), record)));
   }
 
   private @Nullable Throwable callJob(

@@ -1,17 +1,18 @@
-package io.keyflow.worker.task.source;
+package io.keyflow.checkpoint;
 
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordAttributes;
+import io.keyflow.protocol.manifest.HeldRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies the attributes of records into a buffer, and presents them again when it is read. It
  * allocates nothing per record.
  *
- * <p>Thread ownership: that of the {@link DecodeJob}.
+ * <p>Thread ownership: one thread at a time.
  */
-final class AttributeBuffer implements RecordAttributes, RecordAttributes.Visitor {
+public final class AttributeBuffer implements RecordAttributes, RecordAttributes.Visitor {
   private static final byte KEY = 0;
   private static final byte HEADER = 1;
   private static final byte NULL_HEADER = 2;
@@ -21,18 +22,29 @@ final class AttributeBuffer implements RecordAttributes, RecordAttributes.Visito
   private int start;
   private int length;
 
-  AttributeBuffer(ByteWriter output) {
+  public AttributeBuffer(ByteWriter output) {
     this.output = output;
   }
 
-  void writeAttributes(RecordAttributes attributes) {
+  /** Returns a view of the key and the headers of a held record. */
+  public static RecordAttributes getAttributes(HeldRecord record) {
+    return visitor -> {
+      var buffer = new ByteWriter();
+      buffer.writeBytes(record.getAttributes().toByteArray());
+      new AttributeBuffer(buffer)
+          .readAttributes(new ByteReader(buffer.getArray()))
+          .visitAttributes(visitor);
+    };
+  }
+
+  public void writeAttributes(RecordAttributes attributes) {
     int lengthOffset = output.reserve(Integer.BYTES);
     attributes.visitAttributes(this);
     output.setInt(lengthOffset, output.getPosition() - lengthOffset - Integer.BYTES);
   }
 
   /** Skips the result of one {@link #writeAttributes}, and returns a view of it. */
-  RecordAttributes readAttributes(ByteReader records) {
+  public RecordAttributes readAttributes(ByteReader records) {
     length = records.readInt();
     start = records.skipBytes(length);
     return this;

@@ -1,0 +1,39 @@
+package io.keyflow.coordinator.rejected;
+
+import com.google.protobuf.MessageLite;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.UUID;
+import java.util.stream.LongStream;
+
+/**
+ * A multiset of the 63-bit digests of messages, which takes 8 bytes for each. Confined to one
+ * thread.
+ */
+final class DigestMultiset {
+  /** Odd numbers in ascending order. */
+  private final long[] digests;
+
+  private final BitSet removedIndexes = new BitSet();
+
+  /** {@code digests} are results of {@link #computeDigest}. */
+  DigestMultiset(LongStream digests) {
+    this.digests = digests.sorted().toArray();
+  }
+
+  static long computeDigest(MessageLite message) {
+    UUID digest = UUID.nameUUIDFromBytes(message.toByteArray());
+    return (digest.getMostSignificantBits() ^ digest.getLeastSignificantBits()) | 1;
+  }
+
+  /** Removes one occurrence of {@code digest}, and returns whether there was one. */
+  boolean removeDigest(long digest) {
+    // The search for an even number ends at the first of the equal digests that follow it.
+    int index = removedIndexes.nextClearBit(-1 - Arrays.binarySearch(digests, digest - 1));
+    if (index >= digests.length || digests[index] != digest) {
+      return false;
+    }
+    removedIndexes.set(index);
+    return true;
+  }
+}

@@ -1,0 +1,121 @@
+package io.keyflow.coordinator.rejected;
+
+import io.keyflow.checkpoint.CheckpointObjectReader;
+import io.keyflow.checkpoint.Replays;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.rejected.ReplayRecord;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.LongStream;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Compares the listings before and after one command, to find which of its records have failed.
+ *
+ * <p>A record that fails again has a new ID, and possibly a later stage. So input is recognized by
+ * its source offset, and output by its content. Events without an existing split cannot be told
+ * apart, so any new failure of such an event counts against one that was replayed.
+ *
+ * <p>Thread ownership: confined to the command's thread.
+ */
+final class FailureTracker {
+  private final ClusterMetadata startMetadata;
+  private final Set<String> splitNames = new HashSet<>();
+  private final Set<String> earlierIds = new HashSet<>();
+  private final Set<Long> selectedQueues = new HashSet<>();
+  private final Set<Long> blockedQueues = new HashSet<>();
+  private final LongStream.Builder failedOrigins = LongStream.builder();
+  private long rejectedHeldCount;
+  private long outputCount;
+
+  FailureTracker(ClusterMetadata startMetadata) {
+    this.startMetadata = startMetadata;
+    startMetadata
+        .getInput()
+        .getSplitsList()
+        .forEach(split -> splitNames.add(split.getId().getSplit()));
+  }
+
+  ClusterMetadata getStartMetadata() {
+    return startMetadata;
+  }
+
+  /** Adds a record that was held or refused before the command. */
+  void addEarlierRecord(JsonNode listed, boolean isSelected) {
+    earlierIds.add(listed.path("id").asString());
+    if (isSelected && !listed.has("sink")) {
+      selectedQueues.add(identifyQueue(RecordJson.createReplayRecord(listed, 0)));
+    }
+  }
+
+  /** Adds a record that is held or refused after the command. */
+  void addWaitingRecord(JsonNode listed) {
+    if (listed.has("sink")) {
+      return; // Replayed output that is refused is stored instead.
+    }
+    ReplayRecord record = RecordJson.createReplayRecord(listed, 0);
+    blockedQueues.add(identifyQueue(record));
+    if (!earlierIds.contains(listed.path("id").asString())) {
+      failedOrigins.add(identifyOrigin(record));
+    }
+  }
+
+  /** Adds a record that was stored during the command. */
+  void addStoredRecord(JsonNode listed) {
+    ReplayRecord record = RecordJson.createReplayRecord(listed, 0);
+    failedOrigins.add(identifyOrigin(record));
+    if (listed.has("sink")) {
+      outputCount++;
+    } else if (selectedQueues.contains(identifyQueue(record))) {
+      rejectedHeldCount++;
+    }
+  }
+
+  /** Returns how many selected held records, and events behind them, were stored. */
+  long getRejectedHeldCount() {
+    return rejectedHeldCount;
+  }
+
+  /** Returns how many output records were stored. */
+  long getOutputCount() {
+    return outputCount;
+  }
+
+  /** Counts the records of a replay that have failed, or wait behind a held event. Call it last. */
+  long countFailedRecords(CheckpointObjectReader replay) throws IOException {
+    var failures = new DigestMultiset(failedOrigins.build());
+    long[] failedCount = {0};
+    replay.readBlocks(
+        replay.readIndex(),
+        (_, entry, content) -> {
+          for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
+            if (failures.removeDigest(identifyOrigin(record))
+                || (!record.getStage().isEmpty()
+                    && blockedQueues.contains(identifyQueue(record)))) {
+              failedCount[0]++;
+            }
+          }
+        });
+    return failedCount[0];
+  }
+
+  /** Omits the source's name, which an upgrade can have changed. */
+  private long identifyOrigin(ReplayRecord record) {
+    ReplayRecord.Builder identity = ReplayRecord.newBuilder();
+    if (!record.getSink().isEmpty()) {
+      identity.setSink(record.getSink()).setKey(record.getKey()).setValue(record.getValue());
+    } else if (splitNames.contains(record.getPartition())) {
+      identity.setPartition(record.getPartition()).setOffset(record.getOffset());
+    }
+    return DigestMultiset.computeDigest(identity.build());
+  }
+
+  /** Identifies the key whose events wait in order, or else the source record itself. */
+  private long identifyQueue(ReplayRecord record) {
+    return record.getStage().isEmpty()
+        ? identifyOrigin(record)
+        : DigestMultiset.computeDigest(
+            ReplayRecord.newBuilder().setStage(record.getStage()).setKey(record.getKey()).build());
+  }
+}

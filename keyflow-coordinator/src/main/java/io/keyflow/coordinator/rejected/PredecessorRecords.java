@@ -1,0 +1,184 @@
+package io.keyflow.coordinator.rejected;
+
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.BlockEntry;
+import io.keyflow.checkpoint.CheckpointObjectReader;
+import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.checkpoint.Replays;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.rejected.RejectedCatalog;
+import io.keyflow.protocol.rejected.RemovedLines;
+import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ReplayRecord;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+
+/**
+ * Copies the rejected records of a cluster whose log is lost to the cluster that continues from one
+ * of its checkpoints. The copies become visible when that restore commits.
+ *
+ * <p>Only the log said which catalog and which replays had committed, so this class relies on
+ * neither. A line that no sweep has blanked is copied, unless a replay has its record. The records
+ * of the replays that the checkpoint does not reflect are stored again. So each record is either in
+ * the restored state or listed once; at worst, one whose deletion was interrupted is listed again.
+ *
+ * <p>Thread ownership: confined to one thread. Every method blocks.
+ */
+public final class PredecessorRecords {
+  private static final String UNAPPLIED_CAUSE =
+      "The restored checkpoint does not reflect the replay of this record";
+
+  private final CheckpointStore store;
+  private final ControlObjects objects;
+  private final Manifest restored;
+  private final ReplayPosition position;
+  private final String clusterId;
+  private final Map<String, LineWriter> writersBySink = new TreeMap<>();
+  private long recordCount;
+
+  /** {@code clusterId} is that of the new cluster, which has no checkpoint yet. */
+  public PredecessorRecords(
+      CheckpointStore store, RandomGenerator random, Manifest restored, String clusterId) {
+    this.store = store;
+    this.objects = new ControlObjects(store, random);
+    this.restored = restored;
+    this.position = restored.getInput().getReplay();
+    this.clusterId = clusterId;
+  }
+
+  /** Replaces the copies of any restore that has failed, and returns the number of records. */
+  public long copyRecords() throws IOException {
+    for (RejectedFile file : RejectedFile.listAllFiles(store, clusterId)) {
+      store.deleteObject(file.name());
+    }
+    String predecessorId = restored.getClusterId();
+    if (predecessorId.isEmpty()) {
+      return 0;
+    }
+    DigestMultiset replayed = copyUnappliedReplays(objects.listAllReplays(predecessorId));
+    List<RejectedCatalog> catalogs = objects.readAllCatalogs(predecessorId);
+    for (RejectedFile file : RejectedFile.listAllFiles(store, predecessorId)) {
+      if (!isInputReadAgain(file.checkpointId())) {
+        copyFile(file, catalogs, replayed);
+      }
+    }
+    return recordCount;
+  }
+
+  private boolean isInputReadAgain(long checkpointId) {
+    return checkpointId > restored.getCheckpointId()
+        || Replays.isSuperseded(position, checkpointId);
+  }
+
+  /** Returns the records of all replays, applied or not. */
+  private DigestMultiset copyUnappliedReplays(List<Replay> replays) throws IOException {
+    Map<Long, long[]> digestsBySequence = new TreeMap<>();
+    try {
+      for (Replay replay : replays) {
+        // A command that did not commit, and was repeated, has left two replays with one sequence.
+        long[] earlier = digestsBySequence.getOrDefault(replay.getSequence(), new long[0]);
+        LongStream added = copyUnappliedRecords(replay, new DigestMultiset(Arrays.stream(earlier)));
+        digestsBySequence.put(
+            replay.getSequence(), LongStream.concat(Arrays.stream(earlier), added).toArray());
+      }
+      for (LineWriter writer : writersBySink.values()) {
+        writer.commitFile();
+      }
+    } finally {
+      for (LineWriter writer : writersBySink.values()) {
+        writer.close();
+      }
+    }
+    return new DigestMultiset(digestsBySequence.values().stream().flatMapToLong(Arrays::stream));
+  }
+
+  /** Returns the digests of the replay's records, without the {@code earlier} ones. */
+  private LongStream copyUnappliedRecords(Replay replay, DigestMultiset earlier)
+      throws IOException {
+    CheckpointObjectReader reader = Replays.openReplay(store, replay);
+    List<BlockEntry> blocks = reader.readIndex();
+    int appliedBlockCount =
+        replay.getSequence() < position.getSequence()
+            ? blocks.size()
+            : replay.getSequence() == position.getSequence() ? position.getBlockIndex() : 0;
+    LongStream.Builder digests = LongStream.builder();
+    int[] blockIndex = {0};
+    reader.readBlocks(
+        blocks,
+        (_, entry, content) -> {
+          boolean isApplied = blockIndex[0]++ < appliedBlockCount;
+          for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
+            long digest = DigestMultiset.computeDigest(record);
+            if (!earlier.removeDigest(digest)) {
+              digests.add(digest);
+              if (!isApplied && !isInputReadAgain(record.getCheckpointId())) {
+                storeRecord(record);
+              }
+            }
+          }
+        });
+    return digests.build();
+  }
+
+  /**
+   * The ID after the restored checkpoint's is free, because the new cluster's IDs are far higher.
+   */
+  private void storeRecord(ReplayRecord record) throws IOException {
+    String sink = record.getSink().isEmpty() ? OutputRecords.REJECTED_SINK : record.getSink();
+    LineWriter writer = writersBySink.get(sink);
+    if (writer == null) {
+      writer =
+          new LineWriter(
+              store, RejectedFile.getName(clusterId, restored.getCheckpointId() + 1, sink));
+      writersBySink.put(sink, writer);
+    }
+    ByteWriter json = Replays.formatRecord(record, UNAPPLIED_CAUSE).finishJson();
+    writer.writeLine(json.getArray(), json.getPosition());
+    recordCount++;
+  }
+
+  /** Keeps the blank lines, and so the records' IDs. */
+  private void copyFile(RejectedFile file, List<RejectedCatalog> catalogs, DigestMultiset replayed)
+      throws IOException {
+    // The catalogs tell which of two equal records a replay has.
+    boolean isFileRemoved =
+        catalogs.stream().anyMatch(catalog -> RemainingFiles.isRemoved(catalog, file));
+    var removedIndexes = new BitSet();
+    for (RejectedCatalog catalog : catalogs) {
+      RemovedLines removed =
+          catalog.getFilesOrDefault(file.name(), RemovedLines.getDefaultInstance());
+      removedIndexes.or(BitSet.valueOf(removed.getLineIndexes().toByteArray()));
+    }
+    long previousCount = recordCount;
+    try (var lines = new LineReader(store, file, 0, 0);
+        var writer =
+            new LineWriter(
+                store, RejectedFile.getName(clusterId, file.checkpointId(), file.sink()))) {
+      while (lines.readLine()) {
+        boolean isOmitted =
+            lines.isBlank()
+                || ((isFileRemoved || removedIndexes.get(lines.getLineIndex()))
+                    && replayed.removeDigest(computeDigest(file, lines)));
+        writer.writeLine(lines.getLine().getArray(), isOmitted ? 0 : lines.getLine().getPosition());
+        recordCount += isOmitted ? 0 : 1;
+      }
+      if (recordCount > previousCount) {
+        writer.commitFile();
+      }
+    }
+  }
+
+  private long computeDigest(RejectedFile file, LineReader lines) {
+    return DigestMultiset.computeDigest(
+        RecordJson.createReplayRecord(
+            RecordJson.describeRecord(file, lines, position), file.checkpointId()));
+  }
+}

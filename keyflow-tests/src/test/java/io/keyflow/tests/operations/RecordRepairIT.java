@@ -1,0 +1,120 @@
+package io.keyflow.tests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.server.Json;
+import io.keyflow.tests.process.KeyflowProgram;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two failing records survive every repair, and each command reports what became of them. */
+class RecordRepairIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private CounterCluster cluster;
+
+  @Test
+  void keepsFailedRecordsThroughRepairsAndAppliesThemOnce() throws Exception {
+    Path failureFile = Files.createFile(directory.resolve("failing"));
+    Path input = Files.createDirectory(directory.resolve("input"));
+    Files.writeString(input.resolve("kept.jsonl"), "{\"key\":\"other\",\"id\":4}\n");
+    Path deletedFile =
+        Files.writeString(
+            input.resolve("deleted.jsonl"),
+            """
+            {"key":"stage\\nforged","id":1}
+            {"key":"source","id":2}
+            {"key":"other","id":3}
+            """);
+    Path jar = CounterCluster.writeJobJar(directory, DependentCounterJob.class);
+    Map<String, String> settings =
+        Map.of(
+            "job.jar", jar.toString(),
+            "job.class-name", DependentCounterJob.class.getName(),
+            "job.parameters.failure-file", failureFile.toString(),
+            "sources.events", input.toUri().toString(),
+            "source.hold-delay", "1s");
+    try (var started = new CounterCluster(directory.resolve("cluster"), 1, 1, settings)) {
+      cluster = started;
+      cluster.awaitStatus(
+          status ->
+              status.path("held_key_count").asLong() == 1
+                  && status.path("wait_reasons").toString().contains("so it is held"));
+      assertTextIsEscaped();
+      assertFailedReplaysAreReported();
+
+      Files.delete(deletedFile);
+      assertThat(cluster.runCommand("restore", "--skip-missing-input").assertSuccess())
+          .contains("kept: 1.");
+      loseLog();
+      assertThat(cluster.runCommand("restore").assertSuccess()).contains("kept: 2.");
+      cluster.awaitStatus(status -> status.path("state").asString().equals("RUNNING"));
+      Files.delete(failureFile);
+
+      assertThat(cluster.runCommand("rejected", "replay", "--all").assertSuccess())
+          .contains("replayed: 2.");
+      assertThat(
+              cluster.runCommand("get", "stage\nforged", "source", "other").assertSuccess().lines())
+          .map(line -> Json.MAPPER.readTree(line).path("value").asLong())
+          .containsExactly(1L, 1L, 2L);
+      assertThat(cluster.runCommand("rejected", "list").assertSuccess()).contains("No records.");
+
+      Files.delete(jar);
+      assertFailedStartsAreReported();
+    }
+  }
+
+  private void assertTextIsEscaped() throws Exception {
+    assertThat(
+            List.of(
+                Files.readString(cluster.getProcesses().getNode("worker-0").getLogFile()),
+                cluster.runCommand("status").assertSuccess(),
+                cluster.runCommand("rejected", "list").assertSuccess()))
+        .allSatisfy(
+            text ->
+                assertThat(text).contains("stage\\nforged").doesNotContain("\nforged", "SECRET"));
+  }
+
+  private void assertFailedReplaysAreReported() throws Exception {
+    assertThat(cluster.runCommand("rejected", "replay", "--kind", "held").assertFailure())
+        .contains("retried: 2. Of those, failed again: 2.");
+    cluster.runCommand("rejected", "set-aside", "--stage", "counters").assertSuccess();
+    assertThat(cluster.runCommand("rejected", "replay", "--kind", "rejected").assertFailure())
+        .contains("replayed: 0. Failed again: 1.");
+    assertThat(cluster.runCommand("rejected", "set-aside", "--stage", "counters").assertSuccess())
+        .contains("set aside: 1.");
+    Process export =
+        KeyflowProgram.createProcessBuilder(
+                "rejected", "list", "--json", "--dir", directory.resolve("cluster"))
+            .redirectOutput(Path.of("/dev/full").toFile())
+            .start();
+    assertThat(export.waitFor()).as("exit code of an export to a full disk").isOne();
+  }
+
+  private void loseLog() throws IOException {
+    cluster.killNodes(NodeRole.WORKER);
+    cluster.killNodes(NodeRole.COORDINATOR);
+    Files.move(
+        Path.of(cluster.getProcesses().getNode("coordinator-0").dataDirectory(), "raft"),
+        directory.resolve("lost-log"));
+    cluster.restartNodes(NodeRole.COORDINATOR);
+    cluster.restartNodes(NodeRole.WORKER);
+    cluster.awaitWaitReason("STORE_NOT_EMPTY");
+  }
+
+  private void assertFailedStartsAreReported() throws Exception {
+    cluster.runCommand("savepoint", "--stop", directory.resolve("savepoint")).assertSuccess();
+    assertThat(cluster.runCommand("local", "restart", "worker-0").assertFailure())
+        .contains("worker-0 is not running");
+    assertThat(cluster.runCommand("resume", "--timeout", "1s").assertFailure())
+        .contains("does not serve yet");
+  }
+}
