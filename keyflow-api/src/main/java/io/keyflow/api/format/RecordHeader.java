@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** A header of a record. Its array must not be modified. */
 @SuppressWarnings("ArrayRecordComponent") // equals and hashCode use the array's content.
 public record RecordHeader(String name, byte @Nullable [] value) {
-  public RecordHeader {
-    requireNonNull(name, "name must not be null");
+  /** Not compact, because the class file would then lack the annotation of {@code value}. */
+  public RecordHeader(String name, byte @Nullable [] value) {
+    this.name = requireNonNull(name, "name must not be null");
+    this.value = value;
   }
 
   /** Returns a header whose value is {@code text} in UTF-8. */
