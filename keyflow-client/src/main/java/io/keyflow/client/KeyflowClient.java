@@ -2,6 +2,7 @@ package io.keyflow.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keyflow.client.router.Cancellable;
 import io.keyflow.client.router.QueryListener;
 import io.keyflow.client.router.QueryRouter;
 import io.keyflow.client.router.RouterEnvironment;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -97,7 +99,10 @@ public final class KeyflowClient implements AutoCloseable {
     return router.getCoordinatorLookupCount();
   }
 
-  /** Fails the pending queries, and closes the connections unless the pool is shared. */
+  /**
+   * Fails the pending queries, ends the subscriptions, and closes the connections unless the pool
+   * is shared.
+   */
   @Override
   public void close() {
     pool.removeClient(this, () -> routerThread.execute(router::close));
@@ -117,6 +122,20 @@ public final class KeyflowClient implements AutoCloseable {
       routerThread.execute(() -> router.submitQuery(viewName, keys, timeoutNanos, listener));
     } catch (RejectedExecutionException e) {
       listener.onRejection("the client is closed");
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // Cancelling fails only after the thread has ended.
+  Cancellable subscribe(byte[] viewName, byte[] key, QueryListener listener) {
+    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    try {
+      CompletableFuture<Cancellable> started =
+          CompletableFuture.supplyAsync(
+              () -> router.subscribe(viewName, key, timeoutNanos, listener), routerThread);
+      return () -> started.thenAcceptAsync(Cancellable::cancel, routerThread);
+    } catch (RejectedExecutionException e) {
+      listener.onRejection("the client is closed");
+      return Cancellable.NONE;
     }
   }
 

@@ -8,6 +8,7 @@ import io.keyflow.routing.KeyGroups;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -82,6 +83,26 @@ public final class StateView<T> {
                     index ->
                         new Answer<>(copiedKeys.get(index), envelopes.get(index), valueDecoder))
                 .toList());
+  }
+
+  /**
+   * Passes the answer for {@code key} to {@code listener}, now and after each change, until the
+   * subscription or the client is closed. It follows the key across moves and recoveries. A
+   * listener that is slower than the changes receives the latest one.
+   */
+  public Subscription subscribe(String key, AnswerListener<T> listener) {
+    var subscription =
+        new ViewSubscription<>(
+            key, valueDecoder, Objects.requireNonNull(listener, "listener must not be null"));
+    subscription.setRouterSubscription(
+        client.subscribe(viewName, encodeText("key", key), subscription));
+    return subscription;
+  }
+
+  /** Returns this paged view at the page that a {@link Page#nextCursor} names. */
+  public StateView<T> withCursor(String cursor) {
+    String name = new String(viewName, UTF_8).split("@", 2)[0];
+    return new StateView<>(client, name + "@" + cursor, valueDecoder);
   }
 
   private <R> CompletableFuture<R> submitQuery(

@@ -30,10 +30,14 @@ public final class ApiResponse {
 
   /** Returns {@code {"error": message}}. Status 503 also gets a {@code Retry-After} header. */
   public static ApiResponse ofError(int status, String message) {
+    ApiResponse response = ofJson(status, encodeError(message));
+    return status == 503 ? response.withHeader("Retry-After", "1") : response;
+  }
+
+  public static byte[] encodeError(String message) {
     var json = new StringBuilder("{\"error\":\"");
     JsonStringEncoder.getInstance().quoteAsString(message, json);
-    ApiResponse response = ofJson(status, json.append("\"}").toString().getBytes(UTF_8));
-    return status == 503 ? response.withHeader("Retry-After", "1") : response;
+    return json.append("\"}").toString().getBytes(UTF_8);
   }
 
   public static ApiResponse ofRedirect(String scheme, Endpoint httpAddress, String target) {

@@ -1,6 +1,7 @@
 package io.keyflow.query;
 
 import io.keyflow.http.HttpRouter;
+import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.execution.ConnectionScheduler;
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.QueryExecutor;
@@ -10,6 +11,8 @@ import io.keyflow.query.execution.ViewWatchdog;
 import io.keyflow.query.http.HttpConnection;
 import io.keyflow.query.limits.BufferBudget;
 import io.keyflow.query.resp.RespService;
+import io.keyflow.query.subscription.SubscriptionBudget;
+import io.keyflow.query.subscription.SubscriptionRegistry;
 import io.keyflow.query.witness.LeaseConfirmer;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.netty.channel.Channel;
@@ -26,15 +29,18 @@ final class EventLoopServices implements AutoCloseable {
   record Shared(
       QueryConfig config,
       NodeSecurity security,
+      QueryBackend backend,
       LocationService locations,
       HttpRouter router,
       QueryMetrics metrics,
       Supplier<QueryExecutor> executorFactory,
       ReadPool readPool,
-      ViewWatchdog watchdog) {}
+      ViewWatchdog watchdog,
+      SubscriptionBudget subscriptionBudget) {}
 
   private final Shared shared;
   private final ConnectionScheduler scheduler;
+  private final SubscriptionRegistry subscriptions;
   private final RespService respService;
   private final BufferBudget bufferBudget;
   private final @Nullable LeaseConfirmer confirmer;
@@ -48,8 +54,20 @@ final class EventLoopServices implements AutoCloseable {
         new ConnectionScheduler(
             eventLoop::executeAfterIo, shared.executorFactory(), shared.readPool(), confirmer);
     shared.watchdog().addEventLoop(scheduler, eventLoop::startThread);
+    this.subscriptions =
+        new SubscriptionRegistry(
+            shared.backend(),
+            shared.locations(),
+            scheduler,
+            shared.subscriptionBudget(),
+            eventLoop);
     this.respService =
-        new RespService(scheduler, shared.locations(), shared.security()::authenticate, eventLoop);
+        new RespService(
+            scheduler,
+            shared.locations(),
+            subscriptions,
+            shared.security()::authenticate,
+            eventLoop);
     this.bufferBudget =
         new BufferBudget(
             config.getMaxBufferedBytes(Runtime.getRuntime().maxMemory())
@@ -64,12 +82,13 @@ final class EventLoopServices implements AutoCloseable {
 
   void addHttpConnection(Channel channel) {
     bufferBudget.addConnection(channel);
-    HttpConnection.attachTo(channel, shared.router(), scheduler, shared.config().requestTimeout());
+    HttpConnection.attachTo(
+        channel, shared.router(), scheduler, subscriptions, shared.config().requestTimeout());
   }
 
   void addHttpConnectionBeyondLimit(Channel channel, String message) {
     bufferBudget.addConnection(channel);
-    HttpConnection.attachBeyondLimit(channel, shared.router(), scheduler, message);
+    HttpConnection.attachBeyondLimit(channel, shared.router(), scheduler, subscriptions, message);
   }
 
   void publishStatusChange() {
@@ -77,6 +96,7 @@ final class EventLoopServices implements AutoCloseable {
       confirmer.applyTable(shared.locations().getCurrentTable());
     }
     respService.publishStatusChange();
+    subscriptions.checkOwnership();
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.keyflow.query.execution.ViewWatchdog;
 import io.keyflow.query.http.StandardRoutes;
 import io.keyflow.query.limits.ConnectionRefusal;
 import io.keyflow.query.resp.RespService;
+import io.keyflow.query.subscription.SubscriptionBudget;
 import io.keyflow.query.witness.ClockResponder;
 import io.keyflow.query.witness.ConfirmerFactory;
 import io.keyflow.routing.BootId;
@@ -223,12 +224,14 @@ public final class QueryServer implements AutoCloseable {
           new EventLoopServices.Shared(
               config,
               security,
+              backend,
               locations,
               router,
               metrics,
               loopExecutorFactory,
               readPool,
-              watchdog),
+              watchdog,
+              new SubscriptionBudget(Runtime.getRuntime().maxMemory(), registry)),
           confirmers);
       if (!backend.getViewNames().isEmpty()) {
         watchdog.startSampling();

@@ -6,6 +6,7 @@ import io.keyflow.http.HttpRoute;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.backend.ReadResult;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
@@ -21,7 +22,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -33,6 +37,8 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private static final byte[] LARGE_VALUE = ('"' + "x".repeat(100_000) + '"').getBytes(UTF_8);
   private static final int MAX_BIND_ATTEMPTS = 20;
 
+  private final Set<Runnable> watches = ConcurrentHashMap.newKeySet();
+  private final AtomicLong version = new AtomicLong(42);
   private final QueryServer server;
   private volatile PrometheusMeterRegistry registry;
   private volatile NodeAddress address;
@@ -140,25 +146,59 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
 
   @Override
   public BackendReader createReader() {
-    return (viewIndex, keyGroup, key, keyLength, result) -> {
-      LocationTable served = table;
-      if (!ready || served.getOwner(keyGroup).respAddress().port() != address.port()) {
-        return false;
+    return new BackendReader() {
+      @Override
+      public boolean read(
+          int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result) {
+        return readKey(viewIndex, keyGroup, key, keyLength, result);
       }
-      readListener.accept(new String(key, 0, keyLength, UTF_8));
-      byte[] json =
-          switch (viewIndex) {
-            case 0 -> ("{\"key_length\":" + keyLength + "}").getBytes(UTF_8);
-            case 1 -> largeValue;
-            default -> throw new IllegalStateException("first line\r\n+second line");
-          };
-      if (Arrays.equals(key, 0, keyLength, ABSENT_KEY, 0, ABSENT_KEY.length)) {
-        result.setAbsent(served.getEpoch(), 42, 5);
-      } else {
-        result.setValue(served.getEpoch(), 42, 5, json, json.length);
+
+      @Override
+      public Runnable watchKey(int viewIndex, int keyGroup, byte[] key, Runnable listener) {
+        watches.add(listener);
+        return () -> watches.remove(listener);
       }
-      return true;
     };
+  }
+
+  @Override
+  public long getServedAttempt(int keyGroup) {
+    LocationTable served = table;
+    return ready && served.getOwner(keyGroup).respAddress().port() == address.port()
+        ? served.getEpoch()
+        : NOT_SERVED;
+  }
+
+  /** Increments the version of every key, which starts at 42. */
+  public void changeAllKeys() {
+    version.incrementAndGet();
+    watches.forEach(Runnable::run);
+  }
+
+  public int getWatchCount() {
+    return watches.size();
+  }
+
+  private boolean readKey(
+      int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result) {
+    long readVersion = version.get();
+    LocationTable served = table;
+    if (!ready || served.getOwner(keyGroup).respAddress().port() != address.port()) {
+      return false;
+    }
+    readListener.accept(new String(key, 0, keyLength, UTF_8));
+    byte[] json =
+        switch (viewIndex) {
+          case 0 -> ("{\"key_length\":" + keyLength + "}").getBytes(UTF_8);
+          case 1 -> largeValue;
+          default -> throw new IllegalStateException("first line\r\n+second line");
+        };
+    if (Arrays.equals(key, 0, keyLength, ABSENT_KEY, 0, ABSENT_KEY.length)) {
+      result.setAbsent(served.getEpoch(), readVersion, 5);
+    } else {
+      result.setValue(served.getEpoch(), readVersion, 5, json, json.length);
+    }
+    return true;
   }
 
   @Override

@@ -80,6 +80,27 @@ class RequestMemoryTest {
   }
 
   @Test
+  void refusesSubscriptionsBeyondEighthOfHeap(@TempDir Path directory) throws Exception {
+    Process process = NodeProcess.startProcess(1_024, 0, directory.resolve("node.log"));
+    try {
+      int port = Integer.parseInt(process.inputReader(UTF_8).readLine());
+      RawConnection connection = openConnection(new Endpoint("127.0.0.1", port));
+      int count = 0;
+      while (connection.executeCommand("SSUBSCRIBE", "k".repeat(1_000) + count++).startsWith("*")) {
+        assertThat(connection.readReply()).startsWith("*[smessage");
+      }
+
+      assertThat(count).isBetween(1_000, 2_000);
+      assertThat(connection.executeCommand("SSUBSCRIBE", "x".repeat(1_010)))
+          .startsWith("-TRYAGAIN");
+      connection.executeCommand("SUNSUBSCRIBE", "k".repeat(1_000) + 0);
+      assertThat(connection.executeCommand("SSUBSCRIBE", "x".repeat(1_000))).startsWith("*");
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
   void refusesRequestWithOverHundredHeaders() throws IOException {
     try (var node = new FakeNode()) {
       RawConnection connection = openConnection(node.getAddress().getHttpEndpoint());

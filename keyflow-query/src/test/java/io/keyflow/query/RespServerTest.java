@@ -93,7 +93,7 @@ class RespServerTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"*33\r\n", "*1\r\n$999999999\r\n", "*-1\r\n", "*1\r\n:1\r\n", "*1\r\n$1\r\nabc"})
+      strings = {"*4097\r\n", "*1\r\n$999999999\r\n", "*-1\r\n", "*1\r\n:1\r\n", "*1\r\n$1\r\nabc"})
   void closesConnectionAfterProtocolError(String request) throws IOException {
     connection.sendBytes("PING\r\n" + request);
 

@@ -3,11 +3,15 @@ package io.keyflow.cli.data;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Polling;
 import io.keyflow.cli.admin.ClusterOptions;
+import io.keyflow.client.Answer;
 import io.keyflow.client.KeyflowClient;
 import io.keyflow.client.KeyflowException;
+import io.keyflow.client.StateView;
 import io.keyflow.runtime.SafeText;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -34,14 +38,26 @@ public final class GetCommand implements Runnable {
       description = "How long to retry. Default: 15s.")
   private Duration timeout = Duration.ofSeconds(15);
 
+  @Option(names = "--follow", description = "Also prints each change, until it is interrupted.")
+  private boolean followsChanges;
+
   @Override
   public void run() {
     try (KeyflowClient client = clusterOptions.resolveAccess().createClient()) {
-      for (var answer : client.getRawView(view).getAll(keys, timeout)) {
-        System.out.println(SafeText.escapeControls(new String(answer.getEnvelope(), UTF_8)));
+      StateView<String> stateView = client.getRawView(view);
+      List<Answer<String>> answers = stateView.getAll(keys, timeout);
+      if (followsChanges) {
+        keys.forEach(key -> stateView.subscribe(key, GetCommand::printAnswer));
+        Polling.waitUntil(ChronoUnit.CENTURIES.getDuration(), System.out::checkError);
+      } else {
+        answers.forEach(GetCommand::printAnswer);
       }
     } catch (KeyflowException | IllegalArgumentException e) {
       throw new CommandException(String.valueOf(e.getMessage()), e);
     }
+  }
+
+  private static void printAnswer(Answer<String> answer) {
+    System.out.println(SafeText.escapeControls(new String(answer.getEnvelope(), UTF_8)));
   }
 }

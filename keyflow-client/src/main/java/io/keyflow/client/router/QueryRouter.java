@@ -38,6 +38,7 @@ public final class QueryRouter {
   private final TableFetcher fetcher;
   private final TableDiscovery discovery;
   private final EpochWatches epochWatches;
+  private final KeySubscriptions subscriptions;
   private final Set<PendingQuery> queries = new LinkedHashSet<>();
   private final Map<Endpoint, WorkerQueue> queues = new LinkedHashMap<>();
   private final Map<String, Long> highestAttemptsOfOtherClusters = new HashMap<>();
@@ -53,6 +54,7 @@ public final class QueryRouter {
     this.discovery =
         new TableDiscovery(List.copyOf(seeds), environment, fetcher, this::rejectAllQueries);
     this.epochWatches = new EpochWatches(environment, fetcher);
+    this.subscriptions = new KeySubscriptions(this, environment);
   }
 
   /** Starts a query. The view name and the keys are UTF-8; an empty name is the default view. */
@@ -77,6 +79,19 @@ public final class QueryRouter {
     }
   }
 
+  /**
+   * Follows a key until the result is cancelled. {@code listener} receives any number of outcomes,
+   * each as if of a query for that key.
+   */
+  public Cancellable subscribe(
+      byte[] viewName, byte[] key, long timeoutNanos, QueryListener listener) {
+    if (closed) {
+      listener.onRejection(CLOSED_MESSAGE);
+      return Cancellable.NONE;
+    }
+    return subscriptions.subscribe(viewName, key, timeoutNanos, listener);
+  }
+
   /** Returns how many tables came from a coordinator. Any thread may call this method. */
   public long getCoordinatorLookupCount() {
     return fetcher.getCoordinatorLookupCount();
@@ -85,6 +100,7 @@ public final class QueryRouter {
   /** Rejects all pending and future queries. */
   public void close() {
     closed = true;
+    subscriptions.close();
     rejectAllQueries(CLOSED_MESSAGE);
     removeIdleQueues();
     discovery.stop();
@@ -99,12 +115,17 @@ public final class QueryRouter {
     return highestAttempt;
   }
 
-  /** Accepts an answer whose attempt is at least {@link #getHighestAttempt}. */
-  void onAnswer(Endpoint worker, KeyRead read, Envelope envelope) {
-    highestAttempt = envelope.getAttempt();
+  /** Records an answer's attempt, which is at least {@link #getHighestAttempt}. */
+  void recordAttempt(Endpoint worker, long attempt) {
+    highestAttempt = attempt;
     discovery.setLastResponder(worker);
     // An attempt is a lower bound of its ownership epochs.
     fetcher.fetchIfNewer(worker, clusterId, highestAttempt);
+  }
+
+  /** Accepts an answer whose attempt is at least {@link #getHighestAttempt}. */
+  void onAnswer(Endpoint worker, KeyRead read, Envelope envelope) {
+    recordAttempt(worker, envelope.getAttempt());
     read.setAnswer(envelope);
     if (!read.isAbandoned() && read.getQuery().isFullyAnswered()) {
       deliverOrReadAgain(read.getQuery());
@@ -153,6 +174,7 @@ public final class QueryRouter {
   }
 
   private void onTableChanged(LocationTable table) {
+    subscriptions.onTableChanged();
     if (!table.getClusterId().equals(clusterId)) {
       switchCluster(table.getClusterId());
       return;
@@ -201,7 +223,7 @@ public final class QueryRouter {
     List.copyOf(queries).forEach(query -> rejectQuery(query, cause));
   }
 
-  private void scheduleStallCheck() {
+  void scheduleStallCheck() {
     if (!stallCheckScheduled) {
       stallCheckScheduled = true;
       environment.timers().schedule(STALL_CHECK_INTERVAL_NANOS, this::checkForStalls);

@@ -15,6 +15,10 @@ public interface QueryTransport {
   /** Sends {@code KF.WATCH}. Cancelling suppresses only {@link StatusListener#onStatusChanged}. */
   Cancellable watchStatus(Endpoint node, StatusListener listener);
 
+  /** Sends {@code KF.SUBSCRIBE}. Cancelling suppresses all further calls of the listener. */
+  Cancellable subscribeToKey(
+      Endpoint node, String clusterId, byte[] viewName, byte[] key, PushListener listener);
+
   /** Sends {@code KF.LOCATIONS}. */
   void fetchTable(Endpoint node, TableListener listener);
 
@@ -40,6 +44,14 @@ public interface QueryTransport {
     void onStatus(NodeStatus status);
 
     void onStatusChanged(NodeStatus status);
+  }
+
+  /** Receives the pushes of {@link #subscribeToKey}, until a failure ends the subscription. */
+  interface PushListener extends FailureListener {
+    void onAnswer(Envelope envelope);
+
+    /** The subscription continues. */
+    void onViewFailure(String cause);
   }
 
   /** Receives one reply to {@link #fetchTable}. */

@@ -71,6 +71,14 @@ public final class NettyQueryTransport implements QueryTransport, Timers {
   }
 
   @Override
+  public Cancellable subscribeToKey(
+      Endpoint node, String clusterId, byte[] viewName, byte[] key, PushListener listener) {
+    return getConnection(node)
+        .getKeySubscriptions()
+        .subscribe(key, viewName, clusterId.getBytes(UTF_8), listener);
+  }
+
+  @Override
   public void fetchTable(Endpoint node, TableListener listener) {
     var handler =
         new ReplyHandler(reply -> listener.onTable(decodeTable(reply.getPayload())), listener);

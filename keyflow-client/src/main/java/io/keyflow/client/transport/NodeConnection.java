@@ -45,6 +45,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   private final Runnable closeListener;
   private final Queue<ReplyHandler> pendingHandlers = new ArrayDeque<>();
   private final StatusSubscriptions subscriptions = new StatusSubscriptions(this);
+  private final PushSubscriptions keySubscriptions = new PushSubscriptions(this);
   private @Nullable Channel channel;
   private @Nullable InetSocketAddress remoteAddress;
   private @Nullable ByteBuf unsentCommands;
@@ -73,6 +74,10 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     offerClock();
     HostResolver.resolveHost(node.host())
         .thenAcceptAsync(addresses -> connect(addresses, node.port(), connector), eventLoop);
+  }
+
+  PushSubscriptions getKeySubscriptions() {
+    return keySubscriptions;
   }
 
   StatusSubscriptions getSubscriptions() {
@@ -106,7 +111,9 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     }
     var reply = (Reply) message;
     replyCount++;
-    if (reply.getType() == Reply.PUSH) {
+    if (reply.getPushFields().size() > 1) {
+      keySubscriptions.onPush(reply);
+    } else if (reply.getType() == Reply.PUSH) {
       subscriptions.onPush(reply);
     } else if (reply.getType() == Reply.ERROR) {
       pendingHandlers
@@ -239,5 +246,6 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
       pendingHandlers.remove().failureListener().onFailure(cause, retryable);
     }
     subscriptions.onFailure(cause, retryable);
+    keySubscriptions.onFailure(cause, retryable);
   }
 }

@@ -2,8 +2,11 @@ package io.keyflow.client.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
+
 /**
- * A RESP3 reply, reduced to its type and one payload: for an aggregate, that of its last element.
+ * A RESP3 reply, reduced to its type and one payload: for an aggregate, that of its last element. A
+ * push also keeps the elements before that.
  */
 final class Reply {
   static final char SIMPLE_STRING = '+';
@@ -16,8 +19,14 @@ final class Reply {
 
   private final char type;
   private final byte[] payload;
+  private final List<String> pushFields;
 
   Reply(char type, byte[] payload) {
+    this(type, payload, List.of());
+  }
+
+  Reply(char type, byte[] payload, List<String> pushFields) {
+    this.pushFields = pushFields;
     this.type = type;
     this.payload = payload;
   }
@@ -28,6 +37,11 @@ final class Reply {
 
   byte[] getPayload() {
     return payload;
+  }
+
+  /** Returns the kind of a push, and its channel if it has one. */
+  List<String> getPushFields() {
+    return pushFields;
   }
 
   String getText() {

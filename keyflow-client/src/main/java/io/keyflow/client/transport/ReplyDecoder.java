@@ -1,19 +1,24 @@
 package io.keyflow.client.transport;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Decodes the RESP3 types that a node sends, one element per call and without recursion. */
 final class ReplyDecoder extends ByteToMessageDecoder {
   private static final int MAX_LINE_BYTES = 8 * 1024;
   private static final int MAX_LENGTH = 512 * 1024 * 1024;
+  private static final int MAX_PUSH_FIELD_COUNT = 2;
   private static final int CRLF_LENGTH = 2;
   private static final byte[] NO_PAYLOAD = {};
 
+  private final List<String> pushFields = new ArrayList<>(MAX_PUSH_FIELD_COUNT);
   private char replyType;
 
   /** Elements that the current reply still needs, nested ones included; 0 between replies. */
@@ -56,7 +61,14 @@ final class ReplyDecoder extends ByteToMessageDecoder {
     }
     remainingElementCount += childCount - 1;
     if (remainingElementCount == 0) {
-      output.add(new Reply(replyType, payload));
+      output.add(
+          new Reply(
+              replyType, payload, pushFields.isEmpty() ? List.of() : List.copyOf(pushFields)));
+      pushFields.clear();
+    } else if (replyType == Reply.PUSH
+        && type == Reply.BULK_STRING
+        && pushFields.size() < MAX_PUSH_FIELD_COUNT) {
+      pushFields.add(new String(payload, UTF_8));
     }
   }
 

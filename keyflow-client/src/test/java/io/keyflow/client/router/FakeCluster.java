@@ -29,6 +29,7 @@ final class FakeCluster implements QueryTransport, Timers {
   final class Node {
     final Endpoint address;
     final List<StatusListener> watchers = new ArrayList<>();
+    final List<PushListener> subscribers = new ArrayList<>();
     LocationTable table;
     boolean ready = true;
     boolean silent;
@@ -123,10 +124,7 @@ final class FakeCluster implements QueryTransport, Timers {
           if (node.ready
               && node.table.getClusterId().equals(clusterId)
               && node.table.getOwner(KeyGroups.getKeyGroup(key)).respAddress().equals(address)) {
-            String json =
-                "{\"key\":\"\",\"attempt\":%d,\"version\":0,\"lag_ms\":0,\"value\":1}"
-                    .formatted(node.table.getEpoch());
-            listener.onAnswer(Envelope.parse(json.getBytes(UTF_8)));
+            listener.onAnswer(createEnvelope(node.table.getEpoch(), 0));
           } else {
             listener.onRefusal(node.getStatus());
           }
@@ -151,6 +149,21 @@ final class FakeCluster implements QueryTransport, Timers {
       cancelled.set(true);
       node.watchers.remove(listener);
     };
+  }
+
+  @Override
+  public Cancellable subscribeToKey(
+      Endpoint address, String clusterId, byte[] viewName, byte[] key, PushListener listener) {
+    List<PushListener> subscribers = nodes.get(address).subscribers;
+    subscribers.add(listener);
+    return () -> subscribers.remove(listener);
+  }
+
+  static Envelope createEnvelope(long attempt, long version) {
+    String json =
+        "{\"key\":\"\",\"attempt\":%d,\"version\":%d,\"lag_ms\":0,\"value\":1}"
+            .formatted(attempt, version);
+    return Envelope.parse(json.getBytes(UTF_8));
   }
 
   @Override

@@ -14,6 +14,22 @@ public interface BackendReader extends AutoCloseable {
    */
   boolean read(int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result);
 
+  /** Like {@link #read}, from {@code cursor} if the view is paged. 0 selects the first page. */
+  default boolean readPage(
+      int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor, ReadResult result) {
+    return read(viewIndex, keyGroup, key, keyLength, result);
+  }
+
+  /**
+   * Runs {@code listener}, on any thread, whenever {@code key} may have changed within an attempt,
+   * until the returned action runs. A change that is concurrent with this call may be unreported.
+   *
+   * @param key is kept, and must not change
+   */
+  default Runnable watchKey(int viewIndex, int keyGroup, byte[] key, Runnable listener) {
+    return () -> {};
+  }
+
   /**
    * Bounds the state that each later read decodes, and the JSON that it renders. A read throws
    * {@link ReadSizeExceededException} before it allocates more.

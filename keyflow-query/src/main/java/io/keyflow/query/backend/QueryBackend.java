@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * #getLocationTable}, {@link #isTableCurrent} or {@link #isReady} changes.
  */
 public interface QueryBackend {
+  /** See {@link #getServedAttempt}. */
+  long NOT_SERVED = -1;
+
   /**
    * Returns the table of the latest attempt that is known to have started, activated or not, or
    * null before the first. Returns the same instance until the table changes, because the server
@@ -31,6 +34,11 @@ public interface QueryBackend {
    * coordinator has caught up. Resumes waiting clients.
    */
   boolean isReady();
+
+  /** Returns the attempt in which this node now answers for a key group, or {@link #NOT_SERVED}. */
+  default long getServedAttempt(int keyGroup) {
+    return NOT_SERVED;
+  }
 
   /** Returns the result of {@code /readyz}. */
   default boolean passesReadinessProbe() {

@@ -153,12 +153,12 @@ public final class ConnectionScheduler {
   }
 
   private void runGroup(Queue<Turn> turns, long iterationStartNanos) {
-    batch.clear();
+    batch.truncate(0);
     while (!turns.isEmpty() && batch.getSize() < GROUP_SIZE && group.size() < GROUP_SIZE) {
       group.add(turns.remove());
       group.getLast().connection().beginTurn(batch);
     }
-    executor.prefetchKeys(batch);
+    executor.prefetchKeys(batch, 0);
     for (runningTurnIndex = 0; runningTurnIndex < group.size(); runningTurnIndex++) {
       Turn turn = group.get(runningTurnIndex);
       turn.connection().runTurn(batch, Math.min(turn.queuedNanos(), iterationStartNanos));

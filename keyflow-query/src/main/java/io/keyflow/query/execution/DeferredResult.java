@@ -13,36 +13,58 @@ public final class DeferredResult implements QueryResult {
   private final @Nullable WorkerLocation owner;
   private final String errorMessage;
   private final byte[] envelope;
+  private final long attempt;
+  private final long version;
 
-  private DeferredResult(
-      Outcome outcome, @Nullable WorkerLocation owner, String errorMessage, byte[] envelope) {
+  private DeferredResult(Outcome outcome, @Nullable WorkerLocation owner, String errorMessage) {
     this.outcome = outcome;
     this.owner = owner;
     this.errorMessage = errorMessage;
-    this.envelope = envelope;
+    envelope = NO_ENVELOPE;
+    attempt = 0;
+    version = 0;
   }
 
-  static DeferredResult ofError(Outcome outcome, String message) {
-    return new DeferredResult(outcome, null, message, NO_ENVELOPE);
+  private DeferredResult(QueryResult answer, byte[] envelope) {
+    outcome = answer.getOutcome();
+    owner = null;
+    errorMessage = "";
+    this.envelope = envelope;
+    attempt = answer.getAttempt();
+    version = answer.getVersion();
+  }
+
+  public static DeferredResult ofError(Outcome outcome, String message) {
+    return new DeferredResult(outcome, null, message);
   }
 
   /** Copies the result of the latest query of {@code executor}. */
   static DeferredResult copyFrom(QueryExecutor executor) {
     Outcome outcome = executor.getOutcome();
     if (outcome == Outcome.REDIRECTED) {
-      return new DeferredResult(outcome, executor.getOwner(), "", NO_ENVELOPE);
+      return new DeferredResult(outcome, executor.getOwner(), "");
     }
     if (!executor.isAnswer()) {
       return ofError(outcome, executor.getErrorMessage());
     }
     var envelope = new byte[executor.getEnvelope().getLength()];
     executor.getEnvelope().writeTo(Unpooled.wrappedBuffer(envelope).clear());
-    return new DeferredResult(outcome, null, "", envelope);
+    return new DeferredResult(executor, envelope);
   }
 
   @Override
   public Outcome getOutcome() {
     return outcome;
+  }
+
+  @Override
+  public long getAttempt() {
+    return attempt;
+  }
+
+  @Override
+  public long getVersion() {
+    return version;
   }
 
   @Override

@@ -18,6 +18,7 @@ public final class Query {
   private byte[] key = new byte[0];
   private int keyLength;
   private int keyGroup;
+  private long cursor;
   private @Nullable String keyError;
   private int requestBytes;
   private boolean expectsStatus;
@@ -26,6 +27,7 @@ public final class Query {
   /** Selects a view, and copies and validates the key at {@code offset}. */
   public void setTarget(int viewIndex, ByteBuf buffer, int offset, int length) {
     this.viewIndex = viewIndex;
+    cursor = 0;
     clientReadingNanos = NO_READING;
     if (length > KeyGroups.MAX_KEY_BYTES) {
       keyLength = 0;
@@ -40,6 +42,15 @@ public final class Query {
     keyLength = length;
     keyGroup = KeyGroups.getKeyGroup(key, 0, length);
     keyError = hasUtf8Key() ? null : "The key is not valid UTF-8.";
+  }
+
+  /** Selects a later page of a paged view, until the next target. */
+  public void setCursor(long cursor) {
+    this.cursor = cursor;
+  }
+
+  public long getCursor() {
+    return cursor;
   }
 
   /**
@@ -67,6 +78,7 @@ public final class Query {
     copy.key = Arrays.copyOf(key, keyLength);
     copy.keyLength = keyLength;
     copy.keyGroup = keyGroup;
+    copy.cursor = cursor;
     copy.keyError = keyError;
     copy.setRequest(requestBytes, expectsStatus);
     return copy;

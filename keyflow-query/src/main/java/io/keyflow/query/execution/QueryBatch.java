@@ -24,7 +24,8 @@ public final class QueryBatch {
     return size;
   }
 
-  void clear() {
-    size = 0;
+  /** Removes the queries from the index {@code newSize} on. */
+  public void truncate(int newSize) {
+    size = newSize;
   }
 }

@@ -71,8 +71,12 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     this.metrics = metrics;
   }
 
-  /** Returns the index of the view named at {@code offset}, or -1. An empty name is the default. */
-  public int findView(ByteBuf buffer, int offset, int length) {
+  /**
+   * Returns the index of the view named at {@code offset}, or -1. An empty name is the default. A
+   * {@link PageCursors cursor} may follow the name.
+   */
+  public int findView(ByteBuf buffer, int offset, int lengthWithCursor) {
+    int length = PageCursors.getNameLength(buffer, offset, lengthWithCursor);
     if (length == 0) {
       return DEFAULT_VIEW_INDEX;
     }
@@ -96,6 +100,10 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     return clockNanos;
   }
 
+  public BackendReader getReader() {
+    return reader;
+  }
+
   ReadMonitor getMonitor() {
     return monitor;
   }
@@ -105,11 +113,12 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     return hasExceededSize;
   }
 
-  void prefetchKeys(QueryBatch batch) {
-    if (batch.getSize() < 2) {
+  /** Loads the state of the queries from {@code startIndex} on into the processor's cache. */
+  public void prefetchKeys(QueryBatch batch, int startIndex) {
+    if (batch.getSize() - startIndex < 2) {
       return;
     }
-    for (int index = 0; index < batch.getSize(); index++) {
+    for (int index = startIndex; index < batch.getSize(); index++) {
       Query query = batch.getQuery(index);
       if (hasKnownView(query)) {
         reader.addPrefetchKey(
@@ -128,10 +137,9 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
    */
   boolean tryExecuteQuery(Query query, long waitStartNanos, boolean isLeaseConfirmed) {
     hasExceededSize = false;
-    if (!hasKnownView(query)) {
-      outcome = reject(Outcome.INVALID, "Unknown view. The job's views are " + viewNames + ".");
-    } else if (query.getKeyError() != null) {
-      outcome = reject(Outcome.INVALID, query.getKeyError());
+    String error = findError(query);
+    if (error != null) {
+      outcome = reject(Outcome.INVALID, error);
     } else if (clockNanos - waitStartNanos > maxQueueDelayNanos) {
       outcome =
           reject(
@@ -150,6 +158,17 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     }
     metrics.countQuery(outcome);
     return true;
+  }
+
+  /**
+   * Returns whether a query is valid and the location table names this node as its owner, without a
+   * read. Otherwise the getters describe the refusal or the redirect.
+   */
+  public boolean checkTarget(Query query) {
+    String error = findError(query);
+    outcome =
+        error != null ? reject(Outcome.INVALID, error) : redirectOrRefuse(query.getKeyGroup());
+    return outcome == Outcome.RECOVERING;
   }
 
   /** Reads a valid query and records its cost. Returns false if the read was abandoned. */
@@ -186,6 +205,16 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   }
 
   @Override
+  public long getAttempt() {
+    return result.getAttempt();
+  }
+
+  @Override
+  public long getVersion() {
+    return result.getVersion();
+  }
+
+  @Override
   public WorkerLocation getOwner() {
     return Objects.requireNonNull(owner, "No query was redirected");
   }
@@ -205,6 +234,14 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     reader.close();
   }
 
+  private @Nullable String findError(Query query) {
+    return hasKnownView(query)
+        ? query.getKeyError()
+        : "Unknown view, or a malformed cursor after its name. The job's views are "
+            + viewNames
+            + ".";
+  }
+
   private boolean hasKnownView(Query query) {
     return query.getViewIndex() >= 0 && query.getViewIndex() < encodedViewNames.length;
   }
@@ -213,8 +250,13 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     int viewIndex = query.getViewIndex();
     hasExceededSize = false;
     try {
-      if (!reader.read(
-          viewIndex, query.getKeyGroup(), query.getKey(), query.getKeyLength(), result)) {
+      if (!reader.readPage(
+          viewIndex,
+          query.getKeyGroup(),
+          query.getKey(),
+          query.getKeyLength(),
+          query.getCursor(),
+          result)) {
         return redirectOrRefuse(query.getKeyGroup());
       }
       hasExceededSize = result.getJsonLength() > maxReadBytes;

@@ -6,6 +6,12 @@ import io.keyflow.routing.WorkerLocation;
 public interface QueryResult {
   Outcome getOutcome();
 
+  /** Returns the attempt of an answer. */
+  long getAttempt();
+
+  /** Returns the version of an answer. */
+  long getVersion();
+
   /** Returns the owner after {@code REDIRECTED}. */
   WorkerLocation getOwner();
 

@@ -27,9 +27,17 @@ import org.jspecify.annotations.Nullable;
  * bounded memory. A reply from the {@link ReadPool} is sent one chunk per turn, so its size delays
  * no other connection.
  *
+ * <p>While a connection has both requests and {@linkplain PushQueue pushes}, they alternate by
+ * turns.
+ *
  * <p>Thread ownership: confined to the channel's event loop.
  */
 public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
+  protected static final int MAX_TURN_QUERY_COUNT = 128;
+
+  private static final int MAX_TURN_REPLY_BYTES = 48 * 1024;
+  private static final long MAX_TURN_NANOS = 1_000_000;
+  private static final int MIN_BULK_PUSH_COUNT = 8;
   private static final int REPLY_CHUNK_BYTES = 32 * 1024;
 
   protected final Channel channel;
@@ -45,6 +53,15 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
 
   /** Replies of the pool that the socket has not yet accepted entirely. */
   private int unreleasedReplyCount;
+
+  private @Nullable PushQueue pushes;
+
+  /** Equals {@code pushes} if the latest turn, and so any deferred read, is one of pushes. */
+  private @Nullable PushQueue turnPushes;
+
+  // The range of the batch that holds the pushes of this turn.
+  private int startPushIndex;
+  private int endPushIndex;
 
   private boolean mayHaveRequest;
   private boolean turnQueued;
@@ -75,6 +92,11 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   protected abstract void writeEnvelopeChunk(byte[] envelope, int offset, int length);
 
   protected abstract void flushReplies();
+
+  /** Returns the size of the replies that {@link #flushReplies} has yet to pass to the channel. */
+  protected int getUnflushedBytes() {
+    return 0;
+  }
 
   /** Returns whether the unanswered input is more than a short pipeline. */
   protected abstract boolean hasBacklog();
@@ -115,6 +137,12 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     closing = true;
     flushReplies();
     var _ = channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  /** Requests turns until {@code queue} is empty. A connection has at most one queue. */
+  public final void startPushes(PushQueue queue) {
+    pushes = queue;
+    requestTurn(queue.getPushCount() >= MIN_BULK_PUSH_COUNT);
   }
 
   /** Returns whether the client's clock now confirms the lease for this connection's queries. */
@@ -172,7 +200,17 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
       awaitingWitness = true;
       return false;
     }
-    if (executor.tryExecuteQuery(query, waitStartNanos, decision == Decision.READ)) {
+    return tryRead(query, waitStartNanos, decision == Decision.READ);
+  }
+
+  protected final boolean isTurnOver(long startNanos) {
+    return getUnflushedBytes() >= MAX_TURN_REPLY_BYTES
+        || getExecutor().getClockNanos() - startNanos >= MAX_TURN_NANOS;
+  }
+
+  private boolean tryRead(Query query, long waitStartNanos, boolean isLeaseConfirmed) {
+    QueryExecutor executor = getExecutor();
+    if (executor.tryExecuteQuery(query, waitStartNanos, isLeaseConfirmed)) {
       return true;
     }
     ReadPool pool = scheduler.getPool();
@@ -223,6 +261,11 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     return canTakeTurn() && sendingRead == null;
   }
 
+  /** Returns whether the envelope that is being sent belongs to a push. */
+  protected final boolean isPushTurn() {
+    return turnPushes != null;
+  }
+
   protected final boolean isSendingEnvelope() {
     return sendingRead != null;
   }
@@ -237,7 +280,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     turnRunning = canAnswer();
     try {
       if (turnRunning) {
-        collectQueries(batch);
+        collectTurn(batch);
       }
     } catch (Throwable failure) {
       reportFailure(failure);
@@ -246,7 +289,9 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
 
   final void runTurn(QueryBatch batch, long waitStartNanos) {
     try {
-      if (turnRunning && !closing) {
+      if (turnRunning && !closing && turnPushes != null) {
+        sendPushes(turnPushes, batch);
+      } else if (turnRunning && !closing) {
         mayHaveRequest = answerRequests(batch, waitStartNanos) || awaitingResult;
       } else if (sendingRead != null && canTakeTurn()) {
         sendNextChunk(sendingRead);
@@ -268,6 +313,34 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     }
     turnQueued = false;
     updateFlowControl(true);
+  }
+
+  private void collectTurn(QueryBatch batch) {
+    turnPushes = hasPush() && (!mayHaveRequest || turnPushes == null) ? pushes : null;
+    if (turnPushes == null) {
+      collectQueries(batch);
+    } else {
+      startPushIndex = batch.getSize();
+      turnPushes.collectQueries(batch, MAX_TURN_QUERY_COUNT);
+      endPushIndex = batch.getSize();
+    }
+  }
+
+  private void sendPushes(PushQueue queue, QueryBatch batch) {
+    long startNanos = getExecutor().getClockNanos();
+    slot.recordActivity(Rank.HAS_READ_STATE, startNanos);
+    for (int index = startPushIndex;
+        index < endPushIndex && canAnswer() && !isTurnOver(startNanos);
+        index++) {
+      queue.takePush();
+      if (tryRead(batch.getQuery(index), startNanos, /* isLeaseConfirmed= */ true)) {
+        queue.writePush(getExecutor());
+      }
+    }
+  }
+
+  private boolean hasPush() {
+    return pushes != null && pushes.getPushCount() > 0;
   }
 
   private static boolean isConfirmedByClient(InputConfirmation confirmation, Query query) {
@@ -298,12 +371,18 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void startReply(PooledRead read, DeferredResult result) {
+    if (turnPushes != null && !turnPushes.startDeferredPush(result)) {
+      scheduler.getPool().releaseReply(read);
+      return;
+    }
     if (result.isAnswer()) {
       sendingRead = read;
       sentBytes = 0;
       unreleasedReplyCount++;
     }
-    startDeferredReply(read.query, result);
+    if (turnPushes == null) {
+      startDeferredReply(read.query, result);
+    }
     if (sendingRead != null) {
       sendNextChunk(sendingRead);
     }
@@ -337,7 +416,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void requestTurn(boolean isBulk) {
-    if (mayHaveRequest && !turnQueued && canTakeTurn()) {
+    if ((mayHaveRequest || sendingRead != null || hasPush()) && !turnQueued && canTakeTurn()) {
       turnQueued = true;
       scheduler.requestTurn(this, isBulk);
     }

@@ -8,12 +8,15 @@ import io.keyflow.http.Responses;
 import io.keyflow.query.execution.AnswerEncoder;
 import io.keyflow.query.execution.ConnectionScheduler;
 import io.keyflow.query.execution.DeferredResult;
+import io.keyflow.query.execution.Outcome;
 import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
+import io.keyflow.query.execution.QueryResult;
 import io.keyflow.query.execution.ScheduledConnection;
 import io.keyflow.query.limits.BufferBudget;
 import io.keyflow.query.limits.ConnectionSlot;
+import io.keyflow.query.subscription.SubscriptionRegistry;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.security.Permission;
 import io.netty.buffer.ByteBuf;
@@ -65,6 +68,7 @@ public final class HttpConnection extends ScheduledConnection
   private final HttpRouter router;
   private final AccessPolicy policy;
   private final StateEndpoint stateEndpoint;
+  private final SubscriptionRegistry subscriptions;
   private final Queue<FullHttpRequest> requests = new ArrayDeque<>(2);
   private final RequestMeter meter = new RequestMeter();
 
@@ -77,13 +81,18 @@ public final class HttpConnection extends ScheduledConnection
 
   private boolean isLastResponse;
 
+  /** The connection's last response, if that is a subscription. */
+  private @Nullable EventStream eventStream;
+
   private HttpConnection(
       Channel channel,
       HttpRouter router,
       ConnectionScheduler scheduler,
+      SubscriptionRegistry subscriptions,
       @Nullable String limitMessage) {
     super(channel, scheduler);
     this.router = router;
+    this.subscriptions = subscriptions;
     this.limitMessage = limitMessage;
     this.policy = router.getPolicy();
     this.stateEndpoint = new StateEndpoint(scheduler.getExecutor(), policy);
@@ -91,14 +100,23 @@ public final class HttpConnection extends ScheduledConnection
 
   /** Serves HTTP on {@code channel} until it sends no complete request for {@code idleTimeout}. */
   public static void attachTo(
-      Channel channel, HttpRouter router, ConnectionScheduler scheduler, Duration idleTimeout) {
-    new HttpConnection(channel, router, scheduler, null).addHandlers(idleTimeout);
+      Channel channel,
+      HttpRouter router,
+      ConnectionScheduler scheduler,
+      SubscriptionRegistry subscriptions,
+      Duration idleTimeout) {
+    new HttpConnection(channel, router, scheduler, subscriptions, null).addHandlers(idleTimeout);
   }
 
   /** Answers one request on {@code channel}: a probe as usual, and any other with status 503. */
   public static void attachBeyondLimit(
-      Channel channel, HttpRouter router, ConnectionScheduler scheduler, String limitMessage) {
-    new HttpConnection(channel, router, scheduler, limitMessage).addHandlers(PROBE_TIMEOUT);
+      Channel channel,
+      HttpRouter router,
+      ConnectionScheduler scheduler,
+      SubscriptionRegistry subscriptions,
+      String limitMessage) {
+    new HttpConnection(channel, router, scheduler, subscriptions, limitMessage)
+        .addHandlers(PROBE_TIMEOUT);
   }
 
   private void addHandlers(Duration idleTimeout) {
@@ -120,7 +138,7 @@ public final class HttpConnection extends ScheduledConnection
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var request = (FullHttpRequest) message;
-    if (isClosing()) {
+    if (isClosing() || eventStream != null) {
       request.release();
     } else {
       requests.add(request);
@@ -181,7 +199,9 @@ public final class HttpConnection extends ScheduledConnection
     if (requests.isEmpty()) {
       return false;
     }
-    if (query != null && !tryExecuteQuery(query, waitStartNanos)) {
+    if (query != null
+        && !EventStream.isRequested(requests.element())
+        && !tryExecuteQuery(query, waitStartNanos)) {
       return true;
     }
     FullHttpRequest request = takeRequest();
@@ -213,6 +233,10 @@ public final class HttpConnection extends ScheduledConnection
   @Override
   protected void writeEnvelopeChunk(byte[] envelope, int offset, int length) {
     ByteBuf chunk = channel.alloc().ioBuffer(length).writeBytes(envelope, offset, length);
+    if (eventStream != null) {
+      eventStream.writeData(chunk, offset + length == envelope.length);
+      return;
+    }
     writeResponsePart(
         offset + length == envelope.length
             ? new DefaultLastHttpContent(chunk)
@@ -254,7 +278,9 @@ public final class HttpConnection extends ScheduledConnection
 
   private void handleRequest(FullHttpRequest request) {
     recordRequest();
-    if (query != null) {
+    if (query != null && EventStream.isRequested(request)) {
+      startEventStream(request, query);
+    } else if (query != null) {
       sendResponse(request, createQueryResponse(request.uri()));
     } else if (refusal != null) {
       sendResponse(request, refusal);
@@ -268,6 +294,27 @@ public final class HttpConnection extends ScheduledConnection
           router.routeRequest(
               request, new QueryStringDecoder(request.uri()), isCorsEnabled(request)),
           response -> sendResponse(request, Responses.from(response)));
+    }
+  }
+
+  private void startEventStream(HttpRequest request, Query target) {
+    var stream = new EventStream(channel, this::closeAfterReplies);
+    QueryResult result =
+        subscriptions.createSubscriber(channel, this, stream).subscribe("", target);
+    if (result != null
+        && (result.getOutcome() == Outcome.INVALID || result.getOutcome() == Outcome.REDIRECTED)) {
+      HttpUtil.setKeepAlive(request, false); // A connection has at most one subscriber.
+      sendResponse(request, stateEndpoint.createNonAnswer(result, request.uri()));
+      return;
+    }
+    eventStream = stream;
+    while (!requests.isEmpty()) {
+      takeRequest().release();
+    }
+    sendResponse(request, EventStream.createHead());
+    stream.startBody();
+    if (result != null) {
+      stream.endStream(result.getErrorMessage()); // EventSource would not retry after status 503.
     }
   }
 
@@ -295,7 +342,10 @@ public final class HttpConnection extends ScheduledConnection
         request.decoderResult().isSuccess()
             || request.decoderResult().cause() instanceof TooLongHttpContentException;
     boolean keepAlive =
-        limitMessage == null && canParseNextRequest && HttpUtil.isKeepAlive(request);
+        limitMessage == null
+            && eventStream == null
+            && canParseNextRequest
+            && HttpUtil.isKeepAlive(request);
     HttpUtil.setKeepAlive(response.headers(), request.protocolVersion(), keepAlive);
     if (!keepAlive) {
       HttpUtil.setKeepAlive(response, false);

@@ -93,6 +93,10 @@ public final class StandardRoutes {
 
   private static ApiResponse getLocations(
       ApiRequest request, LocationService locations, TableEncoding<ApiResponse> encoding) {
+    String key = request.queryParameters().get("key");
+    if (key != null) {
+      return getOwner(key, locations);
+    }
     LocationTable table = locations.lookUpTable();
     if (table == null) {
       return ApiResponse.ofError(503, LocationService.ISOLATED_MESSAGE);

@@ -6,6 +6,8 @@ import io.keyflow.http.AccessPolicy;
 import io.keyflow.http.ApiResponse;
 import io.keyflow.http.Responses;
 import io.keyflow.query.execution.Outcome;
+import io.keyflow.query.execution.PageCursors;
+import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.QueryResult;
@@ -17,6 +19,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Parses {@code GET /v1/state/{view}/{key}} and builds its responses. */
@@ -41,15 +44,28 @@ final class StateEndpoint {
     if (refusal != null) {
       return Responses.from(refusal);
     }
-    String rawPath = new QueryStringDecoder(request.uri()).rawPath();
+    var target = new QueryStringDecoder(request.uri(), ISO_8859_1);
+    String rawPath = target.rawPath();
     int separatorIndex = rawPath.indexOf('/', PATH_PREFIX.length());
-    if (separatorIndex < 0) {
-      return Responses.fromError(400, "The path has no key. Expected /v1/state/{view}/{key}.");
+    List<String> keys = separatorIndex < 0 ? target.parameters().get("key") : null;
+    ByteBuf key;
+    if (separatorIndex >= 0) {
+      key = decodeBytes(rawPath.substring(separatorIndex + 1));
+    } else if (keys != null) {
+      // Browsers and proxies remove the segments "." and ".." from a path, also if they are
+      // encoded.
+      key = Unpooled.wrappedBuffer(keys.getFirst().getBytes(ISO_8859_1));
+      separatorIndex = rawPath.length();
+    } else {
+      return Responses.fromError(
+          400,
+          "The path has no key. Expected /v1/state/{view}/{key} or /v1/state/{view}?key={key}.");
     }
     ByteBuf view = decodeBytes(rawPath.substring(PATH_PREFIX.length(), separatorIndex));
-    ByteBuf key = decodeBytes(rawPath.substring(separatorIndex + 1));
-    int viewIndex = eventLoopExecutor.findView(view, 0, view.readableBytes());
-    batch.addQuery().setTarget(viewIndex, key, 0, key.readableBytes());
+    Query query = batch.addQuery();
+    query.setTarget(
+        eventLoopExecutor.findView(view, 0, view.readableBytes()), key, 0, key.readableBytes());
+    query.setCursor(PageCursors.parseCursor(view, 0, view.readableBytes()));
     return null;
   }
 

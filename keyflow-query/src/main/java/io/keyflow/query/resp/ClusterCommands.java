@@ -2,9 +2,7 @@ package io.keyflow.query.resp;
 
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.TableEncoding;
-import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
-import io.netty.buffer.ByteBufUtil;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +28,7 @@ final class ClusterCommands {
   void executeCluster(RespRequest request, RespWriter writer) {
     String subcommand = request.getKeyword(1);
     if (subcommand.equals("KEYSLOT") && request.getArgumentCount() == 3) {
-      writer.writeInteger(
-          KeyGroups.getKeyGroup(
-              ByteBufUtil.getBytes(
-                  request.getBuffer(), request.getOffset(2), request.getLength(2))));
+      writer.writeInteger(request.getKeyGroup(2));
       return;
     }
     switch (subcommand) {

@@ -10,6 +10,12 @@ enum Command {
   GET(2, 2, 1),
   KF_GET(4, 5, 1),
   HGET(3, 3, 1),
+  MGET(2, RespRequest.MAX_ARGUMENT_COUNT, 1),
+  EXISTS(2, RespRequest.MAX_ARGUMENT_COUNT, 1),
+  SSUBSCRIBE(2, RespRequest.MAX_ARGUMENT_COUNT, 1),
+  SUNSUBSCRIBE(1, RespRequest.MAX_ARGUMENT_COUNT, 1),
+  KF_SUBSCRIBE(5, 5, 1),
+  KF_UNSUBSCRIBE(2, 2, 0),
   KF_WATCH(1, 1, 0),
   KF_WITNESS(3, 3, 0),
   KF_LOCATIONS(1, 1, 0),
@@ -67,8 +73,12 @@ enum Command {
     return count >= minArgumentCount && count <= maxArgumentCount;
   }
 
-  boolean readsState() {
-    return keyIndex > 0;
+  boolean readsOneKey() {
+    return this == GET || this == KF_GET || this == HGET;
+  }
+
+  boolean requiresOneKeyGroup() {
+    return this == MGET || this == EXISTS || this == SSUBSCRIBE;
   }
 
   boolean requiresAuthentication() {
@@ -93,7 +103,11 @@ enum Command {
     writer.startArray(10).writeBulkString(wireName).writeInteger(arity);
     writer.startArray(1).writeSimpleString(keyIndex > 0 ? "readonly" : "fast");
     // First key, last key and step.
-    writer.writeInteger(keyIndex).writeInteger(keyIndex).writeInteger(Integer.signum(keyIndex));
+    boolean hasKeyList = keyIndex > 0 && maxArgumentCount == RespRequest.MAX_ARGUMENT_COUNT;
+    writer
+        .writeInteger(keyIndex)
+        .writeInteger(hasKeyList ? -1 : keyIndex)
+        .writeInteger(Integer.signum(keyIndex));
     // ACL categories, tips, key specifications and subcommands.
     writer.startArray(0).startArray(0).startArray(0).startArray(0);
   }

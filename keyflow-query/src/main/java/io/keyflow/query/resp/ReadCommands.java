@@ -3,6 +3,7 @@ package io.keyflow.query.resp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.query.execution.LocationService;
+import io.keyflow.query.execution.PageCursors;
 import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
@@ -37,19 +38,13 @@ final class ReadCommands {
   boolean collectQuery(RespRequest request, QueryBatch batch) {
     Command command = Command.find(request);
     if (command == null
-        || !command.readsState()
+        || !command.readsOneKey()
         || !command.acceptsArgumentCount(request.getArgumentCount())
         || (command == Command.KF_GET && !isForThisCluster(request))) {
       return false;
     }
-    ByteBuf buffer = request.getBuffer();
-    int viewIndex =
-        request.getArgumentCount() > VIEW_INDEX
-            ? executor.findView(
-                buffer, request.getOffset(VIEW_INDEX), request.getLength(VIEW_INDEX))
-            : QueryExecutor.DEFAULT_VIEW_INDEX;
     Query query = batch.addQuery();
-    query.setTarget(viewIndex, buffer, request.getOffset(KEY_INDEX), request.getLength(KEY_INDEX));
+    setTarget(query, request);
     query.setRequest(request.getSizeBytes(), command == Command.KF_GET);
     if (command == Command.KF_GET && request.hasBinaryLong(CLOCK_INDEX)) {
       query.setClientReadingNanos(request.getBinaryLong(CLOCK_INDEX));
@@ -57,12 +52,38 @@ final class ReadCommands {
     return true;
   }
 
-  /** Answers a {@code KF.GET} that names another cluster. */
+  /** Selects the key of {@code request}, and the view and the cursor that may follow it. */
+  void setTarget(Query query, RespRequest request) {
+    ByteBuf buffer = request.getBuffer();
+    boolean hasView = request.getArgumentCount() > VIEW_INDEX;
+    int viewOffset = hasView ? request.getOffset(VIEW_INDEX) : 0;
+    int viewLength = hasView ? request.getLength(VIEW_INDEX) : 0;
+    query.setTarget(
+        executor.findView(buffer, viewOffset, viewLength),
+        buffer,
+        request.getOffset(KEY_INDEX),
+        request.getLength(KEY_INDEX));
+    query.setCursor(PageCursors.parseCursor(buffer, viewOffset, viewLength));
+  }
+
+  /** Returns whether all arguments are keys of one key group. Otherwise writes the error. */
+  static boolean checkSameKeyGroup(RespRequest request, RespWriter writer) {
+    int keyGroup = request.getKeyGroup(KEY_INDEX);
+    for (int index = KEY_INDEX + 1; index < request.getArgumentCount(); index++) {
+      if (request.getKeyGroup(index) != keyGroup) {
+        writer.writeError("CROSSSLOT", "Keys in request don't hash to the same slot");
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Answers a request that names another cluster. */
   void refuseOtherCluster(RespWriter writer) {
     writer.writeSimpleString(locations.getStatus().toString());
   }
 
-  private boolean isForThisCluster(RespRequest request) {
+  boolean isForThisCluster(RespRequest request) {
     String currentId = locations.getClusterId();
     if (!currentId.equals(clusterId)) {
       clusterId = currentId;

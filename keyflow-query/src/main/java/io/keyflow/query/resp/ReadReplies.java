@@ -12,12 +12,26 @@ final class ReadReplies {
   static void writeNonAnswer(
       Query query, QueryResult result, NodeStatus status, RespWriter writer) {
     Outcome outcome = result.getOutcome();
-    if (outcome == Outcome.INVALID || outcome == Outcome.FAILED) {
-      writer.writeError("ERR", result.getErrorMessage());
-    } else if (query.expectsStatus()) {
+    if (query.expectsStatus() && outcome != Outcome.INVALID && outcome != Outcome.FAILED) {
       writeStatus(status, outcome, writer);
     } else {
-      writeRefusal(result, query, outcome, writer);
+      writeError(query, result, writer);
+    }
+  }
+
+  /** Writes the error that a Redis Cluster client expects. */
+  static void writeError(Query query, QueryResult result, RespWriter writer) {
+    switch (result.getOutcome()) {
+      case REDIRECTED ->
+          writer.writeError(
+              "MOVED",
+              query.getKeyGroup()
+                  + " "
+                  + TopologyEncoder.formatAddress(result.getOwner().respAddress()));
+      case RECOVERING, OVERLOADED -> writer.writeError("TRYAGAIN", result.getErrorMessage());
+      case ISOLATED -> writer.writeError("CLUSTERDOWN", result.getErrorMessage());
+      case INVALID, FAILED -> writer.writeError("ERR", result.getErrorMessage());
+      case FOUND, ABSENT -> throw new IllegalArgumentException("The query has an answer");
     }
   }
 
@@ -27,16 +41,5 @@ final class ReadReplies {
             ? new NodeStatus(NodeStatus.State.OVERLOADED, status.epoch(), status.clusterId())
             : status;
     writer.writeSimpleString(reported.toString());
-  }
-
-  private static void writeRefusal(
-      QueryResult result, Query query, Outcome outcome, RespWriter writer) {
-    if (outcome == Outcome.REDIRECTED) {
-      String address = TopologyEncoder.formatAddress(result.getOwner().respAddress());
-      writer.writeError("MOVED", query.getKeyGroup() + " " + address);
-    } else {
-      writer.writeError(
-          outcome == Outcome.ISOLATED ? "CLUSTERDOWN" : "TRYAGAIN", result.getErrorMessage());
-    }
   }
 }

@@ -7,6 +7,7 @@ import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.ScheduledConnection;
 import io.keyflow.query.limits.BufferBudget;
+import io.keyflow.query.subscription.SubscriptionRegistry;
 import io.keyflow.routing.NodeStatus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class RespConnection extends ScheduledConnection
     implements StatusWatchers.Watcher, BufferBudget.RequestHolder {
-  private static final int MAX_TURN_QUERY_COUNT = 128;
-  private static final int MAX_TURN_REPLY_BYTES = 48 * 1024;
-  private static final long MAX_TURN_NANOS = 1_000_000;
   private static final int MIN_BACKLOG_BYTES = 1024;
+  private static final int PREFETCH_KEY_COUNT = 32;
   private static final int CHECKS_PER_TIMEOUT = 2;
 
   private final RespWriter writer;
-
+  private final SubscriptionRegistry subscriptionRegistry;
   private final BiPredicate<RespRequest, QueryBatch> queryCollector;
   private final BiConsumer<RespConnection, RespRequest> dispatcher;
   private final RespRequest request = new RespRequest();
@@ -46,9 +46,12 @@ final class RespConnection extends ScheduledConnection
   private int nextQueryIndex;
   private int endQueryIndex;
 
-  /** A push that must wait for the end of the reply that is being sent. */
-  private @Nullable NodeStatus delayedStatus;
+  /** The pushes that must wait for the end of the envelope that is being sent. */
+  private final RespWriter delayedPushes;
 
+  private boolean isFlushScheduled;
+  private @Nullable SubscriptionCommands subscriptions;
+  private @Nullable MultiKeyRead multiKeyRead;
   private long checkedActivityNanos;
   private int stalledCheckCount;
 
@@ -62,13 +65,27 @@ final class RespConnection extends ScheduledConnection
       Channel channel,
       RespWriter writer,
       ConnectionScheduler scheduler,
+      SubscriptionRegistry subscriptionRegistry,
       BiPredicate<RespRequest, QueryBatch> queryCollector,
       BiConsumer<RespConnection, RespRequest> dispatcher) {
     super(channel, scheduler);
     this.writer = writer;
-
+    delayedPushes = new RespWriter(channel.alloc());
     this.queryCollector = queryCollector;
     this.dispatcher = dispatcher;
+    this.subscriptionRegistry = subscriptionRegistry;
+  }
+
+  SubscriptionCommands getSubscriptions() {
+    if (subscriptions == null) {
+      subscriptions = new SubscriptionCommands(channel, this, writer, subscriptionRegistry);
+    }
+    return subscriptions;
+  }
+
+  /** Returns whether the client expects each reply in the form of a push. */
+  boolean isInResp2SubscriberMode() {
+    return !writer.isResp3() && subscriptions != null && subscriptions.hasSubscriptions();
   }
 
   /**
@@ -101,21 +118,58 @@ final class RespConnection extends ScheduledConnection
   public void handlerRemoved(ChannelHandlerContext context) {
     releaseInput();
     writer.takeBuffer().release();
+    delayedPushes.takeBuffer().release();
+    if (multiKeyRead != null) {
+      multiKeyRead.release();
+    }
   }
 
   @Override
   public long getRetainedBytes() {
-    return input.capacity();
+    return input.capacity()
+        + request.getRetainedBytes()
+        + delayedPushes.getBufferedBytes()
+        + (multiKeyRead == null ? 0 : multiKeyRead.getRetainedBytes());
   }
 
   @Override
   public void onStatusChanged(NodeStatus status) {
-    if (isSendingEnvelope()) {
-      delayedStatus = status;
-    } else if (writer.isResp3() && !isClosing()) {
-      writeStatusPush(status);
-      flushReplies();
+    if (writer.isResp3()) {
+      sendPush(
+          output ->
+              output
+                  .startPush(2)
+                  .writeBulkString("kf.status")
+                  .writeSimpleString(status.toString()));
     }
+  }
+
+  /**
+   * Sends the message that {@code content} writes, before any reply that has not begun. All
+   * messages of one task of the event loop share a system call.
+   */
+  void sendPush(Consumer<RespWriter> content) {
+    if (isClosing()) {
+      return;
+    }
+    delayedPushes.setResp3(writer.isResp3());
+    content.accept(isSendingEnvelope() ? delayedPushes : writer);
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      channel
+          .eventLoop()
+          .execute(
+              () -> {
+                isFlushScheduled = false;
+                flushReplies();
+              });
+    }
+  }
+
+  /** Starts the {@code MGET} or {@code EXISTS} that is being dispatched. */
+  void startMultiKeyRead(Command command) {
+    input.readerIndex(input.readerIndex() - request.getSizeBytes());
+    multiKeyRead = new MultiKeyRead(command, request, writer);
   }
 
   @Override
@@ -124,7 +178,8 @@ final class RespConnection extends ScheduledConnection
     nextQueryIndex = batch.getSize();
     endQueryIndex = nextQueryIndex;
     try {
-      while (endQueryIndex - nextQueryIndex < MAX_TURN_QUERY_COUNT
+      while (multiKeyRead == null
+          && endQueryIndex - nextQueryIndex < MAX_TURN_QUERY_COUNT
           && request.parse(input)
           && collectQuery(batch)) {
         endQueryIndex++;
@@ -141,7 +196,9 @@ final class RespConnection extends ScheduledConnection
     boolean hasRequest = true;
     try {
       while (hasRequest && canAnswer() && !isTurnOver(startNanos)) {
-        if (nextQueryIndex < endQueryIndex) {
+        if (multiKeyRead != null) {
+          continueMultiKeyRead(multiKeyRead, batch, waitStartNanos, startNanos);
+        } else if (nextQueryIndex < endQueryIndex) {
           answerNextQuery(batch, waitStartNanos);
         } else {
           hasRequest = dispatchNextRequest(batch);
@@ -161,6 +218,10 @@ final class RespConnection extends ScheduledConnection
 
   @Override
   protected void startDeferredReply(Query query, DeferredResult result) {
+    if (multiKeyRead != null) {
+      multiKeyRead.startDeferredResult(query, result);
+      return;
+    }
     input.skipBytes(query.getRequestBytes());
     if (result.isAnswer()) {
       writer.startBulkString(result.getEnvelope().length);
@@ -171,17 +232,27 @@ final class RespConnection extends ScheduledConnection
 
   @Override
   protected void writeEnvelopeChunk(byte[] envelope, int offset, int length) {
-    writer.writeBulkChunk(envelope, offset, length);
-    if (delayedStatus != null && offset + length == envelope.length) {
-      writeStatusPush(delayedStatus);
-      delayedStatus = null;
+    if (multiKeyRead != null && !isPushTurn()) {
+      multiKeyRead.addEnvelopeChunk(envelope, offset, length);
+    } else {
+      writer.writeBulkChunk(envelope, offset, length);
     }
+    if (delayedPushes.getBufferedBytes() > 0 && offset + length == envelope.length) {
+      writer.transferFrom(delayedPushes);
+    }
+  }
+
+  @Override
+  protected int getUnflushedBytes() {
+    return writer.getBufferedBytes();
   }
 
   @Override
   protected void flushReplies() {
     if (writer.getBufferedBytes() > 0) {
       var _ = channel.writeAndFlush(writer.takeBuffer(), channel.voidPromise());
+    } else if (multiKeyRead != null || isSendingEnvelope()) {
+      channel.flush(); // Lets the BufferBudget count what is buffered here.
     }
   }
 
@@ -231,13 +302,25 @@ final class RespConnection extends ScheduledConnection
     nextQueryIndex++;
   }
 
-  private boolean isTurnOver(long startNanos) {
-    return writer.getBufferedBytes() >= MAX_TURN_REPLY_BYTES
-        || getExecutor().getClockNanos() - startNanos >= MAX_TURN_NANOS;
-  }
-
-  private void writeStatusPush(NodeStatus status) {
-    writer.startPush(2).writeBulkString("kf.status").writeSimpleString(status.toString());
+  /** Answers some keys of {@code read}, or ends it. */
+  private void continueMultiKeyRead(
+      MultiKeyRead read, QueryBatch batch, long waitStartNanos, long startNanos) {
+    if (!read.needsResult()) {
+      multiKeyRead = null;
+      read.finishReply(input);
+      return;
+    }
+    int startIndex = batch.getSize();
+    read.collectQueries(input, batch, PREFETCH_KEY_COUNT);
+    getExecutor().prefetchKeys(batch, startIndex);
+    for (int index = startIndex;
+        index < batch.getSize() && read.needsResult() && canAnswer() && !isTurnOver(startNanos);
+        index++) {
+      if (tryExecuteQuery(batch.getQuery(index), waitStartNanos)) {
+        read.addResult(batch.getQuery(index), getExecutor());
+      }
+    }
+    batch.truncate(startIndex);
   }
 
   private void checkProgress() {

@@ -2,8 +2,11 @@ package io.keyflow.query.resp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keyflow.routing.KeyGroups;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
 
@@ -15,14 +18,15 @@ import java.util.Objects;
  * strings are skipped by their length.
  */
 final class RespRequest {
-  static final int MAX_ARGUMENT_COUNT = 32;
+  static final int MAX_ARGUMENT_COUNT = 4_096;
   static final int MAX_REQUEST_BYTES = 128 * 1024;
   static final int MAX_INLINE_BYTES = 4 * 1024;
   private static final int MAX_LENGTH_DIGITS = 9;
   private static final int INCOMPLETE = -1;
+  private static final int INITIAL_ARGUMENT_CAPACITY = 32;
 
-  private final int[] offsets = new int[MAX_ARGUMENT_COUNT];
-  private final int[] lengths = new int[MAX_ARGUMENT_COUNT];
+  private int[] offsets = new int[INITIAL_ARGUMENT_CAPACITY];
+  private int[] lengths = new int[INITIAL_ARGUMENT_CAPACITY];
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int argumentCount;
   private int position;
@@ -42,6 +46,18 @@ final class RespRequest {
       input.readerIndex(position);
     }
     return complete;
+  }
+
+  /** Invalidates the view, and frees the memory of a long request. */
+  void releaseArguments() {
+    if (offsets.length > INITIAL_ARGUMENT_CAPACITY) {
+      offsets = new int[INITIAL_ARGUMENT_CAPACITY];
+      lengths = new int[INITIAL_ARGUMENT_CAPACITY];
+    }
+  }
+
+  int getRetainedBytes() {
+    return 2 * Integer.BYTES * offsets.length;
   }
 
   int getArgumentCount() {
@@ -75,6 +91,11 @@ final class RespRequest {
 
   String getText(int argumentIndex) {
     return buffer.toString(getOffset(argumentIndex), getLength(argumentIndex), UTF_8);
+  }
+
+  int getKeyGroup(int argumentIndex) {
+    return KeyGroups.getKeyGroup(
+        ByteBufUtil.getBytes(buffer, getOffset(argumentIndex), getLength(argumentIndex)));
   }
 
   /** Returns an argument in upper case. */
@@ -167,6 +188,10 @@ final class RespRequest {
   }
 
   private void addArgument(int offset, int length) {
+    if (argumentCount == offsets.length) {
+      offsets = Arrays.copyOf(offsets, 2 * argumentCount);
+      lengths = Arrays.copyOf(lengths, 2 * argumentCount);
+    }
     offsets[argumentCount] = offset;
     lengths[argumentCount++] = length;
   }

@@ -3,6 +3,7 @@ package io.keyflow.query.resp;
 import io.keyflow.query.execution.ConnectionScheduler;
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.limits.ConnectionSlot;
+import io.keyflow.query.subscription.SubscriptionRegistry;
 import io.keyflow.runtime.security.Permission;
 import io.netty.channel.Channel;
 import java.time.Duration;
@@ -21,17 +22,20 @@ public final class RespService {
   private final ReadCommands readCommands;
   private final ClusterCommands clusterCommands;
   private final StatusWatchers watchers;
+  private final SubscriptionRegistry subscriptionRegistry;
   private final Function<String, Permission> authenticator;
 
   public RespService(
       ConnectionScheduler scheduler,
       LocationService locations,
+      SubscriptionRegistry subscriptionRegistry,
       Function<String, Permission> authenticator,
       ScheduledExecutorService eventLoop) {
     this.scheduler = scheduler;
     this.readCommands = new ReadCommands(scheduler.getExecutor(), locations);
     this.clusterCommands = new ClusterCommands(locations);
     this.watchers = new StatusWatchers(locations, eventLoop);
+    this.subscriptionRegistry = subscriptionRegistry;
     this.authenticator = authenticator;
   }
 
@@ -50,6 +54,7 @@ public final class RespService {
             channel,
             writer,
             scheduler,
+            subscriptionRegistry,
             (request, batch) ->
                 session.isAuthenticated() && readCommands.collectQuery(request, batch),
             (source, request) -> dispatchRequest(source, session, request, writer));
@@ -73,16 +78,22 @@ public final class RespService {
           "ERR", "wrong number of arguments for '" + command.getWireName() + "' command");
     } else if (!session.isAuthenticated() && command.requiresAuthentication()) {
       session.writeAuthenticationRequired();
-    } else {
+    } else if (!command.requiresOneKeyGroup() || ReadCommands.checkSameKeyGroup(request, writer)) {
       switch (command) {
         case GET, HGET ->
             throw new IllegalStateException(command + " must be collected as a query");
         case KF_GET -> readCommands.refuseOtherCluster(writer);
+        case MGET, EXISTS -> connection.startMultiKeyRead(command);
+        case SSUBSCRIBE -> connection.getSubscriptions().executeShardSubscribe(request);
+        case SUNSUBSCRIBE -> connection.getSubscriptions().executeShardUnsubscribe(request);
+        case KF_SUBSCRIBE -> connection.getSubscriptions().executeSubscribe(request, readCommands);
+        case KF_UNSUBSCRIBE -> connection.getSubscriptions().executeUnsubscribe(request);
         case KF_WATCH -> executeWatch(connection, writer);
         case KF_WITNESS -> executeWitness(connection, request, writer);
         case KF_LOCATIONS -> clusterCommands.executeLocations(writer);
         case CLUSTER -> clusterCommands.executeCluster(request, writer);
-        case PING, ECHO -> session.executePing(request);
+        case PING -> session.executePing(request, connection.isInResp2SubscriberMode());
+        case ECHO -> writer.writeArgument(request, 1);
         case HELLO -> session.executeHello(request);
         case AUTH -> session.executeAuth(request);
         case CLIENT -> session.executeClient(request);
@@ -126,7 +137,7 @@ public final class RespService {
     } else {
       writer.writeError(
           "ERR",
-          "unknown command '%s'. Keyflow is read-only: use GET key or HGET key view."
+          "unknown command '%s'. Keyflow is read-only: use GET key, HGET key view, MGET, EXISTS or SSUBSCRIBE."
               .formatted(name.substring(0, Math.min(name.length(), MAX_ECHOED_NAME_CHARS))));
     }
   }

@@ -63,12 +63,26 @@ final class RespWriter {
     getBuffer().writeBytes(reply);
   }
 
+  /** Moves the replies of {@code other} to this writer. */
+  void transferFrom(RespWriter other) {
+    ByteBuf replies = other.takeBuffer();
+    try {
+      getBuffer().writeBytes(replies);
+    } finally {
+      replies.release();
+    }
+  }
+
   void writeError(String code, String message) {
     writeLine('-', String.join(" ", code, message));
   }
 
   RespWriter writeSimpleString(String text) {
     return writeLine('+', text);
+  }
+
+  RespWriter writeNull() {
+    return resp3 ? writeLine('_', "") : writeHeader('$', -1);
   }
 
   RespWriter writeInteger(long value) {
@@ -120,8 +134,9 @@ final class RespWriter {
     return resp3 ? writeHeader('%', entryCount) : startArray(2 * entryCount);
   }
 
+  /** Starts a message that is no reply. RESP2 represents it as an array. */
   RespWriter startPush(int elementCount) {
-    return writeHeader('>', elementCount);
+    return writeHeader(resp3 ? '>' : '*', elementCount);
   }
 
   /** Writes one line. Control characters are replaced, so that no text can forge a reply. */

@@ -1,8 +1,10 @@
 package io.keyflow.query.resp;
 
 import io.keyflow.runtime.security.Permission;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * One connection's authentication state, and the commands that clients send when they connect.
@@ -88,10 +90,14 @@ final class Session {
 
   void executeClient(RespRequest request) {
     switch (request.getKeyword(1)) {
-      case "SETNAME", "SETINFO" -> writer.writeSimpleString("OK");
+      case "SETNAME", "SETINFO", "NO-TOUCH" -> writer.writeSimpleString("OK");
+      case "TRACKING" -> executeTracking(request);
+      case "CACHING" -> refuseCaching();
       case "ID" -> writer.writeInteger(id);
       default ->
-          writer.writeError("ERR", "unknown subcommand. CLIENT supports SETNAME, SETINFO and ID.");
+          writer.writeError(
+              "ERR",
+              "unknown subcommand. CLIENT supports SETNAME, SETINFO, NO-TOUCH, TRACKING and ID.");
     }
   }
 
@@ -103,8 +109,14 @@ final class Session {
     }
   }
 
-  void executePing(RespRequest request) {
-    if (request.getArgumentCount() == 1) {
+  /** {@code PING [message]}. */
+  void executePing(RespRequest request, boolean expectsPush) {
+    if (expectsPush) {
+      writer
+          .startPush(2)
+          .writeBulkString("pong")
+          .writeBulkString(request.getArgumentCount() == 1 ? "" : request.getText(1));
+    } else if (request.getArgumentCount() == 1) {
       writer.writeSimpleString("PONG");
     } else {
       writer.writeArgument(request, 1);
@@ -121,6 +133,24 @@ final class Session {
 
   void executeInfo() {
     writer.writeBulkString(INFO);
+  }
+
+  /**
+   * Some clients enable tracking whenever they connect. With {@code OPTIN}, they cache nothing
+   * until {@code CLIENT CACHING} succeeds, so no invalidation is owed.
+   */
+  private void executeTracking(RespRequest request) {
+    if (IntStream.range(2, request.getArgumentCount())
+        .mapToObj(request::getKeyword)
+        .anyMatch(Set.of("OFF", "OPTIN")::contains)) {
+      writer.writeSimpleString("OK");
+    } else {
+      refuseCaching();
+    }
+  }
+
+  private void refuseCaching() {
+    writer.writeError("ERR", "Keyflow does not invalidate client-side caches. Use SSUBSCRIBE key.");
   }
 
   /** Returns false after writing an error. */

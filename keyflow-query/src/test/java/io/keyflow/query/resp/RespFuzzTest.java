@@ -14,6 +14,8 @@ import io.keyflow.query.execution.QueryMetrics;
 import io.keyflow.query.execution.ReadLimits;
 import io.keyflow.query.execution.ReadPool;
 import io.keyflow.query.execution.SlowViewDetector;
+import io.keyflow.query.subscription.SubscriptionBudget;
+import io.keyflow.query.subscription.SubscriptionRegistry;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.LocationTable;
@@ -68,7 +70,14 @@ class RespFuzzTest {
             () -> executorFactory.apply(LIMITS.maxReadBytes()),
             new ReadPool(backend.getViewNames(), LIMITS, detector, METRICS, executorFactory),
             null);
-    new RespService(scheduler, locations, _ -> Permission.READ, channel.eventLoop())
+    var subscriptions =
+        new SubscriptionRegistry(
+            backend,
+            locations,
+            scheduler,
+            new SubscriptionBudget(1 << 20, new SimpleMeterRegistry()),
+            channel.eventLoop());
+    new RespService(scheduler, locations, subscriptions, _ -> Permission.READ, channel.eventLoop())
         .addConnection(channel, Duration.ofDays(1));
     for (int offset = 0; offset < input.length && channel.isOpen(); offset += packetSize) {
       channel.writeInbound(Unpooled.buffer().writeBytes(input, offset, packetSize));

@@ -14,6 +14,8 @@ import io.keyflow.query.FakeNode;
 import io.keyflow.routing.LocationTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -50,6 +52,29 @@ class KeyflowClientTest {
         .containsExactly(1L, 42L, 5L);
     assertThat(client.getRawView("length").get("").getValue()).contains("{\"key_length\":0}");
     assertThat(view.get("absent").getValue()).isEmpty();
+  }
+
+  @Test
+  void subscriptionFollowsKeyAcrossMoveAndWorkerLoss() throws InterruptedException {
+    var answers = new LinkedBlockingQueue<String>();
+    try (var _ =
+        view.subscribe(
+            "foo", answer -> answers.add(answer.getAttempt() + "." + answer.getVersion()))) {
+      assertThat(answers.poll(1, TimeUnit.MINUTES)).isEqualTo("1.42");
+      second.changeAllKeys();
+      assertThat(answers.poll(1, TimeUnit.MINUTES)).isEqualTo("1.43");
+
+      List.of(first, second)
+          .forEach(node -> node.setTable(FakeNode.createTable("cluster", 2, second, first)));
+      assertThat(answers.poll(1, TimeUnit.MINUTES)).isEqualTo("2.42");
+
+      first.close();
+      second.setTable(FakeNode.createTable("cluster", 3, second));
+      assertThat(answers.poll(1, TimeUnit.MINUTES)).isEqualTo("3.43");
+      second.changeAllKeys();
+      assertThat(answers.poll(1, TimeUnit.MINUTES)).isEqualTo("3.44");
+    }
+    await().atMost(Duration.ofMinutes(1)).until(() -> second.getWatchCount() == 0);
   }
 
   @Test

@@ -54,9 +54,21 @@ final class LeasedStateReader implements BackendReader {
 
   @Override
   public boolean read(int viewIndex, int keyGroup, byte[] key, int keyLength, ReadResult result) {
-    boolean answered = readIfOwner(routesByView.get(viewIndex), keyGroup, key, keyLength, result);
+    return readPage(viewIndex, keyGroup, key, keyLength, 0, result);
+  }
+
+  @Override
+  public boolean readPage(
+      int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor, ReadResult result) {
+    boolean answered =
+        readIfOwner(routesByView.get(viewIndex), keyGroup, key, keyLength, cursor, result);
     serving.countQuery(answered);
     return answered;
+  }
+
+  @Override
+  public Runnable watchKey(int viewIndex, int keyGroup, byte[] key, Runnable listener) {
+    return routesByView.get(viewIndex).getReader(keyGroup).watchKey(keyGroup, key, listener);
   }
 
   @Override
@@ -76,7 +88,7 @@ final class LeasedStateReader implements BackendReader {
   }
 
   private boolean readIfOwner(
-      ViewRoute route, int keyGroup, byte[] key, int keyLength, ReadResult result) {
+      ViewRoute route, int keyGroup, byte[] key, int keyLength, long cursor, ReadResult result) {
     Ownership ownership = serving.getOwnership();
     if (!ownership.keyGroups().get(keyGroup)) {
       return false;
@@ -86,7 +98,7 @@ final class LeasedStateReader implements BackendReader {
     long readUpToNanos = dataflow.getReadUpToNanos(route.stageIndex, route.getTaskIndex(keyGroup));
     ViewReader.Result outcome;
     try {
-      outcome = reader.readView(route.indexInStage, keyGroup, key, 0, keyLength);
+      outcome = reader.readPage(route.indexInStage, keyGroup, key, keyLength, cursor);
     } catch (OutOfMemoryError e) {
       HeapExhaustion.haltIfPermanent(e);
       throw e;

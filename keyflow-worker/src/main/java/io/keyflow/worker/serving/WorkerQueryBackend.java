@@ -56,6 +56,12 @@ public final class WorkerQueryBackend implements QueryBackend {
   }
 
   @Override
+  public long getServedAttempt(int keyGroup) {
+    long attempt = serving.getOwnership().attempt();
+    return serving.isStillServing(attempt, keyGroup) ? attempt : NOT_SERVED;
+  }
+
+  @Override
   public List<String> getViewNames() {
     return graph.getViewNames();
   }

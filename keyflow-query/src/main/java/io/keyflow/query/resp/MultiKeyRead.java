@@ -1,0 +1,127 @@
+package io.keyflow.query.resp;
+
+import io.keyflow.query.execution.DeferredResult;
+import io.keyflow.query.execution.Outcome;
+import io.keyflow.query.execution.Query;
+import io.keyflow.query.execution.QueryBatch;
+import io.keyflow.query.execution.QueryExecutor;
+import io.keyflow.query.execution.QueryResult;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * An {@code MGET} or {@code EXISTS} in progress, which may take several turns. Its request stays at
+ * the start of the input meanwhile. The reply is buffered, so that it consists of answers of one
+ * attempt, or else is one error that a stock client can retry.
+ *
+ * <p>Thread ownership: confined to the connection's event loop.
+ */
+final class MultiKeyRead {
+  private static final int MAX_REPLY_BYTES = 4 << 20;
+
+  private final RespWriter writer;
+  private final RespWriter envelopes;
+  private final boolean returnsEnvelopes;
+  private final int requestBytes;
+
+  /** Relative to the start of the request. */
+  private final int[] keyOffsets;
+
+  private final int[] keyLengths;
+  private int answerCount;
+  private int foundCount;
+  private long attempt;
+  private boolean hasFailed;
+
+  /** {@code request} starts at the reader index of its buffer. */
+  MultiKeyRead(Command command, RespRequest request, RespWriter writer) {
+    this.writer = writer;
+    envelopes = new RespWriter(request.getBuffer().alloc());
+    returnsEnvelopes = command == Command.MGET;
+    requestBytes = request.getSizeBytes();
+    keyOffsets = new int[request.getArgumentCount() - 1];
+    keyLengths = new int[keyOffsets.length];
+    for (int index = 0; index < keyOffsets.length; index++) {
+      keyOffsets[index] = request.getOffset(index + 1) - request.getBuffer().readerIndex();
+      keyLengths[index] = request.getLength(index + 1);
+    }
+  }
+
+  /** Adds the queries of up to {@code maxCount} unanswered keys. */
+  void collectQueries(ByteBuf input, QueryBatch batch, int maxCount) {
+    for (int index = answerCount;
+        index < Math.min(keyOffsets.length, answerCount + maxCount);
+        index++) {
+      batch
+          .addQuery()
+          .setTarget(
+              QueryExecutor.DEFAULT_VIEW_INDEX,
+              input,
+              input.readerIndex() + keyOffsets[index],
+              keyLengths[index]);
+    }
+  }
+
+  void addResult(Query query, QueryExecutor result) {
+    if (acceptResult(query, result, result.getEnvelope().getLength())) {
+      envelopes.writeEnvelope(result.getEnvelope());
+    }
+  }
+
+  /** {@link #addEnvelopeChunk} must follow an answer. */
+  void startDeferredResult(Query query, DeferredResult result) {
+    if (acceptResult(query, result, result.getEnvelope().length)) {
+      envelopes.startBulkString(result.getEnvelope().length);
+    }
+  }
+
+  void addEnvelopeChunk(byte[] envelope, int offset, int length) {
+    if (returnsEnvelopes && !hasFailed) {
+      envelopes.writeBulkChunk(envelope, offset, length);
+    }
+  }
+
+  boolean needsResult() {
+    return !hasFailed && answerCount < keyOffsets.length;
+  }
+
+  /** Writes the reply, unless an error has been written, and consumes the request. */
+  void finishReply(ByteBuf input) {
+    if (hasFailed) {
+      release();
+    } else if (returnsEnvelopes) {
+      writer.startArray(answerCount).transferFrom(envelopes);
+    } else {
+      writer.writeInteger(foundCount);
+    }
+    input.skipBytes(requestBytes);
+  }
+
+  /** A buffer doubles as it grows. */
+  long getRetainedBytes() {
+    return 2L * envelopes.getBufferedBytes() + 2L * Integer.BYTES * keyOffsets.length;
+  }
+
+  void release() {
+    envelopes.takeBuffer().release();
+  }
+
+  /** Returns whether the reply needs the envelope. Writes the error that ends this read, if any. */
+  private boolean acceptResult(Query query, QueryResult result, int envelopeBytes) {
+    if (!result.isAnswer()) {
+      ReadReplies.writeError(query, result, writer);
+    } else if (answerCount > 0 && result.getAttempt() != attempt) {
+      writer.writeError("TRYAGAIN", "A recovery began between the reads of two keys. Retry.");
+    } else if (returnsEnvelopes && envelopes.getBufferedBytes() + envelopeBytes > MAX_REPLY_BYTES) {
+      writer.writeError(
+          "ERR",
+          "The reply to MGET exceeds %d bytes. Use fewer keys, or GET.".formatted(MAX_REPLY_BYTES));
+    } else {
+      attempt = result.getAttempt();
+      answerCount++;
+      foundCount += result.getOutcome() == Outcome.FOUND ? 1 : 0;
+      return returnsEnvelopes;
+    }
+    hasFailed = true;
+    return false;
+  }
+}

@@ -1,0 +1,149 @@
+package io.keyflow.query.resp;
+
+import io.keyflow.http.ApiResponse;
+import io.keyflow.query.execution.AnswerEncoder;
+import io.keyflow.query.execution.Query;
+import io.keyflow.query.execution.QueryExecutor;
+import io.keyflow.query.execution.QueryResult;
+import io.keyflow.query.subscription.PushWriter;
+import io.keyflow.query.subscription.Subscriber;
+import io.keyflow.query.subscription.Subscription;
+import io.keyflow.query.subscription.SubscriptionRegistry;
+import io.netty.channel.Channel;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * One connection's subscription commands and their pushes: Redis's sharded channels, each of which
+ * is a key of the default view, and the Java client's subscriptions to any view.
+ *
+ * <p>Thread ownership: confined to the connection's event loop.
+ */
+final class SubscriptionCommands implements PushWriter {
+  private static final int ID_INDEX = 4;
+  private static final int MAX_ID_BYTES = 20;
+
+  private final RespConnection connection;
+  private final RespWriter writer;
+  private final Subscriber subscriber;
+
+  SubscriptionCommands(
+      Channel channel,
+      RespConnection connection,
+      RespWriter writer,
+      SubscriptionRegistry registry) {
+    this.connection = connection;
+    this.writer = writer;
+    subscriber = registry.createSubscriber(channel, connection, this);
+  }
+
+  boolean hasSubscriptions() {
+    return subscriber.getSubscriptionCount() > 0;
+  }
+
+  /** {@code SSUBSCRIBE key...}. It subscribes to all keys or to none. */
+  void executeShardSubscribe(RespRequest request) {
+    List<String> names = listKeys(request);
+    var counts = new int[names.size()];
+    var query = new Query();
+    for (int index = 0; index < names.size(); index++) {
+      query.setTarget(
+          QueryExecutor.DEFAULT_VIEW_INDEX,
+          request.getBuffer(),
+          request.getOffset(index + 1),
+          request.getLength(index + 1));
+      if (!trySubscribe(names.get(index), query)) {
+        names.forEach(subscriber::unsubscribe);
+        return;
+      }
+      counts[index] = subscriber.getSubscriptionCount();
+    }
+    for (int index = 0; index < names.size(); index++) {
+      startPush("ssubscribe", names.get(index)).writeInteger(counts[index]);
+    }
+  }
+
+  /** {@code SUNSUBSCRIBE [key...]}. */
+  void executeShardUnsubscribe(RespRequest request) {
+    List<String> names =
+        request.getArgumentCount() > 1 ? listKeys(request) : subscriber.listNames();
+    if (names.isEmpty()) {
+      writer.startPush(3).writeBulkString("sunsubscribe").writeNull().writeInteger(0);
+    }
+    for (String name : names) {
+      subscriber.unsubscribe(name);
+      startPush("sunsubscribe", name).writeInteger(subscriber.getSubscriptionCount());
+    }
+  }
+
+  /** {@code KF.SUBSCRIBE key view cluster-id id}. Its pushes name {@code id} as their channel. */
+  void executeSubscribe(RespRequest request, ReadCommands readCommands) {
+    if (request.getLength(ID_INDEX) > MAX_ID_BYTES) {
+      writer.writeError("ERR", "The ID exceeds the limit of " + MAX_ID_BYTES + " bytes.");
+    } else if (!readCommands.isForThisCluster(request)) {
+      writer.writeError("CLUSTERDOWN", "This node does not belong to the requested cluster.");
+    } else {
+      var query = new Query();
+      readCommands.setTarget(query, request);
+      if (trySubscribe(request.getText(ID_INDEX), query)) {
+        writer.writeSimpleString("OK");
+      }
+    }
+  }
+
+  /** {@code KF.UNSUBSCRIBE id}. */
+  void executeUnsubscribe(RespRequest request) {
+    subscriber.unsubscribe(request.getText(1));
+    writer.writeSimpleString("OK");
+  }
+
+  @Override
+  public void writeAnswer(Subscription subscription, AnswerEncoder envelope) {
+    startMessage(subscription).writeEnvelope(envelope);
+  }
+
+  @Override
+  public void startAnswer(Subscription subscription, int envelopeBytes) {
+    startMessage(subscription).startBulkString(envelopeBytes);
+  }
+
+  @Override
+  public void writeFailure(Subscription subscription, String message) {
+    startMessage(subscription).writeBulkBytes(ApiResponse.encodeError(message));
+  }
+
+  /** Redis also sends {@code sunsubscribe} by itself when a slot has moved. */
+  @Override
+  public void sendEnd(Subscription subscription) {
+    String name = subscription.getName();
+    int remainingCount = subscriber.getSubscriptionCount();
+    connection.sendPush(
+        output ->
+            output
+                .startPush(3)
+                .writeBulkString("sunsubscribe")
+                .writeBulkString(name)
+                .writeInteger(remainingCount));
+  }
+
+  private static List<String> listKeys(RespRequest request) {
+    return IntStream.range(1, request.getArgumentCount()).mapToObj(request::getText).toList();
+  }
+
+  /** Returns false after writing an error. */
+  private boolean trySubscribe(String name, Query query) {
+    QueryResult refusal = subscriber.subscribe(name, query);
+    if (refusal != null) {
+      ReadReplies.writeError(query, refusal, writer);
+    }
+    return refusal == null;
+  }
+
+  private RespWriter startMessage(Subscription subscription) {
+    return startPush("smessage", subscription.getName());
+  }
+
+  private RespWriter startPush(String kind, String name) {
+    return writer.startPush(3).writeBulkString(kind).writeBulkString(name);
+  }
+}

@@ -1,0 +1,49 @@
+package io.keyflow.query.subscription;
+
+import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.query.execution.QueryResult;
+
+/** One subscription of a {@link Subscriber}. Confined to its event loop. */
+public final class Subscription {
+  final Subscriber subscriber;
+  final WatchedKey target;
+
+  private final String name;
+  private long pushedAttempt = QueryBackend.NOT_SERVED;
+  private long pushedVersion;
+  private boolean hasPushedFailure;
+
+  Subscription(Subscriber subscriber, WatchedKey target, String name) {
+    this.subscriber = subscriber;
+    this.target = target;
+    this.name = name;
+  }
+
+  /** Returns what the client calls this subscription. It is unique within the connection. */
+  public String getName() {
+    return name;
+  }
+
+  long getPushedAttempt() {
+    return pushedAttempt;
+  }
+
+  /** Returns whether {@code answer} differs from what the client has last received. */
+  boolean recordAnswer(QueryResult answer) {
+    boolean isNew =
+        hasPushedFailure
+            || answer.getAttempt() != pushedAttempt
+            || answer.getVersion() != pushedVersion;
+    pushedAttempt = answer.getAttempt();
+    pushedVersion = answer.getVersion();
+    hasPushedFailure = false;
+    return isNew;
+  }
+
+  /** Returns whether the client has yet to learn that the view fails. */
+  boolean recordFailure() {
+    boolean isNew = !hasPushedFailure;
+    hasPushedFailure = true;
+    return isNew;
+  }
+}

@@ -1,0 +1,49 @@
+package io.keyflow.query.subscription;
+
+import io.keyflow.query.execution.Query;
+import io.netty.buffer.Unpooled;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key of one view, and an event loop's subscriptions to it. Instances with the same view and
+ * key are equal. Only {@code isChanged} is used by another thread.
+ */
+final class WatchedKey implements Comparable<WatchedKey> {
+  final int viewIndex;
+  final int keyGroup;
+  final byte[] key;
+  final Set<Subscription> subscriptions = LinkedHashSet.newLinkedHashSet(1);
+  final AtomicBoolean isChanged = new AtomicBoolean();
+  Runnable watchRemoval = () -> {};
+
+  WatchedKey(Query query) {
+    viewIndex = query.getViewIndex();
+    keyGroup = query.getKeyGroup();
+    key = Arrays.copyOf(query.getKey(), query.getKeyLength());
+  }
+
+  void fillQuery(Query query) {
+    query.setTarget(viewIndex, Unpooled.wrappedBuffer(key), 0, key.length);
+  }
+
+  /** Keeps a hash map fast if a client chooses keys that collide. */
+  @Override
+  public int compareTo(WatchedKey other) {
+    int keyOrder = Arrays.compare(key, other.key);
+    return keyOrder != 0 ? keyOrder : Integer.compare(viewIndex, other.viewIndex);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof WatchedKey watched && compareTo(watched) == 0;
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(key);
+  }
+}

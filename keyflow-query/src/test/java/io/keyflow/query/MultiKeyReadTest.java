@@ -1,0 +1,105 @@
+package io.keyflow.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.runtime.security.NodeSecurity;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MultiKeyReadTest {
+  @AutoClose
+  private final FakeNode node =
+      new FakeNode(Map.of("view-timeout", "1m", "max-queue-delay", "1m"), NodeSecurity.DISABLED);
+
+  @AutoClose private RawConnection connection;
+
+  @BeforeEach
+  void connect() throws IOException {
+    connection = new RawConnection(node.getAddress().getRespEndpoint());
+  }
+
+  @Test
+  void returnsEnvelopesInKeyOrderWithinPipeline() throws IOException {
+    var keys = IntStream.range(0, 4_095).mapToObj(index -> "{t}" + index).toList();
+    String[] command = Stream.concat(Stream.of("MGET"), keys.stream()).toArray(String[]::new);
+    connection.sendBytes("GET a\n" + RawConnection.encodeCommand(command) + "MGET absent\nPING\n");
+
+    assertThat(connection.readReply()).startsWith("{\"key\":\"a\"");
+    assertThat(connection.readReply())
+        .isEqualTo("*" + keys.stream().map(MultiKeyReadTest::formatEnvelope).toList());
+    assertThat(connection.readReply()).endsWith("\"value\":null}]");
+    assertThat(connection.readReply()).isEqualTo("+PONG");
+  }
+
+  @Test
+  void countsKeysThatHaveValue() throws IOException {
+    assertThat(connection.executeCommand("EXISTS", "{absent}1", "absent", "{absent}1"))
+        .isEqualTo(":2");
+    assertThat(connection.executeCommand("EXISTS", "absent")).isEqualTo(":0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"MGET", "EXISTS", "SSUBSCRIBE"})
+  void refusesKeysOfTwoSlotsAndRedirectsThoseOfAnotherOwner(String command) throws IOException {
+    assertThat(connection.executeCommand(command, "a", "b")).startsWith("-CROSSSLOT");
+    try (var other = new FakeNode()) {
+      node.setTable(FakeNode.createTable("cluster", 2, other));
+
+      assertThat(connection.executeCommand(command, "{foo}1", "{foo}2"))
+          .isEqualTo("-MOVED 12182 " + other.getAddress());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void returnsOneErrorIfRecoveryStartsBetweenTwoKeys(boolean hasRecovered) throws IOException {
+    node.setReadListener(
+        _ -> {
+          node.setReady(hasRecovered);
+          node.setTable(FakeNode.createTable("cluster", 2, node));
+        });
+
+    assertThat(connection.executeCommand("MGET", "{t}1", "{t}2", "{t}3")).startsWith("-TRYAGAIN");
+    assertThat(connection.executeCommand("PING")).isEqualTo("+PONG");
+  }
+
+  @Test
+  void continuesAfterReadThatLeftEventLoop() throws IOException {
+    var release = new CompletableFuture<Boolean>();
+    node.setReadListener(
+        key -> {
+          if (key.equals("{t}2")) {
+            release.join();
+          }
+        });
+    connection.sendBytes("MGET {t}1 {t}2 {t}3\n");
+    await().atMost(Duration.ofMinutes(1)).until(() -> !node.getViewProblems().isEmpty());
+    release.complete(true);
+
+    assertThat(connection.readReply())
+        .isEqualTo(
+            "*" + Stream.of("{t}1", "{t}2", "{t}3").map(MultiKeyReadTest::formatEnvelope).toList());
+  }
+
+  @Test
+  void acceptsTrackingOnlyIfNothingIsCached() throws IOException {
+    assertThat(connection.executeCommand("CLIENT", "TRACKING", "ON", "OPTIN")).isEqualTo("+OK");
+    assertThat(connection.executeCommand("CLIENT", "CACHING", "YES")).startsWith("-ERR");
+    assertThat(connection.executeCommand("CLIENT", "TRACKING", "ON")).startsWith("-ERR");
+  }
+
+  private static String formatEnvelope(String key) {
+    return "{\"key\":\"%s\",\"attempt\":1,\"version\":42,\"lag_ms\":5,\"value\":{\"key_length\":%d}}"
+        .formatted(key, key.length());
+  }
+}

@@ -1,0 +1,226 @@
+package io.keyflow.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.runtime.security.NodeSecurity;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SubscriptionTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
+  @AutoClose
+  private final FakeNode node =
+      new FakeNode(
+          Map.of("thread-count", "1", "view-timeout", "1m", "max-queue-delay", "1m"),
+          NodeSecurity.DISABLED);
+
+  @AutoClose private RawConnection connection;
+  @AutoClose private RawConnection http;
+
+  @BeforeEach
+  void connect() throws IOException {
+    connection = new RawConnection(node.getAddress().getRespEndpoint());
+    http = new RawConnection(node.getAddress().getHttpEndpoint());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"2", "3"})
+  void pushesCurrentEnvelopeAndEachChangeUntilUnsubscribed(String protocol) throws IOException {
+    String type = protocol.equals("2") ? "*" : ">";
+    connection.executeCommand("HELLO", protocol);
+
+    assertThat(connection.executeCommand("SSUBSCRIBE", "k"))
+        .isEqualTo(type + "[ssubscribe, k, :1]");
+    assertThat(connection.readReply())
+        .startsWith(type + "[smessage, k, {")
+        .contains("\"version\":42");
+    for (int version = 43; version < 50; version++) {
+      node.changeAllKeys();
+      assertThat(connection.readReply()).contains("\"version\":" + version);
+    }
+    assertThat(connection.executeCommand("PING"))
+        .isEqualTo(protocol.equals("2") ? "*[pong, ]" : "+PONG");
+    assertThat(connection.executeCommand("SUNSUBSCRIBE")).isEqualTo(type + "[sunsubscribe, k, :0]");
+    assertThat(node.getWatchCount()).isZero();
+  }
+
+  @Test
+  void sharesOneWatchAndRemovesItWhenClientsDisconnect() throws IOException {
+    subscribeToKey();
+    openEventStream("/v1/state/length/k");
+    assertThat(node.getWatchCount()).isEqualTo(1);
+
+    connection.close();
+    http.close();
+    await().atMost(TIMEOUT).until(() -> node.getWatchCount() == 0);
+  }
+
+  @Test
+  void pushesNewAttemptWithoutChange() throws IOException {
+    subscribeToKey();
+    node.setTable(FakeNode.createTable("cluster", 2, node));
+
+    assertThat(connection.readReply()).contains("\"attempt\":2,\"version\":42");
+  }
+
+  @Test
+  void pushesOnlyLatestChangeWhenLeaseReturns() throws IOException {
+    subscribeToKey();
+    node.setReady(false);
+    for (int count = 0; count < 10; count++) {
+      node.changeAllKeys();
+      assertThat(connection.executeCommand("PING")).isEqualTo("*[pong, ]");
+    }
+    node.setReady(true);
+
+    assertThat(connection.readReply()).contains("\"version\":52");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsSubscriptionsOfDeposedOwnerWithoutPush(boolean knowsSuccessor) throws IOException {
+    subscribeToKey();
+    openEventStream("/v1/state/length/k");
+    readEvent();
+    try (var successor = new FakeNode()) {
+      if (knowsSuccessor) {
+        node.setTable(FakeNode.createTable("cluster", 2, successor));
+      } else {
+        node.isolate();
+      }
+      node.changeAllKeys();
+
+      assertThat(connection.readReply()).isEqualTo("*[sunsubscribe, k, :0]");
+      assertThat(readEvent()).startsWith("event: end\ndata: {\"error\":");
+      assertThat(http.readUntilClosed()).isEmpty();
+    }
+  }
+
+  @Test
+  void reportsFailingViewOnceAndResumes() throws IOException {
+    subscribeToKey();
+    node.setReadListener(
+        _ -> {
+          throw new IllegalStateException("line\r\nbreak");
+        });
+    node.changeAllKeys();
+    assertThat(connection.readReply())
+        .startsWith("*[smessage, k, {\"error\":")
+        .contains("line\\r\\nbreak");
+
+    node.changeAllKeys();
+    await().atMost(TIMEOUT).until(() -> node.getCount("keyflow.queries", "outcome", "failed") > 1);
+    node.setReadListener(_ -> {});
+    node.changeAllKeys();
+    assertThat(connection.readReply()).contains("key_length");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50_000, 500_000})
+  void sendsLatestValueToClientThatHasNotRead(int valueLength) throws IOException {
+    node.setLargeValueLength(valueLength);
+    assertThat(connection.executeCommand("KF.SUBSCRIBE", "k", "large", "cluster", "7"))
+        .isEqualTo("+OK");
+    try (var fastClient = new RawConnection(node.getAddress().getRespEndpoint())) {
+      fastClient.executeCommand("SSUBSCRIBE", "k");
+      for (int version = 42; version < 342; version++) {
+        assertThat(fastClient.readReply()).contains("\"version\":" + version);
+        node.changeAllKeys();
+      }
+    }
+
+    int pushCount = 0;
+    for (String push = ""; !push.contains("\"version\":342"); pushCount++) {
+      push = connection.readReply();
+      assertThat(push).startsWith("*[smessage, 7, {").endsWith("x\"}]");
+    }
+    assertThat(pushCount).isLessThan(150);
+  }
+
+  @Test
+  void keepsLargePushesAndRepliesWhole() throws IOException {
+    connection.executeCommand("HELLO", "3");
+    connection.executeCommand("KF.SUBSCRIBE", "k", "large", "cluster", "7");
+    connection.sendBytes("HGET k large\nMGET {t}1 {t}2\n".repeat(50));
+
+    for (int replyCount = 0; replyCount < 100; ) {
+      String message = connection.readReply();
+      if (message.startsWith(">")) {
+        assertThat(message).startsWith(">[smessage, 7, {").endsWith("x\"}]");
+      } else {
+        assertThat(message).endsWith(replyCount++ % 2 == 0 ? "x\"}" : "4}}]");
+        node.changeAllKeys();
+      }
+    }
+  }
+
+  @Test
+  void continuesAfterPushWhoseReadLeftEventLoop() throws IOException {
+    var release = new CompletableFuture<Boolean>();
+    node.setReadListener(
+        key -> {
+          if (key.equals("{t}1")) {
+            release.join();
+          }
+        });
+    connection.sendBytes("SSUBSCRIBE {t}1 {t}2\n");
+    await().atMost(TIMEOUT).until(() -> !node.getViewProblems().isEmpty());
+    assertThat(http.executeHttp("GET /v1/state/length/k")).startsWith("HTTP/1.1 200");
+    release.complete(true);
+
+    assertThat(connection.readReply()).isEqualTo("*[ssubscribe, {t}1, :1]");
+    assertThat(connection.readReply()).isEqualTo("*[ssubscribe, {t}2, :2]");
+    assertThat(connection.readReply()).startsWith("*[smessage, {t}1, {\"key\":\"{t}1\"");
+    assertThat(connection.readReply()).startsWith("*[smessage, {t}2, {\"key\":\"{t}2\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"length", "large"})
+  void streamsEventsAndHeartbeatsOverHttp(String view) throws IOException {
+    openEventStream("/v1/state/" + view + "?key=..");
+
+    assertThat(readEvent())
+        .startsWith("data: {\"key\":\"..\",\"attempt\":1,\"version\":42")
+        .endsWith("}");
+    node.changeAllKeys();
+    assertThat(readEvent()).contains("\"version\":43");
+    assertThat(http.readUntil("\n\n")).isEqualTo(":");
+  }
+
+  @Test
+  void refusesUnknownViewAndCursor() throws IOException {
+    assertThat(http.executeHttp("GET /v1/state/other/k", "Accept: text/event-stream"))
+        .startsWith("HTTP/1.1 400");
+    assertThat(
+            connection.executeCommand(
+                "KF.SUBSCRIBE", "k", "large@0123456789abcdef", "cluster", "1"))
+        .startsWith("-ERR")
+        .contains("first page");
+    assertThat(connection.executeCommand("HGET", "k", "large@0123")).contains("malformed cursor");
+  }
+
+  private void subscribeToKey() throws IOException {
+    connection.executeCommand("SSUBSCRIBE", "k");
+    assertThat(connection.readReply()).contains("\"attempt\":1,\"version\":42");
+  }
+
+  private void openEventStream(String target) throws IOException {
+    http.sendBytes("GET " + target + " HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n");
+    assertThat(http.readUntil("\r\n\r\n")).contains("200 OK", "Content-Type: text/event-stream");
+    assertThat(readEvent()).isEqualTo("retry: 250");
+  }
+
+  private String readEvent() throws IOException {
+    String event = http.readUntil("\n\n");
+    return event.equals(":") ? readEvent() : event;
+  }
+}
