@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Connector {
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+  private static final int PROBE_TIMEOUT_MILLIS = 1_000;
 
   private final @Nullable SslContext tls;
   private final byte[][] helloCommand;
@@ -42,6 +45,17 @@ public final class Connector {
   /** Creates event loops of the type that this class's sockets require. */
   public static EventLoopGroup createEventLoops(int threadCount, ThreadFactory threadFactory) {
     return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, NioIoHandler.newFactory());
+  }
+
+  /** Opens a connection and closes it at once. A kernel accepts it even for a paused process. */
+  static ChannelFuture probeAddress(EventLoop eventLoop, InetSocketAddress address) {
+    return new Bootstrap()
+        .group(eventLoop)
+        .channel(NioSocketChannel.class)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, PROBE_TIMEOUT_MILLIS)
+        .handler(new ChannelInboundHandlerAdapter())
+        .connect(address)
+        .addListener(ChannelFutureListener.CLOSE);
   }
 
   byte[][] getHelloCommand() {

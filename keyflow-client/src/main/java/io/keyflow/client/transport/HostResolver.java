@@ -36,7 +36,7 @@ final class HostResolver {
 
   private HostResolver() {}
 
-  static boolean isAddressLiteral(String host) {
+  private static boolean isAddressLiteral(String host) {
     return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
   }
 

@@ -19,7 +19,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,15 +29,6 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Write and close failures reach this handler.
 final class NodeConnection extends ChannelInboundHandlerAdapter {
-  /**
-   * A connection with pending commands is closed after one to two such periods without a reply.
-   * This only frees resources; the router leaves a lost worker much sooner.
-   */
-  private static final int MAX_SILENCE_SECONDS = 10;
-
-  /** How often a silent connection to a host name checks that the name still has its address. */
-  private static final int ADDRESS_CHECK_INTERVAL_SECONDS = 1;
-
   private static final byte[] WITNESS = "KF.WITNESS".getBytes(US_ASCII);
 
   private final EventLoop eventLoop;
@@ -46,30 +36,23 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   private final Queue<ReplyHandler> pendingHandlers = new ArrayDeque<>();
   private final StatusSubscriptions subscriptions = new StatusSubscriptions(this);
   private final PushSubscriptions keySubscriptions = new PushSubscriptions(this);
+  private final SilenceMonitor silence;
   private @Nullable Channel channel;
-  private @Nullable InetSocketAddress remoteAddress;
   private @Nullable ByteBuf unsentCommands;
   private long replyCount;
-
-  /** Socket reads, so that a large reply on a slow network does not count as silence. */
-  private long readCount;
-
-  private boolean silenceCheckScheduled;
-  private int silentSeconds;
-  private int silenceCheckSeconds = MAX_SILENCE_SECONDS;
   private boolean isWitness;
   private boolean closed;
 
   NodeConnection(EventLoop eventLoop, Runnable closeListener) {
     this.eventLoop = eventLoop;
     this.closeListener = closeListener;
+    silence =
+        new SilenceMonitor(
+            eventLoop, () -> !pendingHandlers.isEmpty(), cause -> close(cause, true));
   }
 
   /** Starts connecting. Commands may be sent at once. */
   void open(Endpoint node, Connector connector) {
-    if (!HostResolver.isAddressLiteral(node.host())) {
-      silenceCheckSeconds = ADDRESS_CHECK_INTERVAL_SECONDS;
-    }
     sendCommand(new ReplyHandler(reply -> {}, this::close), connector.getHelloCommand());
     offerClock();
     HostResolver.resolveHost(node.host())
@@ -96,7 +79,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     }
     CommandEncoder.writeCommand(unsentCommands, arguments);
     pendingHandlers.add(handler);
-    scheduleSilenceCheck();
+    silence.scheduleCheck();
   }
 
   @Override
@@ -129,7 +112,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    readCount++;
+    silence.recordRead();
   }
 
   @Override
@@ -168,7 +151,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
       close("the host name cannot be resolved", true);
     } else if (!closed) {
       var address = new InetSocketAddress(addresses.get(0), port);
-      remoteAddress = address;
+      silence.setRemoteAddress(address);
       ChannelFuture connecting = connector.connect(eventLoop, address, this);
       channel = connecting.channel();
       connecting.addListener(
@@ -186,42 +169,6 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     if (commands != null && channel != null && channel.isActive()) {
       unsentCommands = null;
       channel.writeAndFlush(commands, channel.voidPromise());
-    }
-  }
-
-  private void scheduleSilenceCheck() {
-    if (silenceCheckScheduled || pendingHandlers.isEmpty()) {
-      return;
-    }
-    silenceCheckScheduled = true;
-    long previousReadCount = readCount;
-    eventLoop.schedule(
-        () -> {
-          silenceCheckScheduled = false;
-          silentSeconds = readCount == previousReadCount ? silentSeconds + silenceCheckSeconds : 0;
-          if (silentSeconds >= MAX_SILENCE_SECONDS) {
-            close("no reply for " + MAX_SILENCE_SECONDS + " s", true);
-          } else if (silentSeconds > 0) {
-            closeIfAddressChanged();
-          }
-          scheduleSilenceCheck();
-        },
-        silenceCheckSeconds,
-        TimeUnit.SECONDS);
-  }
-
-  /** A node that returns at another address cannot reset the connections to its previous one. */
-  private void closeIfAddressChanged() {
-    InetSocketAddress address = remoteAddress;
-    if (address != null) {
-      HostResolver.resolveHost(address.getHostString())
-          .thenAcceptAsync(
-              addresses -> {
-                if (!addresses.isEmpty() && !addresses.contains(address.getAddress())) {
-                  close("the host's address has changed", true);
-                }
-              },
-              eventLoop);
     }
   }
 
