@@ -16,6 +16,11 @@ public enum ChaosFault {
   LOSE_MACHINE(Requirement.NAMESPACES),
   /** A paused virtual machine: a worker and its network stop, and later both continue. */
   FREEZE_MACHINE(Requirement.NAMESPACES),
+  /**
+   * A worker and its clock stop until it has been replaced. It then reaches only the clients, whose
+   * queries have waited in its sockets.
+   */
+  STOP_CLOCK(Requirement.NAMESPACES),
   PAUSE_ALL_WORKERS,
   DRAIN_WORKER,
   SLOW_WORKER,
@@ -180,6 +185,7 @@ public enum ChaosFault {
           WORKER_AT_UPLOAD,
           LOSE_MACHINE,
           FREEZE_MACHINE,
+          STOP_CLOCK,
           ISOLATE_WORKER,
           PARTITION_CONTROL ->
           AvailabilityLimit.QUICK_RECOVERY;

@@ -38,6 +38,7 @@ final class ChaosInjector {
   private final RandomGenerator random;
   private final FaultInjector injector;
   private final JobFaults jobFaults;
+  private final ClockStopper clockStopper = new ClockStopper();
   private final List<String> workers;
   private final List<String> coordinators;
   private final List<String> allNodes;
@@ -71,6 +72,7 @@ final class ChaosInjector {
       case SHORT_PAUSE -> pauseBriefly(injector.selectWorker());
       case LOSE_MACHINE -> loseMachine(injector.selectWorker());
       case FREEZE_MACHINE -> freezeMachine(injector.selectWorker());
+      case STOP_CLOCK -> stopClock(injector.selectWorker());
       case PAUSE_ALL_WORKERS -> workers.forEach(injector::pauseNode);
       case DRAIN_WORKER -> injector.drainWorker(injector.selectWorker());
       case SLOW_WORKER -> injector.throttleNode(injector.selectWorker());
@@ -204,6 +206,16 @@ final class ChaosInjector {
           cluster.restartNode(worker);
         });
     waitUntilReplaced(worker);
+  }
+
+  /** Checks L11. */
+  private void stopClock(String worker) throws IOException {
+    clockStopper.runWhilePaused(
+        cluster.getProcesses().getNode(worker),
+        () -> {
+          partitionNode(worker, allNodes);
+          waitUntilReplaced(worker);
+        });
   }
 
   private void freezeMachine(String worker) {

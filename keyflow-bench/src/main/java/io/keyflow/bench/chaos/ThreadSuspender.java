@@ -34,7 +34,7 @@ final class ThreadSuspender {
 
   /** Suspends a random task thread, and returns how to resume it. */
   static Runnable suspendTask(LocalNode worker, RandomGenerator random) {
-    VirtualMachine machine = attachDebugger(getDebuggerEndpoint(worker));
+    VirtualMachine machine = attachDebugger(worker);
     List<ThreadReference> tasks =
         machine.allThreads().stream()
             .filter(thread -> TASK_THREAD_NAME.matcher(thread.name()).matches())
@@ -60,7 +60,8 @@ final class ThreadSuspender {
         worker.getAddress().host(), worker.getAddress().getTransferEndpoint().port() + 1);
   }
 
-  private static VirtualMachine attachDebugger(Endpoint endpoint) {
+  static VirtualMachine attachDebugger(LocalNode worker) {
+    Endpoint endpoint = getDebuggerEndpoint(worker);
     AttachingConnector connector =
         Bootstrap.virtualMachineManager().attachingConnectors().stream()
             .filter(candidate -> candidate.name().equals("com.sun.jdi.SocketAttach"))
