@@ -7,6 +7,7 @@ import io.keyflow.protocol.NodeAddress;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.ReadResult;
+import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
@@ -40,6 +41,8 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private final Set<Runnable> watches = ConcurrentHashMap.newKeySet();
   private final AtomicLong version = new AtomicLong(42);
   private final QueryServer server;
+  private final String host;
+  private final WitnessedLease lease;
   private volatile PrometheusMeterRegistry registry;
   private volatile NodeAddress address;
   private volatile LocationTable table;
@@ -54,6 +57,18 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   }
 
   public FakeNode(Map<String, String> settings, NodeSecurity security, HttpRoute... routes) {
+    this("127.0.0.1", null, settings, security, routes);
+  }
+
+  /** Creates a node on {@code host} whose answers need a witness for {@code lease}, if not null. */
+  public FakeNode(
+      String host,
+      WitnessedLease lease,
+      Map<String, String> settings,
+      NodeSecurity security,
+      HttpRoute... routes) {
+    this.host = host;
+    this.lease = lease;
     server = startOnFreePort(Settings.bind(QueryConfig.class, settings), security, List.of(routes));
     table = createTable("cluster", 1, this);
   }
@@ -127,6 +142,11 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   @Override
   public LocationTable getLocationTable() {
     return table;
+  }
+
+  @Override
+  public WitnessedLease getWitnessedLease() {
+    return lease;
   }
 
   @Override
@@ -213,7 +233,10 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
           Settings.bind(
               NodeConfig.class,
               Map.of(
-                  "port", Integer.toString(ThreadLocalRandom.current().nextInt(31_100, 32_700))));
+                  "listen-host",
+                  host,
+                  "port",
+                  Integer.toString(ThreadLocalRandom.current().nextInt(31_100, 32_700))));
       address = node.getAdvertisedAddress();
       registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       try {

@@ -8,11 +8,16 @@ public final class SimulatedClock implements Clock {
   /** Two clocks then diverge by just under the default lease.max-clock-drift, 5%. */
   private static final double MAX_RATE_ERROR = 0.024;
 
+  /** Just within the 1% by which a witness's clock may be slower than the worker's. */
+  private static final double WITNESS_RATE_RATIO = 0.991;
+
   private final EventQueue events;
   private final long originNanos;
   private final double rate;
   private long wallOffsetMillis;
   private long taskCostNanos;
+  private long stopEndNanos;
+  private long stoppedNanos;
 
   SimulatedClock(EventQueue events) {
     this.events = events;
@@ -25,12 +30,33 @@ public final class SimulatedClock implements Clock {
 
   @Override
   public long getElapsedNanos() {
-    return originNanos + (long) ((events.getNowNanos() + taskCostNanos) * rate);
+    return originNanos + (long) (getRunningNanos() * rate);
   }
 
   @Override
   public long getWallMillis() {
     return events.getWallMillis() + wallOffsetMillis;
+  }
+
+  /** Stops the monotonic clock, and with it the process's timers, for {@code duration}. */
+  public void stopFor(Duration duration) {
+    long startNanos = Math.max(stopEndNanos, events.getNowNanos());
+    stopEndNanos = Math.max(startNanos, events.getNowNanos() + duration.toNanos());
+    stoppedNanos += stopEndNanos - startNanos;
+  }
+
+  /** Returns a reading of this clock at the lowest rate that L11 allows beside {@code worker}. */
+  public long readAsWitnessOf(SimulatedClock worker) {
+    return originNanos + (long) (getRunningNanos() * worker.rate * WITNESS_RATE_RATIO);
+  }
+
+  /** Returns the true duration of all stops, including the rest of the present one. */
+  long getStoppedNanos() {
+    return stoppedNanos;
+  }
+
+  private long getRunningNanos() {
+    return Math.max(events.getNowNanos(), stopEndNanos) - stoppedNanos + taskCostNanos;
   }
 
   public void setWallOffset(Duration offset) {

@@ -175,6 +175,11 @@ public final class SimulatedNetwork {
                 .ifPresent(receiver -> receiver.enqueueDatagram(source, datagram)));
   }
 
+  /** Sends a datagram whose content and ports the caller models. */
+  public void sendUnreliablePacket(String sourceHost, String destinationHost, Runnable onArrival) {
+    sendPacketOnce(sourceHost, destinationHost, datagramLoss, onArrival);
+  }
+
   private void sendPacketOnce(
       String sourceHost, String destinationHost, FaultPeriod firewall, Runnable onArrival) {
     events.scheduleAt(

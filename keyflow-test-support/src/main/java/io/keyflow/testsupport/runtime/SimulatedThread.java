@@ -43,7 +43,7 @@ final class SimulatedThread implements Scheduler {
   @Override
   public Scheduler.Cancellable schedule(Duration delay, Runnable task) {
     AtomicBoolean isCancelled = new AtomicBoolean();
-    events.schedule(
+    scheduleInRunningTime(
         process.getClock().toTrueDuration(delay),
         () -> {
           if (!isCancelled.get() && process.isAlive()) {
@@ -64,6 +64,21 @@ final class SimulatedThread implements Scheduler {
       tasks.remove().run();
     }
     isActive = false;
+  }
+
+  /** Time in which the process's clock is stopped does not count towards {@code delay}. */
+  private void scheduleInRunningTime(Duration delay, Runnable action) {
+    long initialStoppedNanos = process.getClock().getStoppedNanos();
+    events.schedule(
+        delay,
+        () -> {
+          long remainingNanos = process.getClock().getStoppedNanos() - initialStoppedNanos;
+          if (remainingNanos > 0) {
+            scheduleInRunningTime(Duration.ofNanos(remainingNanos), action);
+          } else {
+            action.run();
+          }
+        });
   }
 
   private void runNextTask() {

@@ -205,6 +205,7 @@ class AvailabilityScenarioTest extends SimulationScenario {
           LOSE_MACHINE,
           LOSE_TWO_MACHINES,
           FREEZE_MACHINE,
+          STOP_CLOCKS,
           LOSE_OWNER_AND_BACKUP,
           KILL_PROMOTED_BACKUP,
           LOSE_MACHINE_AND_LEADER,

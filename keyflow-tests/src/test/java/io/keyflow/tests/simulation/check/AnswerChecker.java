@@ -11,6 +11,7 @@ import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.tests.simulation.workload.Totals;
 import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.worker.task.SourceConfig;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,7 @@ public final class AnswerChecker {
   private final NavigableMap<Long, AttemptHistory> attempts = new TreeMap<>();
   private final NavigableMap<Long, OwnershipChecker> owners = new TreeMap<>();
   private final Map<List<String>, Answer> latestAnswers = new HashMap<>();
+  private final NavigableMap<Long, Long> clockStopMillisByEnd = new TreeMap<>();
   private final SourceConfig config;
   private final Map<Integer, Long> checkpointedOffsets = new HashMap<>();
 
@@ -63,6 +65,16 @@ public final class AnswerChecker {
         .getSourceFaults()
         .setFailureListener(
             event -> attempts.values().forEach(attempt -> attempt.addFailedRecord(event)));
+  }
+
+  public long getActivatedAttemptNumber() {
+    return activatedAttempt;
+  }
+
+  /** A lag omits the time for which a worker's clock was stopped. */
+  public void recordClockStop(Duration duration) {
+    clockStopMillisByEnd.merge(
+        events.getWallMillis() + duration.toMillis(), duration.toMillis(), Math::max);
   }
 
   public long getAnswerCount() {
@@ -191,9 +203,10 @@ public final class AnswerChecker {
     AttemptHistory attempt = getActivatedAttempt();
     boolean isLagConfirmed = answer.lagMillis() < config.catchUpLag().toMillis();
     long maxInputMillis =
-        events.getWallMillis()
-            - (long) (answer.lagMillis() * MAX_CLOCK_RATE_RATIO)
-            - LAG_RESOLUTION_MILLIS;
+        subtractClockStops(
+            events.getWallMillis()
+                - (long) (answer.lagMillis() * MAX_CLOCK_RATE_RATIO)
+                - LAG_RESOLUTION_MILLIS);
     long minimumCount =
         sumEvents(
                 answer,
@@ -209,6 +222,14 @@ public final class AnswerChecker {
         () ->
             "Q3: %s is staler than its lag, expected at least %d events"
                 .formatted(answer, minimumCount));
+  }
+
+  private long subtractClockStops(long timeMillis) {
+    long resultMillis = timeMillis;
+    for (Map.Entry<Long, Long> stop : clockStopMillisByEnd.descendingMap().entrySet()) {
+      resultMillis -= stop.getKey() >= resultMillis ? stop.getValue() : 0;
+    }
+    return resultMillis;
   }
 
   private Totals sumEvents(Answer answer, Predicate<InputEvent> filter) {

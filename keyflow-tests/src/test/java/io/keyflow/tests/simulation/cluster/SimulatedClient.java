@@ -12,12 +12,14 @@ import io.keyflow.runtime.Scheduler;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.tests.simulation.workload.Totals;
 import io.keyflow.testsupport.runtime.EventQueue;
+import io.keyflow.testsupport.runtime.SimulatedClock;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class SimulatedClient {
 
   private final SimulatedCluster cluster;
   private final EventQueue events;
+  private final SimulatedClock clock;
   private final Scheduler thread;
   private final QueryRouter router;
   private final Map<List<String>, Envelope> latestAnswers = new HashMap<>();
@@ -37,6 +40,7 @@ public final class SimulatedClient {
   SimulatedClient(SimulatedCluster cluster, SimulatedProcess process) {
     this.cluster = cluster;
     this.events = cluster.getEvents();
+    this.clock = process.getClock();
     this.thread = process.createScheduler("client");
     Timers timers =
         (delayNanos, task) -> thread.schedule(Duration.ofNanos(delayNanos), task)::cancel;
@@ -92,6 +96,19 @@ public final class SimulatedClient {
       }
     }
     return differences;
+  }
+
+  /** Describes a query that this client's machine sends to {@code serverHost} now. */
+  SimulatedQuery createQuery(
+      String connectionName, String serverHost, String view, String key, boolean isWitness) {
+    SimulatedClock serverClock = cluster.getQueryServer(serverHost).getProcess().getClock();
+    return new SimulatedQuery(
+        // A query for an earlier process does not share a connection with later ones.
+        List.of(connectionName, serverClock),
+        view,
+        key,
+        cluster.getAnswerChecker().getActivatedAttemptNumber(),
+        isWitness ? OptionalLong.of(clock.readAsWitnessOf(serverClock)) : OptionalLong.empty());
   }
 
   private void submitQuery(String stage, String key) {

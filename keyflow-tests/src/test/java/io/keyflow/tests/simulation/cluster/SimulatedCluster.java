@@ -342,13 +342,17 @@ public final class SimulatedCluster implements AutoCloseable {
     answerChecker.recordCommit(metadata, checkpointChecker.getLatestContent());
   }
 
-  /** At an attempt's first lease, another worker that is ready holds one of an earlier attempt. */
+  /**
+   * At an attempt's first lease, another worker that is ready holds one of an earlier attempt.
+   * After a stop of its clock, its answers are checked instead (L11).
+   */
   private void checkLease(String holder, long attempt) {
     if (answerChecker.recordLease(attempt)) {
       for (SimulatedWorker worker : workers.values()) {
         events.checkInvariant(
             worker.getName().equals(holder)
                 || !worker.getProcess().isAlive()
+                || worker.hasClockStoppedDuringLease()
                 || !worker.getController().getQueryBackend().isReady(),
             () ->
                 "L3: %s got a lease for attempt %d while %s held an earlier one"

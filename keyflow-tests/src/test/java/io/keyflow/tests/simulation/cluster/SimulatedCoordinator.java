@@ -95,7 +95,9 @@ public final class SimulatedCoordinator {
     RegistryBackend backend =
         new RegistryBackend(
             graph.getViewNames(), process.getClock(), sections.lease().getContactTimeout());
-    queryServer = new SimulatedQueryServer(process, backend, (_, _) -> Optional.empty());
+    queryServer =
+        new SimulatedQueryServer(
+            cluster, process, process.getHost().hashCode(), backend, _ -> Optional.empty());
     log.joinGroup(
         coordinator,
         () -> backend.refreshStatus(coordinator.isReady(), stateMachine.getMetadata()));

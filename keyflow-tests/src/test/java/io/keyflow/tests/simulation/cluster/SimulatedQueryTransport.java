@@ -46,18 +46,31 @@ final class SimulatedQueryTransport implements QueryTransport {
   public void readKey(
       Endpoint node, String clusterId, byte[] viewName, byte[] key, ReadListener listener) {
     String keyText = new String(key, UTF_8);
+    // Every second worker sees a client that offers no clock, as stock and released ones do.
+    SimulatedQuery query =
+        cluster
+            .getClient()
+            .createQuery(
+                host,
+                node.host(),
+                new String(viewName, UTF_8),
+                keyText,
+                node.host().hashCode() % 2 == 0);
     sendRequest(
         node,
         listener,
-        (server, replies) -> {
-          Optional<Envelope> answer =
-              server
-                  .readKey(new String(viewName, UTF_8), keyText)
-                  .map(result -> createEnvelope(keyText, result));
-          NodeStatus status = server.getLocations().getStatus();
-          replies.execute(
-              () -> answer.ifPresentOrElse(listener::onAnswer, () -> listener.onRefusal(status)));
-        });
+        (server, replies) ->
+            server.readKey(
+                query,
+                outcome -> {
+                  Optional<Envelope> answer =
+                      outcome.map(result -> createEnvelope(keyText, result));
+                  NodeStatus status = server.getLocations().getStatus();
+                  replies.execute(
+                      () ->
+                          answer.ifPresentOrElse(
+                              listener::onAnswer, () -> listener.onRefusal(status)));
+                }));
   }
 
   @Override

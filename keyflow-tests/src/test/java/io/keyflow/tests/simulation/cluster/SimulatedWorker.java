@@ -8,6 +8,7 @@ import io.keyflow.operators.KeyHeldException;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.ReadResult;
+import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.config.NodeConfig;
@@ -52,6 +53,7 @@ public final class SimulatedWorker {
   private final SimulatedQueryServer queryServer;
   private Duration recordCost = RECORD_COST;
   private boolean isProbing;
+  private long clockStopNanos = -1;
   private long everyCallHangsUntilNanos;
 
   SimulatedWorker(SimulatedCluster cluster, SimulatedProcess process, int index) {
@@ -113,9 +115,12 @@ public final class SimulatedWorker {
     probeReader = controller.getQueryBackend().createReader();
     queryServer =
         new SimulatedQueryServer(
+            cluster,
             process,
+            getMachineIndex() + 1L,
             controller.getQueryBackend(),
-            (view, key) -> readAndCheck(serverReader, view, key));
+            query ->
+                readAndCheck(serverReader, query.view(), query.key(), query.activatedAttempt()));
   }
 
   public int getIndex() {
@@ -181,6 +186,37 @@ public final class SimulatedWorker {
     return userCodeFailure;
   }
 
+  /** Drops other workers' requests for this worker's clock. */
+  public FaultPeriod getClockRequestLoss() {
+    return queryServer.getClockRequestLoss();
+  }
+
+  public void stopClockFor(Duration duration) {
+    process.getClock().stopFor(duration);
+    clockStopNanos = process.getClock().getElapsedNanos();
+  }
+
+  /** Sends a query that no router redirects and no partition delays. */
+  public void queryDirectly(
+      String view, String key, boolean isClientWitness, Runnable answerListener) {
+    SimulatedQuery query =
+        cluster.getClient().createQuery("direct", getName(), view, key, isClientWitness);
+    if (process.isAlive()) {
+      queryServer
+          .getThread()
+          .execute(
+              () ->
+                  queryServer.readKey(
+                      query, answer -> answer.ifPresent(_ -> answerListener.run())));
+    }
+  }
+
+  /** Returns whether only a witness can tell whether this worker's lease has expired. */
+  boolean hasClockStoppedDuringLease() {
+    WitnessedLease lease = controller.getQueryBackend().getWitnessedLease();
+    return clockStopNanos >= (lease == null ? 0 : lease.term().get().requestNanos());
+  }
+
   public boolean isServing() {
     return process.isRunning() && controller.getQueryBackend().isReady();
   }
@@ -191,11 +227,19 @@ public final class SimulatedWorker {
 
   /**
    * Checks what this worker would answer at this instant, even if it is paused or no client would
-   * ask it. Returns whether it answers.
+   * ask it. Returns whether it answers. After a stop of its clock, it gets a query instead.
    */
   boolean probeKey(String view, String key) {
+    if (hasClockStoppedDuringLease()) {
+      queryDirectly(view, key, false, () -> {});
+      return false;
+    }
     isProbing = true;
-    boolean isAnswered = process.isAlive() && readAndCheck(probeReader, view, key).isPresent();
+    boolean isAnswered =
+        process.isAlive()
+            && readAndCheck(
+                    probeReader, view, key, cluster.getAnswerChecker().getActivatedAttemptNumber())
+                .isPresent();
     isProbing = false;
     return isAnswered;
   }
@@ -210,7 +254,8 @@ public final class SimulatedWorker {
     probeReader.close();
   }
 
-  private Optional<ReadResult> readAndCheck(BackendReader reader, String view, String key) {
+  private Optional<ReadResult> readAndCheck(
+      BackendReader reader, String view, String key, long attemptAtSend) {
     byte[] keyBytes = key.getBytes(UTF_8);
     ReadResult result = new ReadResult();
     AnswerChecker.ReadStart start = cluster.getAnswerChecker().startRead(incarnation, view, key);
@@ -225,8 +270,15 @@ public final class SimulatedWorker {
         return Optional.empty();
       }
     } catch (KeyHeldException _) {
-      cluster.getAnswerChecker().checkHeldKey(view, key);
+      if (!mayAnswerAfterDeposal(attemptAtSend)) {
+        cluster.getAnswerChecker().checkHeldKey(view, key);
+      }
       return Optional.empty();
+    }
+    if (mayAnswerAfterDeposal(attemptAtSend)
+        && result.getAttempt() >= attemptAtSend
+        && result.getAttempt() < cluster.getAnswerChecker().getActivatedAttemptNumber()) {
+      return Optional.of(result);
     }
     cluster
         .getAnswerChecker()
@@ -241,6 +293,15 @@ public final class SimulatedWorker {
                 result.getLagMillis(),
                 Totals.parseJson(result.getJson(), 0, result.getJsonLength())));
     return Optional.of(result);
+  }
+
+  /**
+   * P4 requires ownership at one instant after a query was sent. Only a worker whose clock has kept
+   * running must still be the owner when it answers.
+   */
+  private boolean mayAnswerAfterDeposal(long attemptAtSend) {
+    return hasClockStoppedDuringLease()
+        && attemptAtSend < cluster.getAnswerChecker().getActivatedAttemptNumber();
   }
 
   private void injectEventFaults(String stage, InputEvent event) {

@@ -11,6 +11,7 @@ import io.keyflow.tests.simulation.cluster.SimulatedOperator;
 import io.keyflow.tests.simulation.cluster.SimulatedSavepoint;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.testsupport.runtime.EventQueue;
+import io.keyflow.testsupport.runtime.SimulatedClock;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.io.IOException;
@@ -60,6 +61,8 @@ public record FaultInjector(SimulatedCluster cluster) {
         loseMachine(events.drawElement(cluster.getWorkers()).getMachineIndex(), duration);
       }
       case FREEZE_MACHINE -> freezeMachine(worker.getMachineIndex(), duration);
+      // L11 assumes that a worker's clock and its witness's do not both stop.
+      case STOP_CLOCKS -> pauseVirtualMachine(0, duration);
       case DROP_PROBES -> network.getProbeLoss().activateFor(duration);
       case LOSE_OWNER_AND_BACKUP ->
           Stream.concat(Stream.of(worker), cluster.getBackups(worker).stream().limit(1))
@@ -242,6 +245,23 @@ public record FaultInjector(SimulatedCluster cluster) {
       if (worker.getMachineIndex() == machineIndex) {
         worker.getProcess().pauseFor(duration);
         cluster.getNetwork().isolateHost(worker.getName(), _ -> true, duration);
+      }
+    }
+  }
+
+  /** Freezes a machine with its clocks. Its wall clock is corrected a second after it resumes. */
+  public void pauseVirtualMachine(int machineIndex, Duration duration) {
+    freezeMachine(machineIndex, duration);
+    cluster.getAnswerChecker().recordClockStop(duration);
+    cluster.getAnswerChecker().recordWallClockJump();
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      if (worker.getMachineIndex() == machineIndex) {
+        worker.stopClockFor(duration);
+        SimulatedClock clock = worker.getProcess().getClock();
+        cluster.getEvents().schedule(duration, () -> clock.setWallOffset(duration.negated()));
+        cluster
+            .getEvents()
+            .schedule(duration.plusSeconds(1), () -> clock.setWallOffset(Duration.ZERO));
       }
     }
   }

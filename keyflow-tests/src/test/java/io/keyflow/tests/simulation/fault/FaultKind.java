@@ -10,6 +10,8 @@ public enum FaultKind {
   LOSE_TWO_MACHINES,
   /** A paused virtual machine: neither its workers nor its kernel answer, and then all continue. */
   FREEZE_MACHINE,
+  /** The same, and the machine's clocks stop too. */
+  STOP_CLOCKS,
   /** A firewall drops the coordinators' probes. */
   DROP_PROBES,
   LOSE_OWNER_AND_BACKUP,

@@ -41,6 +41,7 @@ public final class FaultSchedule {
   private static final List<FaultKind> OWNERSHIP_FAULTS =
       List.of(
           FaultKind.PAUSE_WORKER,
+          FaultKind.STOP_CLOCKS,
           FaultKind.ISOLATE_WORKER,
           FaultKind.KILL_WORKER,
           FaultKind.RESET_CONNECTIONS);

@@ -1,0 +1,86 @@
+package io.keyflow.tests.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.tests.simulation.fault.FaultInjector;
+import io.keyflow.tests.simulation.workload.CountingJob;
+import java.time.Duration;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Invariant L11. The cluster's own checker asserts P4 for each answer. */
+class WitnessScenarioTest extends SimulationScenario {
+  @ParameterizedTest
+  @CsvSource({"600, false", "600, true", "8000, false", "8000, true"})
+  void deposedOwnerWhoseClocksStoppedAnswersNoNewQuery(long pauseMillis, boolean isClientWitness) {
+    startCluster(6, 2, Map.of());
+    LongSummaryStatistics latencies = startQueries(getWorker(0), isClientWitness);
+    runForSeconds(1);
+    assertThat(latencies.getCount()).isPositive();
+
+    pauseFirstMachine(ofMillis(pauseMillis));
+
+    assertThat(getAttempt()).isGreaterThan(1);
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void deposedOwnerAnswersIfItTrustsItsOwnClock() {
+    startCluster(6, 2, Map.of("lease.trust-local-clock", "true"));
+    var _ = startQueries(getWorker(0), false);
+
+    assertThatThrownBy(() -> pauseFirstMachine(ofMillis(600))).hasMessageContaining("P4");
+  }
+
+  @Test
+  void queriesAreTimelyWhileNoWitnessReplies() {
+    startCluster(4);
+    LongSummaryStatistics latencies = startQueries(getWorker(0), false);
+    runForSeconds(1);
+    long answersPerSecond = latencies.getCount();
+
+    for (int index = 1; index < 4; index++) {
+      getWorker(index).getClockRequestLoss().activate();
+      runForSeconds(1);
+    }
+
+    assertThat(latencies.getCount()).isGreaterThan(answersPerSecond * 38 / 10);
+    assertThat(Duration.ofNanos(latencies.getMax())).isLessThan(ofMillis(100));
+    assertNoRollback();
+  }
+
+  /** The resumed workers reach other workers, but no coordinator tells them of the new attempt. */
+  private void pauseFirstMachine(Duration duration) {
+    Duration totalDuration = duration.plus(ofSeconds(1));
+    new FaultInjector(cluster).pauseVirtualMachine(0, duration);
+    cluster
+        .getNetwork()
+        .isolateHost(getWorker(0).getName(), host -> host.startsWith("coordinator"), totalDuration);
+    events.runFor(totalDuration);
+  }
+
+  /** Asks {@code worker} for every key repeatedly, and returns the latencies of its answers. */
+  private LongSummaryStatistics startQueries(SimulatedWorker worker, boolean isClientWitness) {
+    var latencies = new LongSummaryStatistics();
+    events.scheduleRepeatedly(
+        () -> ofMillis(20),
+        () -> {
+          long startNanos = events.getNowNanos();
+          for (String key : cluster.getProducer().getKeys()) {
+            worker.queryDirectly(
+                CountingJob.KEY_STAGE,
+                key,
+                isClientWitness,
+                () -> latencies.accept(events.getNowNanos() - startNanos));
+          }
+        });
+    return latencies;
+  }
+}
