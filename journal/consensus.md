@@ -63,3 +63,16 @@ when its followers are slow.
 ## Failed: one event loop thread per gRPC group
 
 Ratis then owns the groups, and closing a member takes 2 s. `RatisLogTest` took 150 s with that setting and 41 s without.
+
+## Slow disks and directory syncs
+
+With an fsync of 300 ms on all coordinators, c92d8e4 had no leader: a write outlasted the step-down timeout, and a vote the election timeout.
+Larger constants would slow every failover. The log's own write times cannot drive the timeouts, because there are none without a leader, and they do not tell one slow disk from three.
+So each member measures an fsync five times a second and polls its peers' figures, and both timeouts follow the second-fastest member.
+With that delay, the cluster now stayed in term 1, saved 2 checkpoints in 30 s and answered 2.7 s after a worker's SIGKILL (one run, on a busy machine).
+Ratis has no setter for its timeouts, so `ElectionTimeouts` replaces a final field by reflection.
+
+Ratis forces no directory. Forcing it at every write would double the fsyncs, so `LogDirectory` forces it only if a file name or the vote has changed: before a vote counts, and before each flush of the log.
+A segment that is created, filled and closed between two flushes is forced only at the next one; to the start-up gate, its loss is an old disk.
+
+Ratis' own event loop groups, which a custom channel factory needs, made closing a member take seconds. The Raft port now has groups that are never shut down.

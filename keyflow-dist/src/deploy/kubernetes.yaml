@@ -3,6 +3,11 @@
 #   keyflow init --dir cluster --workers "*.$domain" --kafka HOST:PORT --checkpoint-uri s3://BUCKET/PREFIX \
 #     --coordinators coordinator-0.$domain:7000,coordinator-1.$domain:7000,coordinator-2.$domain:7000
 #   kubectl -n keyflow create secret generic configuration --from-file "cluster/hosts/_.$domain"
+#   files=(--from-file "cluster/hosts/_.$domain/keyflow.yaml" --from-file=cluster/{ca.pem,read.token,admin.token})
+#   for pod in coordinator-{0,1,2}; do
+#     files+=(--from-file "$pod.pem=cluster/hosts/$pod.$domain/node.pem" --from-file "$pod-key.pem=cluster/hosts/$pod.$domain/node-key.pem")
+#   done
+#   kubectl -n keyflow create secret generic coordinator-configuration "${files[@]}"
 #   kubectl -n keyflow apply -f kubernetes.yaml
 apiVersion: v1
 kind: Service
@@ -47,6 +52,8 @@ spec:
           env:
             - {name: KEYFLOW_NODE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: KEYFLOW_NODE_ADVERTISED_HOST, value: "$(KEYFLOW_NODE_NAME).nodes.keyflow.svc.cluster.local"}
+            - {name: KEYFLOW_SECURITY_CERTIFICATE_FILE, value: "/etc/keyflow/$(KEYFLOW_NODE_NAME).pem"}
+            - {name: KEYFLOW_SECURITY_PRIVATE_KEY_FILE, value: "/etc/keyflow/$(KEYFLOW_NODE_NAME)-key.pem"}
           resources: {requests: {cpu: 2, memory: 2Gi}, limits: {memory: 2Gi}}
           readinessProbe: {httpGet: {path: /readyz, port: 7001, scheme: HTTPS}}
           livenessProbe: {httpGet: {path: /healthz, port: 7001, scheme: HTTPS}, initialDelaySeconds: 30}
@@ -54,7 +61,7 @@ spec:
             - {name: configuration, mountPath: /etc/keyflow, readOnly: true}
             - {name: data, mountPath: /var/lib/keyflow}
       volumes:
-        - {name: configuration, secret: {secretName: configuration}}
+        - {name: configuration, secret: {secretName: coordinator-configuration}}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 5Gi}}}

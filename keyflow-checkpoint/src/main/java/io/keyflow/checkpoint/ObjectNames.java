@@ -16,6 +16,9 @@ public final class ObjectNames {
   /** The prefix of every cluster's checkpoint objects and manifests. */
   public static final String ROOT_PREFIX = "checkpoints/";
 
+  /** The prefix of the empty objects by which workers prove their store. */
+  public static final String PROBE_PREFIX = "probes/";
+
   private static final Pattern FILE_NAME =
       Pattern.compile("([0-9]{12,18})-([0-9]{1,18})(?:\\.manifest|-[0-9a-f]{16}\\.data)");
 
@@ -24,6 +27,15 @@ public final class ObjectNames {
   /** Returns the prefix of all checkpoint objects and manifests of {@code clusterId}. */
   public static String getClusterPrefix(String clusterId) {
     return ROOT_PREFIX + clusterId + "/";
+  }
+
+  /** Returns the prefix of the manifest and the objects that one checkpoint writes. */
+  public static String getCheckpointPrefix(String clusterId, long checkpointId) {
+    return getClusterPrefix(clusterId) + String.format(Locale.ROOT, "%012d-", checkpointId);
+  }
+
+  public static String getProbeName(String clusterId, long incarnation) {
+    return PROBE_PREFIX + String.format(Locale.ROOT, "%s-%016x", clusterId, incarnation);
   }
 
   public static String getManifestName(String clusterId, long checkpointId, long attempt) {

@@ -30,6 +30,7 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.process.FatalErrors;
+import io.keyflow.runtime.security.CertificateRoles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -66,6 +67,8 @@ public final class CoordinatorNode implements Closeable {
       throws IOException {
     this.config = config;
     this.environment = environment;
+    CertificateRoles.checkCoordinatorCertificate(config.security());
+    stateMachine.addListener(metadata -> environment.bindCluster(metadata.getClusterId()));
     this.log = new RatisLog(config.createRaftConfig(), stateMachine, FatalErrors::haltProcess);
     this.scheduler = environment.createScheduler("status");
   }

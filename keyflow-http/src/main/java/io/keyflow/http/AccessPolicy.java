@@ -107,8 +107,12 @@ public final class AccessPolicy {
         hasToken ? authorization.substring(BEARER_PREFIX.length()).strip() : "");
   }
 
+  Permission findPermission(HttpHeaders headers) {
+    return getPermission(headers);
+  }
+
   private @Nullable ApiResponse checkToken(HttpHeaders headers, Permission required) {
-    Permission granted = getPermission(headers);
+    Permission granted = findPermission(headers);
     if (granted.includes(required)) {
       return null;
     }

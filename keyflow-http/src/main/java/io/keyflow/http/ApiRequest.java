@@ -1,6 +1,7 @@
 package io.keyflow.http;
 
 import io.keyflow.routing.Endpoint;
+import io.keyflow.runtime.security.Permission;
 import java.util.Map;
 import java.util.Objects;
 
@@ -12,6 +13,7 @@ import java.util.Objects;
  * @param pathParameters the decoded segments that the route's template names
  * @param queryParameters the first decoded value of each parameter
  * @param headers the headers by lower-case name, without credentials
+ * @param permission what the request's token allows
  */
 public record ApiRequest(
     String scheme,
@@ -19,7 +21,8 @@ public record ApiRequest(
     Map<String, String> pathParameters,
     Map<String, String> queryParameters,
     Map<String, String> headers,
-    String body) {
+    String body,
+    Permission permission) {
 
   /** Returns the segment that matched {@code {name}} in the route's template. */
   public String getPathParameter(String name) {

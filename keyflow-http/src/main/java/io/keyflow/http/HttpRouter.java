@@ -164,6 +164,7 @@ public final class HttpRouter {
         pathParameters,
         Map.copyOf(queryParameters),
         Map.copyOf(headers),
-        request.content().toString(UTF_8));
+        request.content().toString(UTF_8),
+        policy.findPermission(request.headers()));
   }
 }

@@ -55,6 +55,9 @@ public interface NodeEnvironment {
    */
   default void pauseTasklets(Duration duration) {}
 
+  /** Makes every transport refuse the nodes of other clusters. Empty text means unknown. */
+  default void bindCluster(String clusterId) {}
+
   EventLog getEventLog();
 
   MeterRegistry getMeterRegistry();

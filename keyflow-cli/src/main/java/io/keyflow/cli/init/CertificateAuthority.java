@@ -1,5 +1,6 @@
 package io.keyflow.cli.init;
 
+import io.keyflow.runtime.security.CertificateRoles;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -55,13 +56,16 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
    * Issues a server and client certificate for {@code host}: a DNS name, a wildcard or an IP
    * address.
    */
-  X509CertificateHolder issueCertificate(String host, PublicKey publicKey)
+  X509CertificateHolder issueCertificate(String host, boolean isWorkerOnly, PublicKey publicKey)
       throws GeneralSecurityException, IOException {
+    var subject =
+        new X500Name(
+            "CN=Keyflow node" + (isWorkerOnly ? "," + CertificateRoles.WORKER_ATTRIBUTE : ""));
     var hostName =
         new GeneralName(
             IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
     return signCertificate(
-        startCertificate(new X500Name("CN=Keyflow node"), publicKey, NODE_VALIDITY)
+        startCertificate(subject, publicKey, NODE_VALIDITY)
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.PrivateFiles;
+import io.keyflow.runtime.security.TokenFile;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -15,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.openssl.PEMParser;
@@ -41,7 +43,7 @@ public final class ClusterCredentials {
   public static Map<String, String> provideLoopbackSettings(Path directory) {
     Path hostDirectory = directory.resolve("loopback");
     if (!Files.exists(hostDirectory)) {
-      issueHostFiles(directory, "127.0.0.1", hostDirectory);
+      issueHostFiles(directory, "127.0.0.1", /* isWorkerOnly= */ false, hostDirectory);
     }
     return getSecuritySettings(hostDirectory);
   }
@@ -66,8 +68,10 @@ public final class ClusterCredentials {
 
   /**
    * Writes the files of the nodes on {@code host}. The authority's key stays in {@code directory}.
+   * A host without a coordinator gets only the digests of the admin tokens.
    */
-  static void issueHostFiles(Path directory, String host, Path hostDirectory) {
+  static void issueHostFiles(
+      Path directory, String host, boolean isWorkerOnly, Path hostDirectory) {
     try {
       if (!Files.exists(directory.resolve(CA_FILE))) {
         createSharedFiles(directory);
@@ -85,11 +89,16 @@ public final class ClusterCredentials {
       writePem(
           hostDirectory.resolve(CERTIFICATE_FILE),
           "CERTIFICATE",
-          authority.issueCertificate(host, keyPair.getPublic()).getEncoded());
-      for (String fileName : List.of(CA_FILE, READ_TOKEN_FILE, ADMIN_TOKEN_FILE)) {
+          authority.issueCertificate(host, isWorkerOnly, keyPair.getPublic()).getEncoded());
+      for (String fileName : List.of(CA_FILE, READ_TOKEN_FILE)) {
         PrivateFiles.replaceFile(
             hostDirectory.resolve(fileName), Files.readString(directory.resolve(fileName)));
       }
+      PrivateFiles.replaceFile(
+          hostDirectory.resolve(ADMIN_TOKEN_FILE),
+          TokenFile.readTokens(directory.resolve(ADMIN_TOKEN_FILE)).stream()
+              .map(token -> isWorkerOnly ? TokenFile.convertToDigest(token) : token)
+              .collect(Collectors.joining("\n", "", "\n")));
     } catch (IOException | GeneralSecurityException e) {
       throw new CommandException(
           "Cannot issue a certificate for %s from %s: %s".formatted(host, directory, e), e);

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
@@ -96,17 +97,17 @@ public final class InitCommand implements Runnable {
   private void writeHostDirectory(
       String host, Map<String, String> sharedSettings, List<NodeAddress> coordinatorAddresses) {
     Path hostDirectory = directory.resolve("hosts").resolve(host.replace("*", "_"));
-    ClusterCredentials.issueHostFiles(directory, host, hostDirectory);
+    Optional<NodeAddress> coordinator =
+        coordinatorAddresses.stream().filter(address -> address.host().equals(host)).findFirst();
+    ClusterCredentials.issueHostFiles(directory, host, coordinator.isEmpty(), hostDirectory);
     var settings = new TreeMap<>(sharedSettings);
     settings.putIfAbsent(
         "node.listen-host", host.startsWith("127.") || host.equals("localhost") ? host : "0.0.0.0");
     if (!host.startsWith("*")) {
       settings.put("node.advertised-host", host);
     }
-    coordinatorAddresses.stream()
-        .filter(address -> address.host().equals(host))
-        .findFirst()
-        .ifPresent(address -> settings.putIfAbsent("node.port", Integer.toString(address.port())));
+    coordinator.ifPresent(
+        address -> settings.putIfAbsent("node.port", Integer.toString(address.port())));
     Path configFile = hostDirectory.resolve("keyflow.yaml");
     if (!Files.exists(configFile)) {
       PrivateFiles.replaceFile(configFile, ConfigFile.formatSettings(settings));

@@ -105,6 +105,18 @@ class MutualTlsTest {
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
   }
 
+  @Test
+  void workersHostVerifiesTheAdminTokenButCannotPresentIt() throws IOException {
+    String workersLine =
+        Files.readString(directory.resolve("hosts/" + OTHER_HOST + "/admin.token")).strip();
+
+    assertThat(loadSecurity(directory, HOST).authenticate(workersLine)).isEqualTo(Permission.NONE);
+    NodeSecurity worker = loadSecurity(directory, OTHER_HOST);
+    assertThat(worker.authenticate(workersLine)).isEqualTo(Permission.NONE);
+    assertThat(worker.authenticate(Files.readString(directory.resolve("admin.token")).strip()))
+        .isEqualTo(Permission.ADMIN);
+  }
+
   private void assertNoDelivery(Connection connection) throws InterruptedException {
     connection.send(Unpooled.wrappedBuffer(new byte[8]));
     assertThat(serverEvents.poll(1, MINUTES)).isEqualTo(CLOSED);

@@ -40,6 +40,7 @@ public final class FileSystemStore implements CheckpointStore {
   private final Path rootDirectory;
   private final Path uploadDirectory;
   private final AtomicLong writtenBytes = new AtomicLong();
+  private volatile boolean isWriter;
 
   /** The directory is created by the first write. */
   public FileSystemStore(Path rootDirectory) {
@@ -49,6 +50,7 @@ public final class FileSystemStore implements CheckpointStore {
 
   @Override
   public ObjectUpload createObject(String name) throws IOException {
+    isWriter = true;
     return new FileUpload(
         rootDirectory, uploadDirectory, resolveName(name), writtenBytes::addAndGet);
   }
@@ -68,7 +70,10 @@ public final class FileSystemStore implements CheckpointStore {
     return Files.size(resolveName(name));
   }
 
-  /** Returns a single page, and deletes the uploads of crashed processes. */
+  /**
+   * Returns a single page. An instance that has written also deletes the uploads of crashed
+   * processes.
+   */
   @Override
   public ObjectPage listObjects(String prefix, @Nullable String pageToken) throws IOException {
     int separatorIndex = prefix.lastIndexOf('/');
@@ -121,7 +126,7 @@ public final class FileSystemStore implements CheckpointStore {
 
   /** Deleting an upload that is still in progress is safe: its commit fails. */
   private void deleteAbandonedUploads() throws IOException {
-    if (!Files.isWritable(uploadDirectory)) {
+    if (!isWriter || !Files.isWritable(uploadDirectory)) {
       return;
     }
     Instant oldestAllowed = Instant.now().minus(ABANDONED_UPLOAD_AGE);

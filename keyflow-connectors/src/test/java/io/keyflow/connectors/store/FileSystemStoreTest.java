@@ -53,12 +53,12 @@ class FileSystemStoreTest extends CheckpointStoreContract {
 
   @Test
   void listingDeletesOnlyAbandonedUploads() throws IOException {
-    try (ObjectUpload activeUpload = getStore().createObject("active")) {
+    var writer = getStore();
+    try (ObjectUpload activeUpload = writer.createObject("active")) {
       Path abandoned = Files.createFile(rootDirectory.resolve(".uploads/abandoned"));
       Files.setLastModifiedTime(abandoned, FileTime.from(Instant.EPOCH));
 
-      assertThat(listNames("")).isEmpty();
-
+      assertThat(writer.listAllObjects("")).isEmpty();
       assertThat(abandoned).doesNotExist();
       activeUpload.commit();
     }

@@ -72,7 +72,11 @@ public final class LeaderRoutes {
   }
 
   HttpRoute createGetRoute(String path, Action action) {
-    return HttpRoute.get(path, Permission.READ, request -> handleRequest(request, action));
+    return createGetRoute(path, Permission.READ, action);
+  }
+
+  HttpRoute createGetRoute(String path, Permission permission, Action action) {
+    return HttpRoute.get(path, permission, request -> handleRequest(request, action));
   }
 
   HttpRoute createPostRoute(String path, Action action) {

@@ -7,6 +7,7 @@ import io.keyflow.coordinator.rejected.RejectedRecordService;
 import io.keyflow.coordinator.savepoint.OperationProgress;
 import io.keyflow.http.ApiRequest;
 import io.keyflow.http.HttpRoute;
+import io.keyflow.runtime.security.Permission;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
@@ -18,6 +19,8 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The routes of the admin API for rejected records, held records and refused output. */
 public record RejectedRecordApi(
@@ -66,8 +69,8 @@ public record RejectedRecordApi(
 
   public List<HttpRoute> createRoutes(LeaderRoutes routes) {
     return List.of(
-        routes.createGetRoute("/v1/rejected", _ -> getLatestRecords()),
-        routes.createGetRoute("/v1/rejected/records", this::listRecords),
+        routes.createGetRoute("/v1/rejected", this::getLatestRecords),
+        routes.createGetRoute("/v1/rejected/records", Permission.ADMIN, this::listRecords),
         routes.createPostRoute(
             "/v1/rejected/replay", request -> startCommand(request, service::replayRecords)),
         routes.createPostRoute(
@@ -76,10 +79,21 @@ public record RejectedRecordApi(
             "/v1/rejected/set-aside", request -> startCommand(request, service::setAsideRecords)));
   }
 
-  private CompletableFuture<?> getLatestRecords() {
+  private CompletableFuture<?> getLatestRecords(ApiRequest request) {
     return latestRecords
         .getLatestRecords(coordinator.getMetadata())
+        .thenApply(
+            records ->
+                request.permission() == Permission.ADMIN
+                    ? records
+                    : records.stream().map(RejectedRecordApi::removeContent).toList())
         .thenApply(records -> Map.of("records", records));
+  }
+
+  /** A raw record can hold fields that no view shows, so a read token gets only its origin. */
+  private static JsonNode removeContent(JsonNode record) {
+    return ((ObjectNode) record.deepCopy())
+        .retain("id", "kind", "source", "stage", "sink", "partition", "offset", "cause");
   }
 
   private CompletableFuture<?> listRecords(ApiRequest request) {

@@ -43,6 +43,9 @@ final class JobStarter {
       return Decision
           .NONE; // The log can be old or a copy, and workers would have to read the store.
     }
+    if (membership.isStoreProofInProgress()) {
+      return Decision.NONE; // The job would start on the first few workers that finish.
+    }
     JobDescriptor job = context.getMetadata().getJob();
     if (!leaderJob.getFingerprint().equals(job.getFingerprint())
         && !membership.getAvailableStandbys(leaderJob).isEmpty()) {

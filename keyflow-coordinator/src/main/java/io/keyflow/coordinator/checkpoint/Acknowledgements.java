@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -44,6 +45,16 @@ final class Acknowledgements<T> {
 
   void addDecline(WorkerSession worker) {
     missingWorkers.remove(worker);
+  }
+
+  /** Discards the acknowledgements that match, and returns their senders. */
+  List<WorkerSession> removeReceived(Predicate<T> isInvalid) {
+    List<WorkerSession> senders =
+        participants.stream()
+            .filter(worker -> received.containsKey(worker) && isInvalid.test(getReceived(worker)))
+            .toList();
+    senders.forEach(received::remove);
+    return senders;
   }
 
   /** Their order is the assignment's, so two leaders list the same objects in the same manifest. */

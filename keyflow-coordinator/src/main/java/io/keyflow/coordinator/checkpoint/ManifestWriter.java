@@ -7,6 +7,7 @@ import io.keyflow.protocol.control.CheckpointAcknowledgement;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,8 @@ final class ManifestWriter {
           Manifest manifest =
               Manifests.mergeAcknowledgements(
                   header, baseManifest, acknowledgements, context.getDeployment().fingerprint());
+          UploadCheck.verifyUploads(
+              context.getDeployment().store(), manifest, base.getManifestName());
           manifestStore.writeManifest(Manifests.getName(manifest), manifest);
           return manifest;
         },
@@ -48,6 +51,11 @@ final class ManifestWriter {
           lastWrittenManifest = manifest;
           onWritten.accept(manifest);
         },
-        onFailure);
+        failure -> {
+          if (failure instanceof UploadCheck.MissingObjectsException missing) {
+            upload.rejectObjects(Set.copyOf(missing.getObjectNames()));
+          }
+          onFailure.accept(failure);
+        });
   }
 }

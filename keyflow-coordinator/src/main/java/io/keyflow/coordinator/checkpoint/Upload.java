@@ -111,6 +111,14 @@ final class Upload {
     declines.put(worker, "%s declined it: %s".formatted(worker.getName(), message));
   }
 
+  /** Turns the acknowledgements of {@code objectNames} into declines. */
+  void rejectObjects(Set<String> objectNames) {
+    objects
+        .removeReceived(
+            acknowledgement -> objectNames.contains(acknowledgement.getObject().getName()))
+        .forEach(worker -> addDecline(worker, "its object is not in the leader's store"));
+  }
+
   /** Describes the first decline, if there is one. */
   Optional<String> findDeclineCause() {
     return declines.values().stream().findFirst();

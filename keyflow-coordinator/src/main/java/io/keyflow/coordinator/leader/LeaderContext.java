@@ -13,6 +13,7 @@ import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -139,5 +140,9 @@ public final class LeaderContext {
 
   CompletableFuture<Void> appendCommand(MetadataCommand.Builder command) {
     return log.appendCommand(LogEntries.encodeCommand(command.setTerm(term).build()));
+  }
+
+  Optional<String> describeSlowDisks() {
+    return log.describeSlowDisks();
   }
 }

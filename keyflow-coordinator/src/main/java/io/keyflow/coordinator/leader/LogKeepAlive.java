@@ -1,7 +1,9 @@
 package io.keyflow.coordinator.leader;
 
+import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Appends an empty command periodically. Ratis repairs a follower with an old disk only while the
@@ -30,5 +32,13 @@ public final class LogKeepAlive implements LeaderComponent {
       nextWriteNanos = context.getNowNanos() + WRITE_INTERVAL.toNanos();
       writer.proposeCommand(MetadataCommand.newBuilder());
     }
+  }
+
+  @Override
+  public void collectWaitReasons(List<WaitReason> reasons) {
+    context
+        .describeSlowDisks()
+        .ifPresent(
+            message -> reasons.add(new WaitReason(WaitReason.Code.UNHEALTHY_COORDINATOR, message)));
   }
 }

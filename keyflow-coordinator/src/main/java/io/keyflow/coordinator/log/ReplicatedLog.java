@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.log;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -24,4 +25,9 @@ public interface ReplicatedLog {
    * it started (C6). Does not block.
    */
   boolean isCaughtUp();
+
+  /** Returns a message for operators while slow disks delay every append. Does not block. */
+  default Optional<String> describeSlowDisks() {
+    return Optional.empty();
+  }
 }

@@ -15,4 +15,7 @@ public interface ReplicatedStateMachine {
 
   /** Replaces the state with the result of {@link #createSnapshot}. */
   void restoreSnapshot(byte[] snapshot) throws IOException;
+
+  /** Returns the cluster ID in the state, or empty text. Any thread may call it at any time. */
+  String getClusterId();
 }

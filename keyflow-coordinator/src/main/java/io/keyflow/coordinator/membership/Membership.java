@@ -46,6 +46,7 @@ public final class Membership implements LeaderComponent {
   private final LeaderContext context;
   private final FailureDetector detector;
   private final NeedlessRollbacks needlessRollbacks;
+  private final StoreProofs storeProofs;
   private final Map<Long, WorkerSession> sessions = new LinkedHashMap<>();
   private final List<WorkerConnection> unansweredConnections = new ArrayList<>();
   private Map<Long, WorkerAssignment> assignments = Map.of();
@@ -61,6 +62,7 @@ public final class Membership implements LeaderComponent {
   public Membership(LeaderContext context, FailureDetector detector) {
     this.context = context;
     this.detector = detector;
+    this.storeProofs = new StoreProofs(context);
     this.needlessRollbacks = new NeedlessRollbacks(context);
   }
 
@@ -92,9 +94,10 @@ public final class Membership implements LeaderComponent {
     return standbys;
   }
 
-  /** Returns the standbys that run {@code job} and are not draining. */
+  /** Returns the standbys that run {@code job}, have proved their store and are not draining. */
   public List<WorkerSession> getAvailableStandbys(JobDescriptor job) {
     return standbys.stream()
+        .filter(StoreProofs::isProven)
         .filter(
             worker ->
                 worker.getJobFingerprint().equals(job.getFingerprint()) && !isDraining(worker))
@@ -112,6 +115,11 @@ public final class Membership implements LeaderComponent {
         .mapToLong(member -> member.getLagMillis().orElse(checkpointLagMillis))
         .max()
         .orElse(checkpointLagMillis);
+  }
+
+  /** Returns whether more standbys are likely to become available within seconds. */
+  public boolean isStoreProofInProgress() {
+    return storeProofs.isInProgress();
   }
 
   /** Returns the members, followed by the standbys. */
@@ -205,12 +213,14 @@ public final class Membership implements LeaderComponent {
       unansweredConnections.clear();
     }
     updateStandbys();
+    storeProofs.advance(standbys);
     updateSuspects();
     needlessRollbacks.countReturns();
   }
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
+    storeProofs.collectWaitReasons(reasons);
     for (WorkerSession member : members) {
       if (member.isSuspected()) {
         continue; // Its last report may no longer hold.

@@ -30,6 +30,11 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
     return metadata;
   }
 
+  @Override
+  public String getClusterId() {
+    return metadata.getClusterId();
+  }
+
   /** Calls {@code listener} on the log's thread after each change. It must not block. */
   public void addListener(Consumer<ClusterMetadata> listener) {
     listeners.add(listener);

@@ -7,10 +7,10 @@ import org.apache.ratis.rpc.RpcType;
 
 /** Selects {@link GatedServerFactory}. Public because Ratis instantiates it by name. */
 public final class GatedRpcType implements RpcType {
-  private static final String GATE_PARAMETER = "keyflow.startup-gate";
+  private static final String FILTER_PARAMETER = "keyflow.request-filter";
 
-  static void setGate(Parameters parameters, StartupGate gate) {
-    parameters.put(GATE_PARAMETER, gate, StartupGate.class);
+  static void setFilter(Parameters parameters, RequestFilter filter) {
+    parameters.put(FILTER_PARAMETER, filter, RequestFilter.class);
   }
 
   @Override
@@ -21,6 +21,6 @@ public final class GatedRpcType implements RpcType {
   @Override
   public RpcFactory newFactory(Parameters parameters) {
     return new GatedServerFactory(
-        new GrpcFactory(parameters), parameters.getNonNull(GATE_PARAMETER, StartupGate.class));
+        new GrpcFactory(parameters), parameters.getNonNull(FILTER_PARAMETER, RequestFilter.class));
   }
 }

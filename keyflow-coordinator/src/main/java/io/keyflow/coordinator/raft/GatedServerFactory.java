@@ -2,17 +2,11 @@ package io.keyflow.coordinator.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import java.io.IOException;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Proxy;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
-import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
@@ -20,20 +14,23 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.common.collect.Iterables;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The gRPC transport of Ratis, with inbound and outbound requests filtered by the start-up gate.
+ * The gRPC transport of Ratis, with inbound and outbound requests passed through a {@link
+ * RequestFilter}.
  */
 final class GatedServerFactory implements ServerFactory {
   private final GrpcFactory grpcFactory;
-  private final StartupGate gate;
+  private final RequestFilter filter;
   private volatile @Nullable GrpcServicesImpl grpcServices;
 
-  GatedServerFactory(GrpcFactory grpcFactory, StartupGate gate) {
+  GatedServerFactory(GrpcFactory grpcFactory, RequestFilter filter) {
     this.grpcFactory = grpcFactory;
-    this.gate = gate;
+    this.filter = filter;
   }
 
   @Override
@@ -43,9 +40,9 @@ final class GatedServerFactory implements ServerFactory {
 
   @Override
   public RaftServerRpc newRaftServerRpc(RaftServer server) {
-    var services = grpcFactory.newRaftServerRpc(filterRequests(RaftServer.class, server));
+    var services = grpcFactory.newRaftServerRpc(filter.filterInbound(server));
     grpcServices = (GrpcServicesImpl) services;
-    return filterRequests(RaftServerRpc.class, services);
+    return filter.filterOutbound(services);
   }
 
   /** The appender needs the unfiltered transport. Its leader was elected through the gate. */
@@ -57,36 +54,36 @@ final class GatedServerFactory implements ServerFactory {
       public GrpcServicesImpl getServerRpc() {
         return requireNonNull(grpcServices);
       }
-    };
-  }
 
-  private <T> T filterRequests(Class<T> type, T target) {
-    InvocationHandler handler =
-        (_, method, arguments) -> {
-          if (arguments != null && !isAllowed(arguments[0])) {
-            throw new IOException("The start-up gate rejected " + method.getName());
-          }
-          try {
-            return method.invoke(target, arguments);
-          } catch (InvocationTargetException e) {
-            throw requireNonNull(e.getCause());
-          }
-        };
-    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
-  }
+      @Override
+      public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(
+          long callId, boolean heartbeat) throws RaftLogIOException {
+        AppendEntriesRequestProto request = super.newAppendEntriesRequest(callId, heartbeat);
+        return request == null
+            ? null
+            : request.toBuilder()
+                .setServerRequest(filter.identity().addSender(request.getServerRequest()))
+                .build();
+      }
 
-  private boolean isAllowed(@Nullable Object argument) {
-    return switch (argument) {
-      case AppendEntriesRequestProto request -> gate.allowsReplication(request.getLeaderTerm());
-      case InstallSnapshotRequestProto request -> gate.allowsReplication(request.getLeaderTerm());
-      case RequestVoteRequestProto request ->
-          gate.allowsVote(
-              request.getCandidateTerm(),
-              TermIndex.valueOf(request.getCandidateLastEntry()),
-              request.getPreVote());
-      // Only the local coordinator writes, and the group's membership never changes.
-      case RaftClientRequest _ -> false;
-      case null, default -> true;
+      @Override
+      public Iterable<InstallSnapshotRequestProto> newInstallSnapshotRequests(
+          String requestId, SnapshotInfo snapshot) {
+        return Iterables.transform(
+            super.newInstallSnapshotRequests(requestId, snapshot),
+            request ->
+                request.toBuilder()
+                    .setServerRequest(filter.identity().addSender(request.getServerRequest()))
+                    .build());
+      }
+
+      // Ignores longer ElectionTimeouts, which the follower may not have adopted yet.
+      @Override
+      public long getHeartbeatWaitTimeMs() {
+        return Math.max(
+            ElectionTimeouts.BASE_MILLIS / 2 - follower.getLastRpcResponseTime().elapsedTimeMs(),
+            ElectionTimeouts.BASE_MILLIS / 4 - follower.getLastHeartbeatSendTime().elapsedTimeMs());
+      }
     };
   }
 }

@@ -12,7 +12,7 @@ record MemberPosition(long term, TermIndex lastEntry) {
     if (lastLogEntry != null && lastLogEntry.compareTo(lastEntry) > 0) {
       lastEntry = lastLogEntry;
     }
-    // Ratis does not force the directory after it renames the term file, so after a power loss the
+    // Release 0.1.0 did not force the rename of the term file, so after a power loss its
     // stored term can be lower than the log's.
     return new MemberPosition(
         Math.max(division.getInfo().getCurrentTerm(), lastEntry.getTerm()), lastEntry);

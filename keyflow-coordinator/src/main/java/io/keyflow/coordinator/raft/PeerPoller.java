@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.raft;
 
+import io.keyflow.runtime.transport.ForeignPeerException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,12 +13,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Polls the other members for the {@link StartupGate} until it opens.
+ * Polls the other members for the {@link StartupGate} until it opens, and for their identity and
+ * disk latency as long as the member runs.
  *
- * <p>Thread ownership: {@link #run} has its own thread and ends when that is interrupted. Any
- * thread may call {@link #getFailure}.
+ * <p>Thread ownership: {@link #run} and each {@link #monitorPeer} have their own thread and end
+ * when it is interrupted. Any thread may call {@link #getFailure}.
  */
-final class PeerPoller implements Runnable {
+final class PeerPoller implements Runnable, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PeerPoller.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int ROUNDS_PER_WARNING = 200;
@@ -25,10 +27,19 @@ final class PeerPoller implements Runnable {
   private final RaftMemberConfig config;
   private final StartupGate gate;
   private final Supplier<MemberPosition> localPosition;
+  private final ClusterIdentity identity;
+  private final DiskLatency disks;
   private final PeerChannels channels;
   private volatile @Nullable String failure;
 
-  PeerPoller(RaftMemberConfig config, StartupGate gate, Supplier<MemberPosition> localPosition) {
+  PeerPoller(
+      RaftMemberConfig config,
+      StartupGate gate,
+      ClusterIdentity identity,
+      DiskLatency disks,
+      Supplier<MemberPosition> localPosition) {
+    this.identity = identity;
+    this.disks = disks;
     this.config = config;
     this.gate = gate;
     this.channels = new PeerChannels(config);
@@ -53,22 +64,46 @@ final class PeerPoller implements Runnable {
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-    } finally {
-      channels.close();
     }
   }
 
-  private void pollPeers() {
-    List<MemberPosition> positions = new ArrayList<>();
-    for (int index = 0; index < config.members().size(); index++) {
-      if (index == config.memberIndex()) {
-        continue;
+  /** Keeps the process ID and the disk latency of one peer current, until an interrupt. */
+  void monitorPeer(int index) {
+    try {
+      while (true) {
+        Thread.sleep(DiskLatency.SAMPLE_INTERVAL);
+        try {
+          var _ = fetchReport(index);
+        } catch (StatusRuntimeException | ForeignPeerException _) {
+          // The peer's previous report expires.
+        }
       }
-      int peerIndex = index;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  @Override
+  public void close() {
+    channels.close();
+  }
+
+  private MemberReport fetchReport(int index) throws ForeignPeerException {
+    MemberReport report =
+        channels.callPeer(index, channel -> PositionService.fetchReport(channel, index));
+    identity.checkPeer(report);
+    String peerName = RaftMemberConfig.getPeerId(index).toString();
+    identity.recordPeer(peerName, report);
+    disks.recordLatency(peerName, report.fsyncMillis());
+    return report;
+  }
+
+  private void pollPeers() {
+    List<MemberReport> reports = new ArrayList<>();
+    for (int index : config.listPeerIndexes()) {
       try {
-        positions.add(
-            channels.callPeer(index, channel -> PositionService.fetchPosition(channel, peerIndex)));
-      } catch (StatusRuntimeException e) {
+        reports.add(fetchReport(index));
+      } catch (StatusRuntimeException | ForeignPeerException e) {
         failure =
             "A starting coordinator needs a reply from both others, and %s at %s gave none (%s)"
                 .formatted(
@@ -78,7 +113,12 @@ final class PeerPoller implements Runnable {
         return;
       }
     }
-    failure = null;
-    gate.applyPoll(localPosition.get(), positions);
+    try {
+      identity.joinCluster(reports);
+      failure = null;
+      gate.applyPoll(localPosition.get(), reports.stream().map(MemberReport::position).toList());
+    } catch (ForeignPeerException e) {
+      failure = "The other coordinators belong to different clusters. " + e.getMessage();
+    }
   }
 }

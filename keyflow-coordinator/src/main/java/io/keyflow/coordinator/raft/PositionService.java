@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.raft;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -12,34 +14,40 @@ import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.protobuf.ProtoUtils;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 
 /**
- * The gRPC call on the Raft port that returns a {@link MemberPosition}, in every state of the gate.
- * The request is the index of the addressed member, and the reply is three 64-bit integers.
+ * The gRPC call on the Raft port that returns a {@link MemberReport}, in every state of the gate.
+ * The request is the index of the addressed member, and the reply is five 64-bit integers and the
+ * cluster ID.
  */
 final class PositionService {
   private static final String SERVICE_NAME = "keyflow.raft.PositionService";
   private static final long TIMEOUT_SECONDS = 2;
-  private static final MethodDescriptor<Int32Value, BytesValue> GET_POSITION =
+  private static final MethodDescriptor<Int32Value, BytesValue> GET_REPORT =
       MethodDescriptor.newBuilder(
               ProtoUtils.marshaller(Int32Value.getDefaultInstance()),
               ProtoUtils.marshaller(BytesValue.getDefaultInstance()))
           .setType(MethodDescriptor.MethodType.UNARY)
-          .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, "GetPosition"))
+          .setFullMethodName(MethodDescriptor.generateFullMethodName(SERVICE_NAME, "GetReport"))
           .build();
 
   private PositionService() {}
 
   static ServerServiceDefinition createService(
-      int memberIndex, Supplier<MemberPosition> localPosition) {
+      int memberIndex, Supplier<MemberReport> localReport) {
     ServerCalls.UnaryMethod<Int32Value, BytesValue> method =
         (request, reply) -> {
           if (request.getValue() == memberIndex) {
-            reply.onNext(encodePosition(localPosition.get()));
-            reply.onCompleted();
+            try {
+              reply.onNext(encodeReport(localReport.get()));
+              reply.onCompleted();
+            } catch (StatusRuntimeException e) {
+              reply.onError(e);
+            }
           } else {
             String message =
                 "its index in cluster.coordinators is %d, expected %d; use one order on all nodes"
@@ -48,27 +56,35 @@ final class PositionService {
           }
         };
     return ServerServiceDefinition.builder(SERVICE_NAME)
-        .addMethod(GET_POSITION, ServerCalls.asyncUnaryCall(method))
+        .addMethod(GET_REPORT, ServerCalls.asyncUnaryCall(method))
         .build();
   }
 
   /** Blocks, and throws gRPC's {@code StatusRuntimeException} if the member does not reply. */
-  static MemberPosition fetchPosition(Channel channel, int memberIndex) {
+  static MemberReport fetchReport(Channel channel, int memberIndex) {
     var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     ByteBuffer reply =
-        ClientCalls.blockingUnaryCall(channel, GET_POSITION, options, Int32Value.of(memberIndex))
+        ClientCalls.blockingUnaryCall(channel, GET_REPORT, options, Int32Value.of(memberIndex))
             .getValue()
             .asReadOnlyByteBuffer();
-    return new MemberPosition(reply.getLong(), TermIndex.valueOf(reply.getLong(), reply.getLong()));
+    var position =
+        new MemberPosition(reply.getLong(), TermIndex.valueOf(reply.getLong(), reply.getLong()));
+    return new MemberReport(
+        position, reply.getLong(), reply.getLong(), UTF_8.decode(reply).toString());
   }
 
-  private static BytesValue encodePosition(MemberPosition position) {
+  private static BytesValue encodeReport(MemberReport report) {
+    MemberPosition position = report.position();
+    byte[] clusterId = report.clusterId().getBytes(UTF_8);
     return BytesValue.of(
         ByteString.copyFrom(
-            ByteBuffer.allocate(3 * Long.BYTES)
+            ByteBuffer.allocate(5 * Long.BYTES + clusterId.length)
                 .putLong(position.term())
                 .putLong(position.lastEntry().getTerm())
                 .putLong(position.lastEntry().getIndex())
+                .putLong(report.processId())
+                .putLong(report.fsyncMillis())
+                .put(clusterId)
                 .flip()));
   }
 }

@@ -5,8 +5,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.logging.Level;
 import org.apache.ratis.conf.Parameters;
@@ -14,6 +18,7 @@ import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachine;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 
 /** Starts and stops a Ratis server together with its start-up gate and its storage directory. */
 final class RaftMember implements Closeable {
@@ -21,33 +26,64 @@ final class RaftMember implements Closeable {
   private static final java.util.logging.Logger GRPC_LOG =
       java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
 
+  private static final Duration REPLAY_POLL_INTERVAL = Duration.ofMillis(10);
+
   private final RaftMemberConfig config;
   private final StartupGate gate = new StartupGate();
   private final ViewService viewService = new ViewService();
   private final StorageDirectory storage;
   private final RaftServer.Division division;
   private final PeerPoller poller;
-  private final Thread pollerThread;
+  private final ClusterIdentity identity;
+  private final LogDirectory logDirectory;
+  private final DiskLatency disks;
+  private final DiskProbe diskProbe;
+  private final List<Thread> threads = new ArrayList<>();
 
-  RaftMember(RaftMemberConfig config, Supplier<StateMachine> stateMachineFactory)
+  /** Whether the entries that were known to be committed at the start have been applied. */
+  private volatile boolean isLogReplayed;
+
+  RaftMember(
+      RaftMemberConfig config,
+      Supplier<String> loggedClusterId,
+      Function<LogDirectory, StateMachine> stateMachineFactory)
       throws IOException {
     this.config = config;
+    this.identity = new ClusterIdentity(loggedClusterId);
+    this.logDirectory = new LogDirectory(config.storageDirectory());
     GRPC_LOG.setLevel(Level.SEVERE);
     checkPortIsFree();
     this.storage = new StorageDirectory(config.storageDirectory());
+    this.diskProbe = new DiskProbe(storage.resolveSibling(".probe"));
+    this.disks = new DiskLatency(config.members().size(), System::nanoTime);
     try {
-      this.division = recoverServer(stateMachineFactory);
+      this.division = recoverServer(() -> stateMachineFactory.apply(logDirectory));
     } catch (IOException | RuntimeException e) {
       storage.close();
       throw e;
     }
-    this.poller = new PeerPoller(config, gate, () -> MemberPosition.readPosition(division));
-    this.pollerThread =
-        Thread.ofPlatform().daemon().name("raft-peer-poller").start(this::contactPeers);
+    this.poller =
+        new PeerPoller(config, gate, identity, disks, () -> MemberPosition.readPosition(division));
+    ElectionTimeouts.installTimeouts(division, disks);
+    startThread("raft-peer-poller", this::contactPeers);
+    startThread("raft-disk-probe", diskProbe);
+    config
+        .listPeerIndexes()
+        .forEach(
+            index -> startThread("raft-peer-monitor-" + index, () -> poller.monitorPeer(index)));
   }
 
   RaftServer.Division getDivision() {
     return division;
+  }
+
+  DiskLatency getDisks() {
+    return disks;
+  }
+
+  /** Call it at least once per {@link DiskLatency#SAMPLE_INTERVAL}. Does not block. */
+  void sampleLocalDisk() {
+    disks.recordLatency(division.getId().toString(), diskProbe.getLatencyMillis());
   }
 
   ViewService getViewService() {
@@ -64,16 +100,33 @@ final class RaftMember implements Closeable {
 
   @Override
   public void close() throws IOException {
-    pollerThread.interrupt();
+    threads.forEach(Thread::interrupt);
     try (storage;
+        poller;
         var _ = division.getRaftServer()) {
-      pollerThread.join();
+      for (Thread thread : threads) {
+        thread.join();
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
+  private void startThread(String name, Runnable task) {
+    threads.add(Thread.ofPlatform().daemon().name(name).start(task));
+  }
+
   private void contactPeers() {
+    // Before its log is replayed, a member could mistake itself for one without a cluster.
+    long commitIndex = division.getRaftLog().getLastCommittedIndex();
+    try {
+      while (division.getInfo().getLastAppliedIndex() < commitIndex) {
+        Thread.sleep(REPLAY_POLL_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      return;
+    }
+    isLogReplayed = true;
     poller.run();
     new ElectionProber(division).run();
   }
@@ -101,13 +154,16 @@ final class RaftMember implements Closeable {
   private RaftServer buildServer(StateMachine stateMachine) throws IOException {
     var builtServer = new CompletableFuture<RaftServer>();
     var positionService =
-        PositionService.createService(config.memberIndex(), () -> readPosition(builtServer.join()));
+        PositionService.createService(config.memberIndex(), () -> createReport(builtServer.join()));
     var parameters = new Parameters();
-    GatedRpcType.setGate(parameters, gate);
+    GatedRpcType.setFilter(parameters, new RequestFilter(gate, identity, logDirectory));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) ->
-            builder.addService(positionService).addService(viewService.createDefinition()));
+            new RaftPortGuard()
+                .configureServer(builder)
+                .addService(positionService)
+                .addService(viewService.createDefinition()));
     config.createTlsConfig().ifPresent(tls -> GrpcConfigKeys.TLS.setConf(parameters, tls));
     builtServer.complete(
         RaftServer.newBuilder()
@@ -131,9 +187,16 @@ final class RaftMember implements Closeable {
     }
   }
 
-  private static MemberPosition readPosition(RaftServer server) {
+  private MemberReport createReport(RaftServer server) {
+    if (!isLogReplayed) {
+      throw Status.UNAVAILABLE.withDescription("it is replaying its log").asRuntimeException();
+    }
     try {
-      return MemberPosition.readPosition(server.getDivision(RaftMemberConfig.GROUP_ID));
+      return new MemberReport(
+          MemberPosition.readPosition(server.getDivision(RaftMemberConfig.GROUP_ID)),
+          identity.getProcessId(),
+          diskProbe.getLatencyMillis(),
+          identity.getClusterId());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

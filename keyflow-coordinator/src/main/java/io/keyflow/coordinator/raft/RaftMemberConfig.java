@@ -49,6 +49,13 @@ public record RaftMemberConfig(
     return members.size() > 1;
   }
 
+  List<Integer> listPeerIndexes() {
+    return IntStream.range(0, members.size())
+        .filter(index -> index != memberIndex)
+        .boxed()
+        .toList();
+  }
+
   int getPort() {
     return members.get(memberIndex).port();
   }
@@ -88,8 +95,9 @@ public record RaftMemberConfig(
     GrpcConfigKeys.Server.setHost(properties, listenHost);
     GrpcConfigKeys.Server.setPort(properties, getPort());
 
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertMillis(150));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, convertMillis(300));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, convertMillis(ElectionTimeouts.BASE_MILLIS));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(
+        properties, convertMillis(2 * ElectionTimeouts.BASE_MILLIS));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, convertMillis(500));
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
     RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,10, 100ms,2000000000");
@@ -117,7 +125,7 @@ public record RaftMemberConfig(
     return properties;
   }
 
-  private static TimeDuration convertMillis(long millis) {
+  static TimeDuration convertMillis(long millis) {
     return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
   }
 }

@@ -6,6 +6,7 @@ import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -39,12 +40,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
 
   /** A leader whose disk stalls still sends heartbeats, so no follower would replace it. */
-  private static final long STEP_DOWN_TIMEOUT_MILLIS = 500;
+  private static final long MIN_STEP_DOWN_TIMEOUT_MILLIS = 500;
 
-  private static final long APPEND_TIMEOUT_MILLIS = 2_000;
+  /** A write can wait for an earlier one, a new segment and a snapshot. */
+  private static final int FSYNCS_PER_STEP_DOWN_TIMEOUT = 10;
 
-  /** Ratis refuses writes during a transfer, which would delay a recovery. */
-  private static final long TRANSFER_TIMEOUT_MILLIS = 500;
+  private static final int STEP_DOWN_TIMEOUTS_PER_APPEND = 4;
 
   private static final long ROLE_CHECK_INTERVAL_MILLIS = 100;
 
@@ -84,18 +85,21 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     this.member =
         new RaftMember(
             config,
-            () ->
+            stateMachine::getClusterId,
+            logDirectory ->
                 new RatisStateMachine(
                     stateMachine,
                     initialState,
+                    logDirectory,
                     () -> monitor.execute(this::reportRole),
                     cause -> monitor.execute(() -> fatalErrorHandler.accept(cause))));
     this.division = member.getDivision();
+    // Ratis refuses writes during a transfer, so a longer timeout would delay a recovery.
     this.group =
         new RatisGroup(
             config,
             member.getViewService(),
-            peerId -> requestTransfer(peerId, TRANSFER_TIMEOUT_MILLIS));
+            peerId -> requestTransfer(peerId, getStepDownTimeoutMillis()));
   }
 
   public CoordinatorGroup getGroup() {
@@ -105,6 +109,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   /** Reports the current role and every later change to {@code newListener}. Call it once. */
   public void setLeadershipListener(LeadershipListener newListener) {
     listener = newListener;
+    var _ =
+        monitor.scheduleWithFixedDelay(
+            member::sampleLocalDisk, 0, ROLE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     var _ =
         monitor.scheduleWithFixedDelay(
             this::reportRole, 0, ROLE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
@@ -139,14 +146,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       return CompletableFuture.failedFuture(e);
     }
     if (config.isReplicated()) {
-      long term = leaderTerm;
-      var _ =
-          monitor.schedule(
-              () -> stepDownIfPending(commit, term),
-              STEP_DOWN_TIMEOUT_MILLIS,
-              TimeUnit.MILLISECONDS);
+      stepDownIfPending(commit, leaderTerm, 0);
     }
-    return commit.orTimeout(APPEND_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+    return commit.orTimeout(getAppendTimeoutMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Returns the index of the member that this member takes for the leader. */
@@ -165,10 +167,16 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         && member.hasAppliedStartupPosition();
   }
 
+  @Override
+  public Optional<String> describeSlowDisks() {
+    return member.getDisks().describeSlowDisks();
+  }
+
   /** Explains to an operator why this member has no leader. */
   public String describeMissingLeader() {
     return member
         .getPollFailure()
+        .or(() -> describeSlowDisks().map("No coordinator is the leader. "::concat))
         .orElse(
             "No coordinator is the leader. An election needs a majority that has the log. If it is lost for good, see docs/operations.md");
   }
@@ -211,16 +219,35 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
   }
 
-  private void stepDownIfPending(CompletableFuture<?> commit, long term) {
+  private long getStepDownTimeoutMillis() {
+    return Math.max(
+        MIN_STEP_DOWN_TIMEOUT_MILLIS,
+        FSYNCS_PER_STEP_DOWN_TIMEOUT * member.getDisks().getMajorityLatencyMillis());
+  }
+
+  private long getAppendTimeoutMillis() {
+    return STEP_DOWN_TIMEOUTS_PER_APPEND * getStepDownTimeoutMillis();
+  }
+
+  private void stepDownIfPending(CompletableFuture<?> commit, long term, long elapsedMillis) {
     if (commit.isDone() || term == 0 || term != leaderTerm) {
+      return;
+    }
+    long timeoutMillis = getStepDownTimeoutMillis();
+    if (elapsedMillis < timeoutMillis) {
+      var _ =
+          monitor.schedule(
+              () -> stepDownIfPending(commit, term, timeoutMillis),
+              timeoutMillis - elapsedMillis,
+              TimeUnit.MILLISECONDS);
       return;
     }
     LOG.warn(
         "A log write has not committed within {} ms; stepping down in term {}",
-        STEP_DOWN_TIMEOUT_MILLIS,
+        elapsedMillis,
         term);
     // If this request fails, the next write that stalls repeats it.
-    requestTransfer(null, APPEND_TIMEOUT_MILLIS);
+    requestTransfer(null, getAppendTimeoutMillis());
   }
 
   /** Without {@code successor}, the leader only steps down. */

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.raft;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import io.keyflow.runtime.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -36,6 +37,7 @@ final class RatisStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final ReplicatedStateMachine delegate;
   private final byte[] initialState;
+  private final LogDirectory logDirectory;
   private final Runnable roleChangeAction;
   private final Consumer<Throwable> logFailureHandler;
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
@@ -43,9 +45,11 @@ final class RatisStateMachine extends BaseStateMachine {
   RatisStateMachine(
       ReplicatedStateMachine delegate,
       byte[] initialState,
+      LogDirectory logDirectory,
       Runnable roleChangeAction,
       Consumer<Throwable> logFailureHandler) {
     this.delegate = delegate;
+    this.logDirectory = logDirectory;
     this.initialState = initialState;
     this.roleChangeAction = roleChangeAction;
     this.logFailureHandler = logFailureHandler;
@@ -56,6 +60,7 @@ final class RatisStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, raftStorage);
     storage.init(raftStorage);
+    logDirectory.forceParents();
     reinitialize();
   }
 
@@ -80,7 +85,7 @@ final class RatisStateMachine extends BaseStateMachine {
     // Ratis installs a snapshot by renaming its directory, and forces neither.
     Path directory = requireNonNull(file.getParent());
     for (Path path : List.of(file, directory, requireNonNull(directory.getParent()))) {
-      SnapshotFile.forcePath(path);
+      DurableFiles.forcePath(path);
     }
   }
 
@@ -103,6 +108,17 @@ final class RatisStateMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
+  /** Ratis calls this before each flush of the log, and so after it has created a segment. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      logDirectory.forceIfChanged();
+      return super.flush(logIndex);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex lastApplied = getLastAppliedTermIndex();
@@ -110,7 +126,7 @@ final class RatisStateMachine extends BaseStateMachine {
     SnapshotFile.writeSnapshot(file.toPath(), delegate.createSnapshot());
     var fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
     // Ratis prefers an older snapshot to one without a digest file, and purges the log next.
-    SnapshotFile.forcePath(requireNonNull(file.toPath().getParent()));
+    DurableFiles.forcePath(requireNonNull(file.toPath().getParent()));
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, lastApplied));
     return lastApplied.getIndex();
   }

@@ -1,16 +1,13 @@
 package io.keyflow.coordinator.raft;
 
-import static java.util.Objects.requireNonNull;
-
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.checkpoint.FileFraming;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import io.keyflow.runtime.DurableFiles;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 
 /** The versioned, checksummed file of a log snapshot. See docs/formats/coordinator.md. */
@@ -33,9 +30,7 @@ final class SnapshotFile {
     writer.writeBytes(state);
     byte[] content = FRAMING.finishFile(writer);
     Path temporaryFile = Files.write(file.resolveSibling("snapshot.tmp"), content);
-    forcePath(temporaryFile);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-    forcePath(requireNonNull(file.getParent()));
+    DurableFiles.commitFile(temporaryFile, file);
   }
 
   static void loadSnapshot(Path file, ReplicatedStateMachine stateMachine) throws IOException {
@@ -44,13 +39,6 @@ final class SnapshotFile {
       stateMachine.restoreSnapshot(payload.readBytes(payload.getRemaining()));
     } catch (IOException e) {
       throw new UnsupportedFormatException(file, e.getMessage());
-    }
-  }
-
-  /** Forces a file or a directory to disk. */
-  static void forcePath(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path)) {
-      channel.force(true);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.raft;
 
+import io.keyflow.runtime.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,7 +19,7 @@ final class StorageDirectory implements Closeable {
   private final FileChannel lockFile;
 
   StorageDirectory(Path directory) throws IOException {
-    this.directory = Files.createDirectories(directory);
+    this.directory = DurableFiles.createDirectories(directory);
     this.lockFile =
         FileChannel.open(
             resolveSibling(".lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -56,6 +57,7 @@ final class StorageDirectory implements Closeable {
           loadFailure);
     }
     Path renamed = Files.move(directory, resolveSibling(".corrupt-" + System.currentTimeMillis()));
+    DurableFiles.forceParent(renamed);
     LOG.warn("{}. It is now {}, and this coordinator rejoins with an empty log.", message, renamed);
   }
 
@@ -64,7 +66,7 @@ final class StorageDirectory implements Closeable {
     lockFile.close();
   }
 
-  private Path resolveSibling(String suffix) {
+  Path resolveSibling(String suffix) {
     return directory.resolveSibling(directory.getFileName() + suffix);
   }
 }

@@ -52,7 +52,8 @@ public final class SavepointProcedure {
   public Result writeSavepoint(SavepointRequest request, OperationProgress progress)
       throws IOException, InterruptedException {
     try (CheckpointStore target = storeFactory.apply(request.uri())) {
-      checkTarget(target, request.uri());
+      // Precedes the stop of the job, so that a wrong URI changes nothing.
+      new SavepointTarget(store, storeFactory).checkTarget(target, request.uri());
       progress.startPhase("taking a checkpoint");
       try (PinnedCheckpoint pin = takeCheckpoint(request.stop())) {
         progress.startPhase("copying state");
@@ -74,17 +75,6 @@ public final class SavepointProcedure {
         return new Result(request.uri(), copy.getCheckpointId(), sizeBytes, request.stop());
       }
     }
-  }
-
-  /** Runs before the job is stopped, so that a wrong URI changes nothing. */
-  private static void checkTarget(CheckpointStore target, String uri) throws IOException {
-    CheckpointStore.ObjectPage page = target.listObjects("", null);
-    if (!page.objects().isEmpty() || page.nextPageToken() != null) {
-      throw new IOException("%s is not empty. Give each savepoint a new location.".formatted(uri));
-    }
-    String probeName = "write-probe";
-    target.writeObject(probeName, new byte[0]);
-    target.deleteObject(probeName);
   }
 
   private PinnedCheckpoint takeCheckpoint(boolean stop) throws IOException, InterruptedException {

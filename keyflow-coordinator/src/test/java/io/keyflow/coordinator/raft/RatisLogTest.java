@@ -7,9 +7,11 @@ import static org.awaitility.Awaitility.await;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.config.SecurityConfig;
 import io.keyflow.runtime.config.Settings;
+import io.keyflow.testsupport.runtime.SilentConnections;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -19,11 +21,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -258,6 +264,128 @@ class RatisLogTest {
   }
 
   @Test
+  void memberOfAnotherClusterNamesTheMismatchAndDoesNotStart() throws IOException {
+    List<Endpoint> endpoints = findFreeEndpoints(6);
+    List<TestMember> staging = startNamedCluster("cluster-staging", endpoints.subList(3, 6));
+    stopMembers();
+    startNamedCluster("cluster-production", endpoints.subList(0, 3));
+    List<Endpoint> mixed = List.of(endpoints.get(3), endpoints.get(4), endpoints.get(2));
+    try {
+      staging.get(0).startMember(createConfig(mixed, 0, "cluster-staging"));
+      staging.get(1).startMember(createConfig(mixed, 1, "cluster-staging"));
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThat(staging.getFirst().getLog().describeMissingLeader())
+                      .contains("belongs to cluster cluster-production, expected cluster-staging"));
+      awaitAllCommittedValues();
+    } finally {
+      members.addAll(staging);
+    }
+  }
+
+  @Test
+  void emptyMemberIgnoresTheLeaderOfAClusterThatHadItsAddress() throws IOException {
+    List<Endpoint> endpoints = findFreeEndpoints(5);
+    List<TestMember> staging =
+        startNamedCluster(
+            "cluster-staging", List.of(endpoints.get(3), endpoints.get(4), endpoints.get(2)));
+    try {
+      while (awaitLeader().getLeaderTerm() < 4) {
+        TestMember leader = awaitLeader();
+        leader.stopMember();
+        leader.startMember();
+        awaitAllCommittedValues();
+      }
+      staging.getLast().stopMember();
+      appendValues(100);
+
+      startNamedCluster("cluster-production", endpoints.subList(0, 3));
+      members.getLast().stopMember();
+      FileUtils.deleteFully(members.getLast().getDirectory());
+      members.getLast().startMember();
+
+      await()
+          .during(OBSERVATION_PERIOD)
+          .atMost(TIMEOUT)
+          .failFast(() -> members.getLast().getValues().contains("cluster-staging"))
+          .untilAsserted(
+              () -> {
+                staging.forEach(member -> member.tryAppend(""));
+                awaitAllCommittedValues();
+              });
+    } finally {
+      members.addAll(staging);
+    }
+  }
+
+  @Test
+  void forcesTheLogDirectoryAfterAVoteAndAfterANewSegment() throws IOException {
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold().withStackTrace();
+      recording.start();
+      startGroup(3);
+      appendValues(40);
+      recording.dump(directory.resolve("forces.jfr"));
+    }
+
+    assertThat(RecordingFile.readAllEvents(directory.resolve("forces.jfr")))
+        .filteredOn(event -> String.valueOf(event.getString("path")).endsWith("/current"))
+        .flatMap(event -> event.getStackTrace().getFrames())
+        .map(frame -> frame.getMethod().getName())
+        .contains("requestVote", "flush");
+  }
+
+  @Test
+  void electionTimeoutsOfRatisFollowTheDiskLatency() throws IOException {
+    RaftMemberConfig config = createConfig(findFreeEndpoints(1), 0);
+    try (var member =
+        new RaftMember(
+            config,
+            () -> "",
+            logDirectory ->
+                new RatisStateMachine(
+                    new TestMember(config), new byte[0], logDirectory, () -> {}, _ -> {}))) {
+      assertThat(member.getDivision().properties().maxRpcTimeoutMs()).isEqualTo(300);
+
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () -> {
+                member.getDisks().recordLatency("coordinator-0", 300);
+                assertThat(member.getDivision().properties().minRpcTimeoutMs()).isEqualTo(1200);
+              });
+    }
+  }
+
+  @Test
+  void raftPortClosesTheOldestSilentConnectionAtItsLimit() throws IOException {
+    List<Endpoint> endpoints = findFreeEndpoints(3);
+    startNamedCluster("cluster-production", endpoints);
+
+    SilentConnections.assertBounded(endpoints.getFirst().port(), this::awaitAllCommittedValues);
+  }
+
+  @Test
+  void shadedNettyIsNewerThanTheVulnerableVersion() throws IOException {
+    Path jar =
+        Path.of(
+            NettyServerBuilder.class.getProtectionDomain().getCodeSource().getLocation().getPath());
+    try (var archive = FileSystems.newFileSystem(jar);
+        var input =
+            Files.newInputStream(
+                archive.getPath("META-INF/maven/io.netty/netty-handler/pom.properties"))) {
+      var properties = new Properties();
+      properties.load(input);
+
+      assertThat(Runtime.Version.parse(properties.getProperty("version").replace(".Final", "")))
+          .isGreaterThan(Runtime.Version.parse("4.1.136"));
+    }
+  }
+
+  @Test
   void rejectsAChangedMemberCount() throws IOException {
     startGroup(1);
     appendValues(1);
@@ -285,12 +413,34 @@ class RatisLogTest {
     }
   }
 
+  /**
+   * Replaces {@link #members}, without stopping them, by a cluster whose log has {@code clusterId}.
+   */
+  private List<TestMember> startNamedCluster(String clusterId, List<Endpoint> endpoints)
+      throws IOException {
+    members.clear();
+    committedValues.clear();
+    for (int index = 0; index < endpoints.size(); index++) {
+      members.add(new TestMember(createConfig(endpoints, index, clusterId)));
+      members.getLast().startMember();
+    }
+    await().atMost(TIMEOUT).until(() -> tryAppendOnLeader(clusterId));
+    committedValues.add(clusterId);
+    awaitAllCommittedValues();
+    return List.copyOf(members);
+  }
+
   private RaftMemberConfig createConfig(List<Endpoint> endpoints, int index) {
+    return createConfig(endpoints, index, "raft-");
+  }
+
+  private RaftMemberConfig createConfig(
+      List<Endpoint> endpoints, int index, String directoryPrefix) {
     return new RaftMemberConfig(
         endpoints,
         index,
         "127.0.0.1",
-        directory.resolve("raft-" + index),
+        directory.resolve(directoryPrefix + index),
         Settings.bind(SecurityConfig.class, Map.of()),
         SNAPSHOT_ENTRY_COUNT);
   }

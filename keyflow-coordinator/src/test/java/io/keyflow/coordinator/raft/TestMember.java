@@ -106,4 +106,9 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
   public void onLeadershipLost() {
     leaderTerm = 0;
   }
+
+  @Override
+  public String getClusterId() {
+    return values.stream().filter(value -> value.startsWith("cluster-")).findFirst().orElse("");
+  }
 }

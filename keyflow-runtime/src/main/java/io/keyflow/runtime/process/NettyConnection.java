@@ -2,6 +2,8 @@ package io.keyflow.runtime.process;
 
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
+import io.keyflow.runtime.transport.CoordinatorConnectionHandler;
+import io.keyflow.runtime.transport.ForeignPeerException;
 import io.keyflow.runtime.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -18,6 +20,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,13 +45,15 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
     this.handler = handlerFactory.apply(this);
   }
 
-  void attachChannel(Channel channel) {
+  void attachChannel(Channel channel, Supplier<String> clusterId, Runnable prefaceListener) {
     channel
         .pipeline()
         .addLast(
             new LengthFieldBasedFrameDecoder(
                 Transport.MAX_FRAME_SIZE_BYTES + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
             new LengthFieldPrepender(Integer.BYTES),
+            new PeerVerifier(
+                clusterId, handler instanceof CoordinatorConnectionHandler, prefaceListener),
             this);
   }
 
@@ -162,6 +167,11 @@ final class NettyConnection extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!closeRequested
+        && cause instanceof ForeignPeerException mismatch
+        && handler instanceof CoordinatorConnectionHandler coordinator) {
+      coordinator.onForeignPeer(mismatch);
+    }
     closeWithCause(cause.toString());
   }
 }

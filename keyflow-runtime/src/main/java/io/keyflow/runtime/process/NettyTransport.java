@@ -2,6 +2,7 @@ package io.keyflow.runtime.process;
 
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.Scheduler;
+import io.keyflow.runtime.security.PendingConnections;
 import io.keyflow.runtime.security.TlsContexts;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
@@ -32,6 +33,7 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -43,11 +45,17 @@ final class NettyTransport implements Transport {
   private final String listenHost;
   private final Optional<TlsContexts> tls;
   private final Executor blockingExecutor;
+  private final Supplier<String> clusterId;
   private final EventLoop eventLoop;
   private final Scheduler scheduler;
 
   NettyTransport(
-      String name, String listenHost, Optional<TlsContexts> tls, Executor blockingExecutor) {
+      String name,
+      String listenHost,
+      Optional<TlsContexts> tls,
+      Executor blockingExecutor,
+      Supplier<String> clusterId) {
+    this.clusterId = clusterId;
     this.listenHost = listenHost;
     this.tls = tls;
     this.blockingExecutor = blockingExecutor;
@@ -62,6 +70,7 @@ final class NettyTransport implements Transport {
 
   @Override
   public void listen(int port, Function<Connection, ConnectionHandler> acceptor) {
+    var pending = new PendingConnections();
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoop)
@@ -71,7 +80,9 @@ final class NettyTransport implements Transport {
                 createInitializer(
                     (contexts, allocator) ->
                         contexts.internalServer().newHandler(allocator, blockingExecutor),
-                    () -> new NettyConnection(eventLoop, acceptor)))
+                    channel ->
+                        new NettyConnection(eventLoop, acceptor)
+                            .attachChannel(channel, clusterId, limitHandshake(channel, pending))))
             .bind(listenHost, port)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -97,7 +108,7 @@ final class NettyTransport implements Transport {
                             .internalClient()
                             .newHandler(
                                 allocator, endpoint.host(), endpoint.port(), blockingExecutor),
-                    () -> connection));
+                    channel -> connection.attachChannel(channel, clusterId, () -> {})));
     // A DNS lookup blocks, and the event loop may carry lease renewals.
     blockingExecutor.execute(
         () -> {
@@ -134,9 +145,27 @@ final class NettyTransport implements Transport {
     return ByteBufAllocator.DEFAULT;
   }
 
+  /** Counts {@code channel} as pending, and returns the action that ends that. */
+  private Runnable limitHandshake(Channel channel, PendingConnections pending) {
+    var peer = (InetSocketAddress) channel.remoteAddress();
+    // Closing from the first context skips the TLS handler, which would wait for its alert to be
+    // sent.
+    pending.addConnection(peer, () -> channel.pipeline().firstContext().close());
+    Scheduler.Cancellable timer =
+        scheduler.schedule(
+            PendingConnections.HANDSHAKE_TIMEOUT, () -> pending.closeIfPending(peer));
+    Runnable release =
+        () -> {
+          timer.cancel();
+          pending.removeConnection(peer);
+        };
+    channel.closeFuture().addListener(_ -> release.run());
+    return release;
+  }
+
   private ChannelInitializer<Channel> createInitializer(
       BiFunction<TlsContexts, ByteBufAllocator, SslHandler> tlsHandlerFactory,
-      Supplier<NettyConnection> connectionFactory) {
+      Consumer<Channel> attachAction) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
@@ -144,7 +173,7 @@ final class NettyTransport implements Transport {
         tls.ifPresent(
             contexts ->
                 channel.pipeline().addLast(tlsHandlerFactory.apply(contexts, channel.alloc())));
-        connectionFactory.get().attachChannel(channel);
+        attachAction.accept(channel);
       }
     };
   }

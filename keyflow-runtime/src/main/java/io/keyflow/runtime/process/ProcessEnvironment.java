@@ -27,6 +27,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final NodeSecurity security;
   private final EventLog eventLog;
   private final MeterRegistry meterRegistry;
+  private volatile String clusterId = "";
 
   public ProcessEnvironment(
       String listenHost, NodeSecurity security, EventLog eventLog, MeterRegistry meterRegistry) {
@@ -72,7 +73,8 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
   @Override
   public Transport createTransport(String name) {
-    return new NettyTransport(name, listenHost, security.getTls(), getBlockingExecutor());
+    return new NettyTransport(
+        name, listenHost, security.getTls(), getBlockingExecutor(), () -> clusterId);
   }
 
   @Override
@@ -102,5 +104,10 @@ public final class ProcessEnvironment implements NodeEnvironment {
   @Override
   public MeterRegistry getMeterRegistry() {
     return meterRegistry;
+  }
+
+  @Override
+  public void bindCluster(String clusterId) {
+    this.clusterId = clusterId;
   }
 }

@@ -1,9 +1,6 @@
 package io.keyflow.runtime.security;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.keyflow.runtime.config.SecurityConfig;
-import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
 
@@ -14,14 +11,14 @@ public final class NodeSecurity {
       new NodeSecurity(Optional.empty(), List.of(), List.of());
 
   private final Optional<TlsContexts> tls;
-  private final List<String> readTokens;
-  private final List<String> adminTokens;
+  private final List<String> readDigests;
+  private final List<String> adminDigests;
 
   private NodeSecurity(
       Optional<TlsContexts> tls, List<String> readTokens, List<String> adminTokens) {
     this.tls = tls;
-    this.readTokens = readTokens;
-    this.adminTokens = adminTokens;
+    this.readDigests = readTokens.stream().map(TokenFile::convertToDigest).toList();
+    this.adminDigests = adminTokens.stream().map(TokenFile::convertToDigest).toList();
   }
 
   /** Reads the files that {@code config} names. */
@@ -52,15 +49,14 @@ public final class NodeSecurity {
    * Returns the permission of a client that presents {@code token}; empty text stands for no token.
    */
   public Permission authenticate(String token) {
-    if (!isEnabled() || containsToken(adminTokens, token)) {
+    if (!isEnabled()) {
       return Permission.ADMIN;
     }
-    return containsToken(readTokens, token) ? Permission.READ : Permission.NONE;
-  }
-
-  private static boolean containsToken(List<String> tokens, String candidate) {
-    byte[] candidateBytes = candidate.getBytes(UTF_8);
-    return tokens.stream()
-        .anyMatch(token -> MessageDigest.isEqual(candidateBytes, token.getBytes(UTF_8)));
+    // The time of a comparison between digests reveals nothing about a token.
+    String digest = TokenFile.computeDigest(token);
+    if (adminDigests.contains(digest)) {
+      return Permission.ADMIN;
+    }
+    return readDigests.contains(digest) ? Permission.READ : Permission.NONE;
   }
 }

@@ -17,7 +17,9 @@ import java.io.InputStream;
 import java.security.PublicKey;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPublicKey;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
@@ -42,7 +44,10 @@ public record TlsContexts(
     File certificate = config.certificateFile().orElseThrow().toFile();
     File privateKey = config.privateKeyFile().orElseThrow().toFile();
     try {
-      SslProvider provider = selectProvider(certificate);
+      SslProvider provider =
+          readCertificate(certificate)
+              .map(parsed -> selectProvider(parsed.getPublicKey()))
+              .orElse(SslProvider.JDK);
       return new TlsContexts(
           SslContextBuilder.forServer(certificate, privateKey)
               .trustManager(authority)
@@ -68,19 +73,23 @@ public record TlsContexts(
     }
   }
 
-  /** By default BoringSSL accepts signatures of RSA, P-256 and P-384 keys only. */
-  private static SslProvider selectProvider(File certificate) {
-    try (InputStream input = new FileInputStream(certificate)) {
-      PublicKey key =
-          CertificateFactory.getInstance("X.509").generateCertificate(input).getPublicKey();
-      boolean isSupported =
-          key.getAlgorithm().equals("RSA")
-              || (key instanceof ECPublicKey ecKey
-                  && requireNonNull(ecKey.getParams()).getCurve().getField().getFieldSize()
-                      <= MAX_NATIVE_CURVE_BITS);
-      return isSupported && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
+  /** Returns empty for a file that cannot be used, which building a context reports. */
+  static Optional<X509Certificate> readCertificate(File file) {
+    try (InputStream input = new FileInputStream(file)) {
+      return Optional.of(
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input));
     } catch (IOException | CertificateException _) {
-      return SslProvider.JDK; // Building the context reports a file that cannot be used.
+      return Optional.empty();
     }
+  }
+
+  /** By default BoringSSL accepts signatures of RSA, P-256 and P-384 keys only. */
+  private static SslProvider selectProvider(PublicKey key) {
+    boolean isSupported =
+        key.getAlgorithm().equals("RSA")
+            || (key instanceof ECPublicKey ecKey
+                && requireNonNull(ecKey.getParams()).getCurve().getField().getFieldSize()
+                    <= MAX_NATIVE_CURVE_BITS);
+    return isSupported && OpenSsl.isAvailable() ? SslProvider.OPENSSL : SslProvider.JDK;
   }
 }

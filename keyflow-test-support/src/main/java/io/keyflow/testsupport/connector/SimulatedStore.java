@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -28,7 +29,7 @@ public final class SimulatedStore implements CheckpointStore {
 
   private final EventQueue events;
   private final @Nullable SimulatedStore parent;
-  private final NavigableMap<String, byte[]> objects;
+  private NavigableMap<String, byte[]> objects;
   private final FaultPeriod outage;
   private final FaultPeriod fullDisk;
   private final FaultPeriod intermittentErrors;
@@ -81,6 +82,11 @@ public final class SimulatedStore implements CheckpointStore {
 
   public Set<String> getObjectNames() {
     return objects.keySet();
+  }
+
+  /** While a node's view is not mounted, it has its own objects, and at first none. */
+  public void setMounted(boolean isMounted) {
+    objects = isMounted ? Objects.requireNonNull(parent).objects : new TreeMap<>();
   }
 
   public FaultPeriod getOutage() {

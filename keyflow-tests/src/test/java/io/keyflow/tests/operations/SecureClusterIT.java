@@ -18,6 +18,7 @@ import io.keyflow.cli.local.NodeRole;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.server.config.ConfigFile;
+import io.keyflow.tests.connectors.TopicEditor;
 import io.keyflow.tests.process.KeyflowProgram;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -28,6 +29,7 @@ import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +168,50 @@ class SecureClusterIT {
           .hasMessageContaining("token");
       assertThatThrownBy(() -> reader.postJson("/v1/workers/worker-0/drain", Map.of()))
           .hasMessageContaining("HTTP 403");
+      assertThatThrownBy(() -> reader.getJson("/v1/rejected/records"))
+          .hasMessageContaining("HTTP 403");
     }
+  }
+
+  @Test
+  void readTokenGetsTheOriginOfARejectedRecordButNotItsValue() throws Exception {
+    try (var topic = new TopicEditor(services.getBroker().getBootstrapServers(), "events")) {
+      topic.appendValues(0, List.of("not json"));
+    }
+    ClusterAccess access = cluster.getClusterFile().createAccess();
+    var readTokenFile = Optional.of(Path.of(settings.get("security.read-token-file")));
+    try (var reader =
+        new AdminClient(new ClusterAccess(access.coordinators(), access.caFile(), readTokenFile))) {
+      await()
+          .atMost(CounterCluster.TIMEOUT)
+          .ignoreException(CommandException.class)
+          .untilAsserted(
+              () -> {
+                assertThat(cluster.getAdminClient().getJson("/v1/rejected").toString())
+                    .contains("not json");
+                assertThat(reader.getJson("/v1/rejected").path("records").path(0).propertyNames())
+                    .contains("offset", "cause")
+                    .doesNotContain("value");
+              });
+    }
+  }
+
+  @Test
+  void createsNoFileThatOtherUsersCanRead() {
+    // Nodes delete files meanwhile.
+    await()
+        .atMost(CounterCluster.TIMEOUT)
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              try (Stream<Path> paths = Files.walk(clusterDirectory)) {
+                for (Path path : paths.toList()) {
+                  assertThat(Files.getPosixFilePermissions(path))
+                      .as("%s", path)
+                      .doesNotContain(PosixFilePermission.OTHERS_READ);
+                }
+              }
+            });
   }
 
   @ParameterizedTest

@@ -62,9 +62,14 @@ class WaitReasonScenarioTest extends SimulationScenario {
   @Test
   void reportsAMoveThatMakesNoProgress() {
     startCluster(3, 1, NO_BACKUPS);
-    cluster.getStore().getFullDisk().activateFor(PERMANENT);
-
     cluster.startWorker(3);
+    driver.waitUntil(
+        () -> "the joining worker's probe object",
+        () ->
+            cluster.getStore().getObjectNames().stream()
+                .anyMatch(name -> name.startsWith("probes/")));
+
+    cluster.getStore().getFullDisk().activateFor(PERMANENT);
 
     assertThat(waitForReason(WaitReason.Code.PLANNED_MOVE).message()).contains("join worker-3");
   }

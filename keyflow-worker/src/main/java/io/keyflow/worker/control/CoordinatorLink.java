@@ -5,13 +5,15 @@ import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.Ping;
+import io.keyflow.protocol.control.Rejection;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.config.LeaseConfig;
 import io.keyflow.runtime.transport.Connection;
-import io.keyflow.runtime.transport.ConnectionHandler;
+import io.keyflow.runtime.transport.CoordinatorConnectionHandler;
+import io.keyflow.runtime.transport.ForeignPeerException;
 import io.keyflow.runtime.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -42,6 +44,7 @@ final class CoordinatorLink {
   /** A later heartbeat or report repeats what a dropped one contains. */
   static final long MAX_QUEUED_HEARTBEAT_BYTES = 64 << 10;
 
+  private final NodeEnvironment environment;
   private final Transport transport;
   private final Clock clock;
   private final RandomGenerator random;
@@ -65,6 +68,7 @@ final class CoordinatorLink {
       Hello hello,
       LeaseRenewer renewer,
       Consumer<CoordinatorMessage> receiver) {
+    this.environment = environment;
     this.transport = transport;
     this.clock = environment.getClock();
     this.random = environment.getRandom();
@@ -143,6 +147,14 @@ final class CoordinatorLink {
   }
 
   private void handleCommand(Peer sender, CoordinatorMessage message) {
+    String announcedId = message.getLeaderAnnouncement().getClusterId();
+    if (message.hasLeaderAnnouncement()
+        && !getClusterId().isEmpty()
+        && !getClusterId().equals(announcedId)) {
+      // Neither side knew its cluster when this connection opened. The next one is refused.
+      sender.closeConnection();
+      return;
+    }
     if (message.hasRejection()) {
       receiver.accept(message);
       return;
@@ -158,6 +170,7 @@ final class CoordinatorLink {
       if (getClusterId().isEmpty()) {
         hello =
             hello.toBuilder().setClusterId(message.getLeaderAnnouncement().getClusterId()).build();
+        environment.bindCluster(getClusterId());
       }
     }
     highestTerm = message.getTerm();
@@ -171,12 +184,13 @@ final class CoordinatorLink {
    * One coordinator. It has at most one connection, and the next opens after the previous has
    * closed.
    */
-  private final class Peer implements ConnectionHandler {
+  private final class Peer implements CoordinatorConnectionHandler {
     private final NodeAddress address;
     private @Nullable Connection connection;
     private @Nullable HeartbeatRoute route;
     private long connectTimeNanos;
     private long idleNanos;
+    private boolean isForeign;
     private int failureCount;
     private long silenceNanos;
     private int silenceTimeoutFactor = 1;
@@ -251,6 +265,7 @@ final class CoordinatorLink {
       idleNanos = 0;
       silenceNanos = 0;
       silenceTimeoutFactor = 1;
+      isForeign = false;
       switch (message.getBodyCase()) {
         case LEASE_GRANT, HEARTBEAT_RECEIPT -> renewer.submitReply(current, message);
         case DATAGRAM_SESSION ->
@@ -259,6 +274,21 @@ final class CoordinatorLink {
                 .ifPresent(
                     remote -> renewer.startSession(current, remote, message.getDatagramSession()));
         default -> handleCommand(this, message);
+      }
+    }
+
+    /** One address that another cluster has taken over must not stop the worker. */
+    @Override
+    public void onForeignPeer(ForeignPeerException mismatch) {
+      isForeign = true;
+      if (2 * peers.stream().filter(peer -> peer.isForeign).count() > peers.size()) {
+        String message =
+            "The worker belongs to another cluster than coordinator %s, and must be restarted. %s"
+                .formatted(address, mismatch.getMessage());
+        receiver.accept(
+            CoordinatorMessage.newBuilder()
+                .setRejection(Rejection.newBuilder().setMessage(message))
+                .build());
       }
     }
 

@@ -68,6 +68,7 @@ public final class WorkerController {
   private final CheckpointParticipant checkpoints;
   private final StandbyWarmUp warmUp;
   private final SourceProbes sourceProbes;
+  private final StoreProof storeProof;
   private final WorkerQueryBackend queryBackend;
   private final DrainRequest drain = new DrainRequest();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
@@ -147,6 +148,8 @@ public final class WorkerController {
     heartbeats.addReporter(ownership::addReport);
     heartbeats.addReporter(checkpoints::addReport);
     heartbeats.addReporter(sourceProbes::addReports);
+    storeProof = new StoreProof(context, store);
+    heartbeats.addReporter(storeProof::addReport);
   }
 
   /**
@@ -239,6 +242,7 @@ public final class WorkerController {
                       WorkerMessage.newBuilder().setHeldEventsResponse(response).build()));
       case HANDOFF_PLAN -> ownership.startHandoff(message.getHandoffPlan());
       case OWNERSHIP_UPDATE -> ownership.applyOwnership(message.getOwnershipUpdate());
+      case STORE_PROOF -> storeProof.applyCommand(message.getStoreProof());
       case PROBE_SOURCES -> sourceProbes.requestProbes();
       case BACKUP_PLAN -> dataflow.getBackups().applyPlan(message.getBackupPlan());
       case LEASE_GRANT, DATAGRAM_SESSION, HEARTBEAT_RECEIPT, BODY_NOT_SET -> {}

@@ -1,0 +1,58 @@
+package io.keyflow.coordinator.checkpoint;
+
+import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.CheckpointStore.ObjectInfo;
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.protocol.manifest.Manifest;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Keeps a checkpoint from completing unless the leader sees its objects (N2). A write to an
+ * unmounted share succeeds, on the local disk.
+ */
+final class UploadCheck {
+  /** Acknowledged objects are absent from the leader's store, or have another size there. */
+  static final class MissingObjectsException extends IOException {
+    private final transient List<String> objectNames;
+
+    MissingObjectsException(List<String> objectNames) {
+      super(
+          "The leader's checkpoint.uri lacks %d acknowledged objects, such as %s. Check that every node has the store mounted."
+              .formatted(objectNames.size(), objectNames.getFirst()));
+      this.objectNames = objectNames;
+    }
+
+    List<String> getObjectNames() {
+      return objectNames;
+    }
+  }
+
+  private UploadCheck() {}
+
+  /** Blocks for a listing and a size request. */
+  static void verifyUploads(CheckpointStore store, Manifest manifest, String previousManifestName)
+      throws IOException {
+    List<ObjectInfo> uploads =
+        manifest.getObjectsList().stream()
+            .filter(object -> object.getCheckpointId() == manifest.getCheckpointId())
+            .map(object -> new ObjectInfo(object.getName(), object.getSizeBytes()))
+            .toList();
+    if (uploads.size() < manifest.getObjectsCount() || uploads.isEmpty()) {
+      // The leader itself can have lost the store with the earlier objects.
+      var _ = store.getObjectSize(previousManifestName);
+    }
+    Set<ObjectInfo> stored =
+        new HashSet<>(
+            store.listAllObjects(
+                ObjectNames.getCheckpointPrefix(
+                    manifest.getClusterId(), manifest.getCheckpointId())));
+    List<String> missingNames =
+        uploads.stream().filter(upload -> !stored.contains(upload)).map(ObjectInfo::name).toList();
+    if (!missingNames.isEmpty()) {
+      throw new MissingObjectsException(missingNames);
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.keyflow.coordinator.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the cluster's identity and the start-up gate to Raft's requests, and lets no vote count
+ * before it is durable. Thread-safe.
+ */
+record RequestFilter(StartupGate gate, ClusterIdentity identity, LogDirectory logDirectory) {
+  @FunctionalInterface
+  private interface RequestMapper {
+    Object mapRequest(Object request) throws IOException;
+  }
+
+  RaftServer filterInbound(RaftServer server) {
+    return createProxy(RaftServer.class, server, this::checkSender);
+  }
+
+  RaftServerRpc filterOutbound(RaftServerRpc transport) {
+    return createProxy(RaftServerRpc.class, transport, this::addSender);
+  }
+
+  private <T> T createProxy(Class<T> type, T target, RequestMapper mapper) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          Object request = arguments == null ? null : arguments[0];
+          if (arguments != null && request != null) {
+            arguments[0] = mapper.mapRequest(request);
+          }
+          if (!isAllowed(request)) {
+            throw new IOException("The start-up gate rejected " + method.getName());
+          }
+          try {
+            Object result = method.invoke(target, arguments);
+            // Precedes a voter's reply, and a candidate's use of one together with its own vote.
+            if (request instanceof RequestVoteRequestProto vote && !vote.getPreVote()) {
+              logDirectory.forceIfChanged();
+            }
+            return result;
+          } catch (InvocationTargetException e) {
+            throw requireNonNull(e.getCause());
+          }
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  private Object addSender(Object argument) {
+    return switch (argument) {
+      case RequestVoteRequestProto request ->
+          request.toBuilder()
+              .setServerRequest(identity.addSender(request.getServerRequest()))
+              .build();
+      case StartLeaderElectionRequestProto request ->
+          request.toBuilder()
+              .setServerRequest(identity.addSender(request.getServerRequest()))
+              .build();
+      default -> argument;
+    };
+  }
+
+  private Object checkSender(Object argument) throws IOException {
+    boolean isAccepted =
+        switch (argument) {
+          case AppendEntriesRequestProto request ->
+              identity.acceptsSender(request.getServerRequest());
+          case InstallSnapshotRequestProto request ->
+              identity.acceptsSender(request.getServerRequest());
+          case RequestVoteRequestProto request ->
+              identity.acceptsSender(request.getServerRequest());
+          case StartLeaderElectionRequestProto request ->
+              identity.acceptsSender(request.getServerRequest());
+          case ReadIndexRequestProto request -> identity.acceptsSender(request.getServerRequest());
+          default -> true;
+        };
+    if (!isAccepted) {
+      throw new IOException(
+          "The sender is not a known coordinator of cluster '%s'. Check cluster.coordinators."
+              .formatted(identity.getClusterId()));
+    }
+    return argument;
+  }
+
+  private boolean isAllowed(@Nullable Object argument) {
+    return switch (argument) {
+      case AppendEntriesRequestProto request -> gate.allowsReplication(request.getLeaderTerm());
+      case InstallSnapshotRequestProto request -> gate.allowsReplication(request.getLeaderTerm());
+      case RequestVoteRequestProto request ->
+          gate.allowsVote(
+              request.getCandidateTerm(),
+              TermIndex.valueOf(request.getCandidateLastEntry()),
+              request.getPreVote());
+      // Only the local coordinator writes, and the group's membership never changes.
+      case RaftClientRequest _ -> false;
+      case null, default -> true;
+    };
+  }
+}
