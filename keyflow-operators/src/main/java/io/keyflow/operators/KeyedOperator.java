@@ -9,7 +9,6 @@ import io.keyflow.state.StateStatistics;
 import io.keyflow.state.store.KeyedStore;
 import java.util.ArrayList;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One stage's user function and state for the key groups of one keyed task. {@link
@@ -119,12 +118,6 @@ public interface KeyedOperator extends AutoCloseable {
   void adoptKeyGroup(DetachedKeyGroup keyGroup);
 
   boolean isSnapshotInProgress();
-
-  /** See {@link KeyedStore#exportKeyGroup}. */
-  StateSnapshot exportKeyGroup(int keyGroup);
-
-  /** See {@link KeyedStore#exportChanges}. */
-  @Nullable StateSnapshot exportChanges(int keyGroup);
 
   /** See {@link KeyedStore#retireKeyGroup}. */
   void retireKeyGroup(int keyGroup, long barrierCheckpointId);

@@ -6,7 +6,6 @@ import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateLimitException;
-import io.keyflow.state.StateSnapshot;
 import io.keyflow.state.StateStatistics;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.KeyedStore;
@@ -180,16 +179,6 @@ final class StageOperator<O> implements KeyedOperator {
   @Override
   public boolean isSnapshotInProgress() {
     return store.isSnapshotInProgress();
-  }
-
-  @Override
-  public StateSnapshot exportKeyGroup(int keyGroup) {
-    return store.exportKeyGroup(keyGroup);
-  }
-
-  @Override
-  public @Nullable StateSnapshot exportChanges(int keyGroup) {
-    return store.exportChanges(keyGroup);
   }
 
   @Override

@@ -33,6 +33,7 @@ public record Event(
     long replicatedCheckpointId,
     int workerCount,
     int keyGroupCount,
+    int unprotectedKeyGroupCount,
     @Nullable String restoredCheckpointKind,
     @Nullable String cause,
     @Nullable String worker,

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,25 +101,15 @@ public record AssignmentPlanner(
         .filter(this::fitsCapacity);
   }
 
-  /**
-   * Places the backups of the current owners, and of the output of the workers that are leaving.
-   *
-   * @param excludedHolders the incarnations of the owners that get no backups
-   * @param haveWorkersJoined whether some owners are new since {@code previous}
-   */
-  public BackupPlacement planBackups(
-      List<WorkerDescriptor> leavingWorkers,
-      Set<Long> excludedHolders,
-      BackupPlacement previous,
-      boolean haveWorkersJoined) {
-    var weights = new Weights(profile, estimateBytes(), current.getWorkersCount());
-    List<WorkerDescriptor> members = new ArrayList<>(listWorkers(current));
-    members.addAll(leavingWorkers);
-    Set<Long> excluded = new HashSet<>(excludedHolders);
-    leavingWorkers.forEach(worker -> excluded.add(worker.getIncarnation()));
+  /** Places the backups of an assignment, keeping those of {@code previous} where possible. */
+  public BackupPlacement planBackups(BackupConstraints constraints, BackupPlacement previous) {
+    Assignment assignment = constraints.assignment();
+    var weights = new Weights(profile, estimateBytes(), assignment.getWorkersCount());
+    List<WorkerDescriptor> members = new ArrayList<>(listWorkers(assignment));
+    members.addAll(constraints.leavingWorkers());
     return new BackupPlanner(
-            weights, createAllocations(members, current, weights), excluded, previous)
-        .placeBackups(haveWorkersJoined);
+            weights, createAllocations(members, assignment, weights), constraints, previous)
+        .placeBackups();
   }
 
   /**

@@ -17,13 +17,23 @@ import org.jspecify.annotations.Nullable;
  * served machine by machine, because the key groups of a machine are promoted together.
  */
 final class BackupHolders {
-  /** How far a holder is from an owner. A backup goes as far as the holders allow. */
-  private enum Distance {
-    SAME_WORKER,
+  /** The relation of a holder to an owner, from the first choice to the last (M9). */
+  enum Tier {
+    OTHER_ZONE,
+    OTHER_MACHINE,
+    /** On another machine, and better than no backup until its handoff. */
+    DRAINING,
+    /** On another machine, but the owner has recently failed to replicate to it. */
+    FAILED,
     SAME_MACHINE,
-    SAME_ZONE,
-    OTHER_ZONE
+    SAME_MACHINE_DRAINING_OR_FAILED
   }
+
+  /**
+   * Each holder costs its owner two messages per barrier, so no more are added while these have
+   * room.
+   */
+  static final int MAX_HOLDER_COUNT_PER_OWNER = 12;
 
   /** A backup is placed up to this fraction of the capacity, with the holder's own state (L6). */
   private static final double PLACEMENT_CAPACITY_FRACTION = 0.75;
@@ -39,6 +49,9 @@ final class BackupHolders {
 
   /** The same for what it has from the owner's machine, and what its machine has from the owner. */
   private static final int MACHINE_COST = 2;
+
+  /** All weights sum to 1, so this exceeds any other cost. */
+  private static final int EXCESS_HOLDER_COST = 100;
 
   static final class Holder {
     final WorkerDescriptor worker;
@@ -85,7 +98,11 @@ final class BackupHolders {
   private final double[] ownerWeightByHolder;
   private final double[] ownerWeightByMachine;
 
-  BackupHolders(int maxCount) {
+  private final BackupConstraints constraints;
+  private int ownerHolderCount;
+
+  BackupHolders(int maxCount, BackupConstraints constraints) {
+    this.constraints = constraints;
     machineWeightByHolder = new double[maxCount];
     ownerWeightByHolder = new double[maxCount];
     ownerWeightByMachine = new double[maxCount];
@@ -111,26 +128,27 @@ final class BackupHolders {
     return holders.size();
   }
 
-  /** Returns null if the worker is no holder, or is closer to {@code owner} than another one. */
-  @Nullable Holder findEligibleHolder(WorkerDescriptor owner, long incarnation) {
+  /** Returns null unless the worker is a holder in this tier of {@code owner}. */
+  @Nullable Holder findHolder(WorkerDescriptor owner, long incarnation, Tier tier) {
     Holder holder = holders.get(incarnation);
-    return holder != null && measureDistance(owner, holder) == findGreatestDistance(owner)
-        ? holder
-        : null;
+    return holder != null && findTier(owner, holder) == tier ? holder : null;
   }
 
   /** Counts no further than {@code maxCount}. */
-  int countEligibleHolders(WorkerDescriptor owner, int maxCount) {
-    Distance distance = findGreatestDistance(owner);
+  int countHolders(WorkerDescriptor owner, Tier tier, int maxCount) {
+    if (isEmptyZoneTier(owner, tier)) {
+      return 0;
+    }
     return (int)
         holders.values().stream()
-            .filter(holder -> measureDistance(owner, holder) == distance)
+            .filter(holder -> findTier(owner, holder) == tier)
             .limit(maxCount)
             .count();
   }
 
-  /** Ends the phase in which {@link Holder#addBackup} may be called directly. */
+  /** Must follow direct calls of {@link Holder#addBackup}, which change the holders' order. */
   void startSelection() {
+    lightestFirst.clear();
     lightestFirst.addAll(holders.values());
   }
 
@@ -143,18 +161,23 @@ final class BackupHolders {
   }
 
   void startOwner() {
+    ownerHolderCount = 0;
     Arrays.fill(ownerWeightByHolder, 0);
     Arrays.fill(ownerWeightByMachine, 0);
   }
 
   void recordOwnerWeight(Holder holder, double weight) {
+    ownerHolderCount += weight > 0 && ownerWeightByHolder[holder.order] == 0 ? 1 : 0;
     ownerWeightByHolder[holder.order] += weight;
     ownerWeightByMachine[holder.machineIndex] += weight;
   }
 
   /** Returns the best holder that can accept {@code bytes}, or null. */
-  @Nullable Holder selectHolder(WorkerDescriptor owner, double bytes) {
-    Distance distance = findGreatestDistance(owner);
+  @Nullable Holder selectHolder(WorkerDescriptor owner, Tier tier, double bytes) {
+    if (isEmptyZoneTier(owner, tier)) {
+      return null;
+    }
+    double newHolderCost = ownerHolderCount < MAX_HOLDER_COUNT_PER_OWNER ? 0 : EXCESS_HOLDER_COST;
     Holder best = null;
     double bestCost = Double.POSITIVE_INFINITY;
     for (Holder holder : lightestFirst) {
@@ -163,22 +186,16 @@ final class BackupHolders {
       }
       double cost =
           holder.weight
+              + (ownerWeightByHolder[holder.order] == 0 ? newHolderCost : 0)
               + MACHINE_COST * machineWeightByHolder[holder.order]
               + OWNER_COST * ownerWeightByHolder[holder.order]
               + MACHINE_COST * ownerWeightByMachine[holder.machineIndex];
-      if (cost < bestCost
-          && holder.canAccept(bytes)
-          && measureDistance(owner, holder) == distance) {
+      if (cost < bestCost && holder.canAccept(bytes) && findTier(owner, holder) == tier) {
         best = holder;
         bestCost = cost;
       }
     }
     return best;
-  }
-
-  /** Returns an eligible holder regardless of its capacity, or null. */
-  @Nullable Holder selectOutputHolder(WorkerDescriptor owner) {
-    return selectHolder(owner, Double.NEGATIVE_INFINITY);
   }
 
   void addBackups(Holder holder, double weight, double bytes) {
@@ -189,25 +206,30 @@ final class BackupHolders {
     recordOwnerWeight(holder, weight);
   }
 
-  /** Returns SAME_MACHINE if there is no other worker, which no holder then has. */
-  private Distance findGreatestDistance(WorkerDescriptor owner) {
-    if (zones.size() > (zones.contains(owner.getZone()) ? 1 : 0)) {
-      return Distance.OTHER_ZONE;
-    }
-    return machineIndexes.size() > (machineIndexes.containsKey(owner.getMachine()) ? 1 : 0)
-        ? Distance.SAME_ZONE
-        : Distance.SAME_MACHINE;
+  /** Spares a cluster without zones a search of all holders for each owner. */
+  private boolean isEmptyZoneTier(WorkerDescriptor owner, Tier tier) {
+    return tier == Tier.OTHER_ZONE && zones.size() == 1 && zones.contains(owner.getZone());
   }
 
-  private static Distance measureDistance(WorkerDescriptor owner, Holder holder) {
-    if (owner.getIncarnation() == holder.worker.getIncarnation()) {
-      return Distance.SAME_WORKER;
+  /** Returns null for the owner itself. */
+  @Nullable Tier findTier(WorkerDescriptor owner, Holder holder) {
+    long incarnation = holder.worker.getIncarnation();
+    if (owner.getIncarnation() == incarnation) {
+      return null;
     }
-    if (!owner.getZone().equals(holder.worker.getZone())) {
-      return Distance.OTHER_ZONE;
+    boolean isDraining = constraints.drainingHolders().contains(incarnation);
+    boolean hasFailed =
+        constraints
+            .failedHoldersByOwner()
+            .getOrDefault(owner.getIncarnation(), Set.of())
+            .contains(incarnation);
+    boolean isOtherZone = !owner.getZone().equals(holder.worker.getZone());
+    if (!isOtherZone && owner.getMachine().equals(holder.worker.getMachine())) {
+      return hasFailed || isDraining ? Tier.SAME_MACHINE_DRAINING_OR_FAILED : Tier.SAME_MACHINE;
     }
-    return owner.getMachine().equals(holder.worker.getMachine())
-        ? Distance.SAME_MACHINE
-        : Distance.SAME_ZONE;
+    if (hasFailed || isDraining) {
+      return hasFailed ? Tier.FAILED : Tier.DRAINING;
+    }
+    return isOtherZone ? Tier.OTHER_ZONE : Tier.OTHER_MACHINE;
   }
 }

@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.assignment;
 
 import io.keyflow.coordinator.assignment.BackupHolders.Holder;
+import io.keyflow.coordinator.assignment.BackupHolders.Tier;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.WorkerDescriptor;
@@ -8,20 +9,21 @@ import io.keyflow.routing.KeyGroups;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Places one backup of each key group. A key group is unprotected while its backup moves, so a
- * backup stays with an eligible holder, unless that is nearly full or workers have joined. The
- * others are placed in ranges of an eighth of their owner's weight. Deterministic.
+ * Places one backup of each key group. A backup goes to the first {@link Tier} that has room (M9).
+ * Moving it costs a seed, so within a tier it stays with its holder, unless that is nearly full or
+ * the holders are rebalanced. The others are placed in ranges of an eighth of their owner's weight.
+ * Deterministic.
  */
 final class BackupPlanner {
   /** The number of holders over which one worker's key groups are spread. */
@@ -36,55 +38,71 @@ final class BackupPlanner {
   private final Weights weights;
   private final List<WorkerAllocation> members;
   private final BackupPlacement previous;
+  private final boolean rebalancesHolders;
   private final BackupHolders holders;
   private final @Nullable Holder[] holderByKeyGroup;
 
-  /**
-   * @param members ordered by machine
-   * @param excludedHolders the incarnations of the members that get no backups
-   */
+  /** {@code members} are ordered by machine. */
   BackupPlanner(
       Weights weights,
       List<WorkerAllocation> members,
-      Set<Long> excludedHolders,
+      BackupConstraints constraints,
       BackupPlacement previous) {
     this.weights = weights;
     this.members = members;
     this.previous = previous;
     holderByKeyGroup = new Holder[weights.getKeyGroupCount()];
-    holders = new BackupHolders(members.size());
+    rebalancesHolders = constraints.rebalancesHolders();
+    holders = new BackupHolders(members.size(), constraints);
+    Set<WorkerDescriptor> leavingWorkers = Set.copyOf(constraints.leavingWorkers());
     members.stream()
-        .filter(member -> !excludedHolders.contains(member.worker.getIncarnation()))
+        .filter(member -> !leavingWorkers.contains(member.worker))
         .sorted(WorkerAllocation.ACROSS_MACHINES)
         .forEach(holders::addHolder);
   }
 
-  /** With {@code evensOutHolders}, those that have far more than their share give up the excess. */
-  BackupPlacement placeBackups(boolean evensOutHolders) {
-    members.forEach(owner -> retainBackups(owner, evensOutHolders));
+  BackupPlacement placeBackups() {
+    for (Tier tier : Tier.values()) {
+      members.forEach(owner -> retainBackups(owner, tier, rebalancesHolders));
+      placeInTier(tier);
+      if (rebalancesHolders) {
+        // An excess for which no other holder has room stays where it is.
+        members.forEach(owner -> retainBackups(owner, tier, false));
+      }
+    }
+    holders.startSelection();
+    return createPlacement();
+  }
+
+  private void placeInTier(Tier tier) {
     holders.startSelection();
     for (int start = 0, end = 1; start < members.size(); start = end++) {
       String machine = members.get(start).worker.getMachine();
       while (end < members.size() && members.get(end).worker.getMachine().equals(machine)) {
         end++;
       }
-      placeMachine(members.subList(start, end));
+      placeMachine(members.subList(start, end), tier);
     }
-    return createPlacement();
   }
 
-  private void retainBackups(WorkerAllocation owner, boolean evensOutHolders) {
+  private void retainBackups(WorkerAllocation owner, Tier tier, boolean limitsShares) {
+    int[] unplaced = listUnplacedKeyGroups(owner);
+    if (unplaced.length == 0) {
+      return;
+    }
     double maxWeight = TOTAL_TOLERANCE / holders.getCount();
-    double maxOwnerWeight = evensOutHolders ? OWNER_TOLERANCE * computeRangeWeight(owner) : 0;
+    double maxOwnerWeight = limitsShares ? OWNER_TOLERANCE * computeRangeWeight(owner, tier) : 0;
     Map<Holder, Double> ownerWeights = new HashMap<>();
-    for (int keyGroup : owner.keyGroups.stream().toArray()) {
-      Holder holder = holders.findEligibleHolder(owner.worker, previous.getHolder(keyGroup));
+    for (int keyGroup : unplaced) {
+      Holder holder = holders.findHolder(owner.worker, previous.getHolder(keyGroup), tier);
       if (holder == null || !holder.canRetain(weights.getBytes(keyGroup))) {
         continue;
       }
-      if (evensOutHolders) {
+      if (limitsShares) {
         if (holder.getWeight() >= maxWeight
-            || ownerWeights.getOrDefault(holder, 0.0) >= maxOwnerWeight) {
+            || ownerWeights.getOrDefault(holder, 0.0) >= maxOwnerWeight
+            || (ownerWeights.size() >= BackupHolders.MAX_HOLDER_COUNT_PER_OWNER
+                && !ownerWeights.containsKey(holder))) {
           continue;
         }
         ownerWeights.merge(holder, getWeight(keyGroup), Double::sum);
@@ -94,31 +112,36 @@ final class BackupPlanner {
     }
   }
 
-  private void placeMachine(List<WorkerAllocation> owners) {
+  private void placeMachine(List<WorkerAllocation> owners, Tier tier) {
     holders.startMachine();
     for (WorkerAllocation owner : owners) {
       forEachBackup(
           owner, (holder, keyGroup) -> holders.recordMachineWeight(holder, getWeight(keyGroup)));
     }
     for (WorkerAllocation owner : owners) {
-      int[] unplaced =
-          owner.keyGroups.stream().filter(keyGroup -> holderByKeyGroup[keyGroup] == null).toArray();
+      int[] unplaced = listUnplacedKeyGroups(owner);
       if (unplaced.length > 0) {
         holders.startOwner();
         forEachBackup(
             owner, (holder, keyGroup) -> holders.recordOwnerWeight(holder, getWeight(keyGroup)));
-        placeRanges(owner, unplaced);
+        placeRanges(owner, tier, unplaced);
       }
     }
   }
 
-  /** Leaves the remaining key groups without a backup once no holder has capacity for the next. */
-  private void placeRanges(WorkerAllocation owner, int[] keyGroups) {
+  private int[] listUnplacedKeyGroups(WorkerAllocation owner) {
+    return owner.keyGroups.stream()
+        .filter(keyGroup -> holderByKeyGroup[keyGroup] == null)
+        .toArray();
+  }
+
+  /** Leaves the remaining key groups to later tiers once no holder has capacity for the next. */
+  private void placeRanges(WorkerAllocation owner, Tier tier, int[] keyGroups) {
     double remainingWeight = Arrays.stream(keyGroups).mapToDouble(this::getWeight).sum();
-    long remainingRangeCount = Math.round(remainingWeight / computeRangeWeight(owner));
+    long remainingRangeCount = Math.round(remainingWeight / computeRangeWeight(owner, tier));
     int index = 0;
     while (index < keyGroups.length) {
-      Holder holder = holders.selectHolder(owner.worker, weights.getBytes(keyGroups[index]));
+      Holder holder = holders.selectHolder(owner.worker, tier, weights.getBytes(keyGroups[index]));
       if (holder == null) {
         return;
       }
@@ -173,18 +196,31 @@ final class BackupPlanner {
     return new BackupPlacement(incarnationByKeyGroup, outputHolderByOwner, targetsByOwner);
   }
 
+  /**
+   * Within the first tier that has a holder, prefers the previous one, then one of the key groups.
+   */
   private @Nullable Holder selectOutputHolder(
       WorkerDescriptor owner, Set<Holder> keyGroupHolders, Map<Holder, Integer> outputCounts) {
-    Holder holder =
-        holders.findEligibleHolder(owner, previous.getOutputHolder(owner.getIncarnation()));
-    if (holder != null) {
-      return holder;
+    for (Tier tier : Tier.values()) {
+      Optional<Holder> holder =
+          Optional.ofNullable(
+                  holders.findHolder(owner, previous.getOutputHolder(owner.getIncarnation()), tier))
+              .or(
+                  () ->
+                      keyGroupHolders.stream()
+                          .filter(candidate -> holders.findTier(owner, candidate) == tier)
+                          .min(
+                              Comparator.comparingInt(
+                                  candidate -> outputCounts.getOrDefault(candidate, 0))))
+              .or(
+                  () ->
+                      Optional.ofNullable(
+                          holders.selectHolder(owner, tier, Double.NEGATIVE_INFINITY)));
+      if (holder.isPresent()) {
+        return holder.get();
+      }
     }
-    return keyGroupHolders.isEmpty()
-        ? holders.selectOutputHolder(owner)
-        : Collections.min(
-            keyGroupHolders,
-            Comparator.comparingInt(candidate -> outputCounts.getOrDefault(candidate, 0)));
+    return null;
   }
 
   private void forEachBackup(WorkerAllocation owner, ObjIntConsumer<Holder> action) {
@@ -198,9 +234,9 @@ final class BackupPlanner {
     }
   }
 
-  private double computeRangeWeight(WorkerAllocation owner) {
+  private double computeRangeWeight(WorkerAllocation owner, Tier tier) {
     return owner.keyGroups.stream().mapToDouble(this::getWeight).sum()
-        / Math.max(1, holders.countEligibleHolders(owner.worker, SPREAD_COUNT));
+        / Math.max(1, holders.countHolders(owner.worker, tier, SPREAD_COUNT));
   }
 
   /** Returns the mean of the key group's fractions of the load and of the state. */

@@ -29,15 +29,11 @@ final class Promotions {
       }
     }
     for (int start = 0, end = 1; start < keyGroupCount; start = end++) {
-      long owner = holdings.getOwner(start);
-      long backup = holdings.getBackup(start);
-      while (end < keyGroupCount
-          && holdings.getOwner(end) == owner
-          && holdings.getBackup(end) == backup) {
+      while (end < keyGroupCount && holdings.haveSameHolders(start, end)) {
         end++;
       }
       BitSet keyGroups =
-          keyGroupsByWorker.get(keyGroupsByWorker.containsKey(owner) ? owner : backup);
+          keyGroupsByWorker.get(holdings.findHolder(start, keyGroupsByWorker::containsKey));
       if (keyGroups == null) {
         return Optional.empty();
       }

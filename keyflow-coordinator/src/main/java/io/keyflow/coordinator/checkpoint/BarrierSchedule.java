@@ -46,6 +46,9 @@ final class BarrierSchedule {
    */
   private static final Duration MAX_IDLE_INTERVAL = Duration.ofSeconds(15);
 
+  /** A handoff copies a bounded amount of state per barrier. */
+  private static final Duration MAX_HANDOFF_INTERVAL = Duration.ofMillis(250);
+
   private final LeaderContext context;
   private final ControlLoop loop;
   private final CheckpointConfig config;
@@ -57,6 +60,7 @@ final class BarrierSchedule {
   private long attemptStartNanos;
   private long lastReplayNanos;
   private long lastBarrierNanos;
+  private long lastHandoffEpoch;
   private long nextBarrierNanos;
   private long alignmentTimeoutNanos = MIN_ALIGNMENT_TIMEOUT.toNanos();
   private long lastUploadNanos;
@@ -94,6 +98,11 @@ final class BarrierSchedule {
       attemptStartNanos = context.getNowNanos();
       // Promoted key groups get their backups at barriers, so no earlier pause delays the first.
       nextBarrierNanos = 0;
+    }
+    if (context.getMetadata().getHandoff().getEpoch() > lastHandoffEpoch) {
+      lastHandoffEpoch = context.getMetadata().getHandoff().getEpoch();
+      nextBarrierNanos =
+          Math.min(nextBarrierNanos, context.getNowNanos() + MAX_HANDOFF_INTERVAL.toNanos());
     }
     if (!MetadataQueries.isServing(context.getMetadata())) {
       lastReplayNanos = context.getNowNanos();
@@ -161,7 +170,7 @@ final class BarrierSchedule {
 
   void recordBarrier() {
     lastBarrierNanos = context.getNowNanos();
-    nextBarrierNanos = lastBarrierNanos + config.replicationInterval().toNanos();
+    nextBarrierNanos = lastBarrierNanos + getReplicationInterval().toNanos();
   }
 
   /** Records that a barrier has been acknowledged by every worker, or has timed out. */
@@ -221,5 +230,12 @@ final class BarrierSchedule {
     return backlogNanos > MIN_BACKLOG.toNanos()
         ? Math.min(backlogNanos, maxAlignmentTimeoutNanos)
         : 0;
+  }
+
+  private Duration getReplicationInterval() {
+    return context.getMetadata().hasHandoff()
+            && config.replicationInterval().compareTo(MAX_HANDOFF_INTERVAL) > 0
+        ? MAX_HANDOFF_INTERVAL
+        : config.replicationInterval();
   }
 }

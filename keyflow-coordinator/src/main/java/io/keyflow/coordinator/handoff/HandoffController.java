@@ -10,12 +10,14 @@ import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.HandoffStep;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.StartHandoff;
@@ -31,12 +33,13 @@ import org.jspecify.annotations.Nullable;
  * Drives the handoff in the log. Each transition is one log entry:
  *
  * <pre>
- * NONE      → PREPARING  a move is needed. Future owners copy state and connect
+ * NONE      → PREPARING  a move is needed. Future owners and backups are seeded, and all connect
  * PREPARING → NONE       a worker fails, makes no progress or cannot read its splits (H5)
  * PREPARING → COMMITTED  all are prepared. The entry allocates the barrier's checkpoint ID (H1)
  * COMMITTED → SWITCHED   all have passed the barrier. The target becomes the assignment
  * SWITCHED  → NONE       all answer, and a checkpoint from the barrier on is durable; if uploads
- *                        fail, a later replicated one can suffice (H4)
+ *                        fail, a later replicated one can suffice (H4). The new owners' backups
+ *                        are in a replicated checkpoint (M7)
  * any       → NONE       an attempt starts, which is the only way out of COMMITTED (H3)
  * </pre>
  *
@@ -52,11 +55,13 @@ public final class HandoffController implements LeaderComponent {
   private final LeaderContext context;
   private final Membership membership;
   private final CheckpointController checkpoints;
+  private final BackupController backups;
   private final HealthMonitor health;
   private final CommandWriter writer;
   private final HandoffEvents events;
   private final Set<Long> failedJoiners = new HashSet<>();
   private @Nullable Participants participants;
+  private int missingCopyCount;
   private int failureCount;
   private long retryNanos;
   private String lastFailure = "";
@@ -65,10 +70,12 @@ public final class HandoffController implements LeaderComponent {
       LeaderContext context,
       Membership membership,
       CheckpointController checkpoints,
+      BackupController backups,
       HealthMonitor health) {
     this.context = context;
     this.membership = membership;
     this.checkpoints = checkpoints;
+    this.backups = backups;
     this.health = health;
     this.writer = new CommandWriter(context);
     this.events = new HandoffEvents(context);
@@ -116,7 +123,11 @@ public final class HandoffController implements LeaderComponent {
     if (participants == null || participants.getEpoch().value() != handoff.getEpoch()) {
       participants = new Participants(context, membership);
     }
-    participants.recordProgress();
+    missingCopyCount =
+        handoff.getPhase() == Handoff.Phase.PHASE_PREPARING
+            ? backups.countCopiesMissingForHandoff()
+            : 0;
+    participants.recordProgress(missingCopyCount);
     switch (handoff.getPhase()) {
       case PHASE_PREPARING -> prepare(handoff, participants);
       case PHASE_COMMITTED -> {
@@ -129,6 +140,7 @@ public final class HandoffController implements LeaderComponent {
       case PHASE_SWITCHED -> {
         resetBackoff();
         if (hasCheckpoint(handoff)
+            && (!isAwaitingReplication(handoff) || participants.isStalledFor(PROGRESS_TIMEOUT))
             && participants.haveReached(HandoffStep.HANDOFF_STEP_ANSWERING)) {
           writer.proposeCommand(MetadataCommand.newBuilder().setFinishHandoff(handoff.getEpoch()));
         }
@@ -162,32 +174,47 @@ public final class HandoffController implements LeaderComponent {
             && Holdings.isHandoffReplicated(context.getMetadata()));
   }
 
+  /**
+   * Returns whether the new owners' backups are not yet in a replicated checkpoint (M7). One from
+   * before the barrier can be restored only until the handoff ends.
+   */
+  private boolean isAwaitingReplication(Handoff handoff) {
+    ClusterMetadata metadata = context.getMetadata();
+    return context.getConfig().checkpoint().backups()
+        && handoff.getTarget().getWorkersCount() > 1
+        && metadata.hasReplicatedCheckpoint()
+        && metadata.getReplicatedCheckpoint().getCheckpointId() <= handoff.getCheckpointId();
+  }
+
   private void prepare(Handoff handoff, Participants workers) {
-    Optional<Participants.Obstacle> obstacle = workers.findObstacle(PROGRESS_TIMEOUT);
-    if (obstacle.isPresent()) {
+    Optional<Participants.PreparationFailure> failure =
+        workers.findPreparationFailure(PROGRESS_TIMEOUT);
+    if (failure.isPresent()) {
       writer.proposeCommand(
           MetadataCommand.newBuilder().setCancelHandoff(handoff.getEpoch()),
-          () -> recordCancellation(obstacle.get()));
-      events.setCancellationCause(obstacle.get().cause());
+          () -> recordCancellation(failure.get()));
+      events.setCancellationCause(failure.get().cause());
       return;
     }
     workers.sendPlans();
+    // A backup that makes no progress holds up no move (M6).
     if (workers.haveReached(HandoffStep.HANDOFF_STEP_PREPARED)
+        && (missingCopyCount == 0 || workers.isStalledFor(PROGRESS_TIMEOUT))
         && membership.getJoiners().stream().noneMatch(WorkerSession::isSuspected)
         && writer.isIdle()) {
       checkpoints.allocateHandoffBarrier(new OwnershipEpoch(handoff.getEpoch()));
     }
   }
 
-  private void recordCancellation(Participants.Obstacle obstacle) {
-    lastFailure = obstacle.cause();
+  private void recordCancellation(Participants.PreparationFailure failure) {
+    lastFailure = failure.cause();
     failureCount++;
     retryNanos = context.getNowNanos() + RETRY_BACKOFF.getDelay(failureCount).toNanos();
     // One failure can be a reset connection. A joining worker that keeps failing would block every
     // other move.
-    for (WorkerSession worker : obstacle.failingJoiners()) {
-      if (!failedJoiners.add(worker.getIncarnation()) || obstacle.isTimeout()) {
-        health.quarantineWorker(worker, "cannot take key groups: " + obstacle.cause());
+    for (WorkerSession worker : failure.failingJoiners()) {
+      if (!failedJoiners.add(worker.getIncarnation()) || failure.isTimeout()) {
+        health.quarantineWorker(worker, "cannot take key groups: " + failure.cause());
       }
     }
   }

@@ -1,12 +1,13 @@
 package io.keyflow.coordinator.handoff;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.ownership.SharedFields;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
-import io.keyflow.protocol.control.AssignmentUpdate;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.HandoffPlan;
 import io.keyflow.protocol.control.HandoffStatus;
@@ -23,7 +24,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +36,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Participants {
   /** Why a handoff cannot be prepared. */
-  record Obstacle(String cause, boolean isTimeout, List<WorkerSession> failingJoiners) {}
+  record PreparationFailure(String cause, boolean isTimeout, List<WorkerSession> failingJoiners) {}
 
   private final LeaderContext context;
   private final Membership membership;
   private final OwnershipEpoch epoch;
   private final List<WorkerSession> workers;
   private final Map<Long, WorkerAssignment> targetShares;
-  private final AssignmentUpdate update;
+  private final UnknownFieldSet encodedTarget;
   private final Map<SplitId, WorkerSession> readers = new HashMap<>();
 
   /** The connection on which each worker got the plan, and the trigger. */
@@ -48,6 +51,7 @@ final class Participants {
 
   private final Map<WorkerSession, Integer> triggerConnections = new HashMap<>();
   private long progressSum = -1;
+  private int minMissingCopyCount = Integer.MAX_VALUE;
   private long progressNanos;
 
   Participants(LeaderContext context, Membership membership) {
@@ -58,9 +62,12 @@ final class Participants {
     workers =
         Stream.concat(membership.getMembers().stream(), membership.getJoiners().stream()).toList();
     targetShares = AssignmentUpdates.indexByIncarnation(handoff.getTarget());
-    update =
-        AssignmentUpdates.createUpdate(
-            context.getEpoch().value(), context.getAssignment(), handoff.getTarget());
+    encodedTarget =
+        SharedFields.encodeField(
+            HandoffPlan.TARGET_FIELD_NUMBER,
+            AssignmentUpdates.createUpdate(
+                    context.getEpoch().value(), context.getAssignment(), handoff.getTarget())
+                .toByteString());
     for (WorkerSession worker : workers) {
       membership.getAssignment(worker).getSplitsList().forEach(split -> readers.put(split, worker));
     }
@@ -71,13 +78,14 @@ final class Participants {
   }
 
   /** Call it in every step. */
-  void recordProgress() {
+  void recordProgress(int missingCopyCount) {
     long sum =
         workers.stream()
             .map(this::getStatus)
             .mapToLong(status -> status.getStepValue() + status.getCopiedCount())
             .sum();
-    if (sum != progressSum) {
+    if (sum != progressSum || missingCopyCount < minMissingCopyCount) {
+      minMissingCopyCount = Math.min(minMissingCopyCount, missingCopyCount);
       progressSum = sum;
       progressNanos = context.getNowNanos();
     }
@@ -104,7 +112,7 @@ final class Participants {
   }
 
   /** Returns what makes a preparation pointless, if anything. */
-  Optional<Obstacle> findObstacle(Duration progressTimeout) {
+  Optional<PreparationFailure> findPreparationFailure(Duration progressTimeout) {
     return workers.stream()
         .flatMap(worker -> findProblem(worker).stream())
         .findFirst()
@@ -117,7 +125,7 @@ final class Participants {
                     : Optional.empty())
         .map(
             cause ->
-                new Obstacle(
+                new PreparationFailure(
                     cause,
                     isStalledFor(progressTimeout),
                     membership.getJoiners().stream()
@@ -155,10 +163,10 @@ final class Participants {
 
   private HandoffPlan.Builder createPlan(WorkerSession worker) {
     ClusterMetadata metadata = context.getMetadata();
-    List<SplitId> newSplits =
+    Set<SplitId> newSplits =
         getTargetShare(worker).getSplitsList().stream()
             .filter(split -> !readers.containsKey(split))
-            .toList();
+            .collect(Collectors.toSet());
     InputPosition.Builder input = InputPosition.newBuilder();
     if (!newSplits.isEmpty()) {
       metadata.getInput().getSplitsList().stream()
@@ -171,7 +179,7 @@ final class Participants {
     return HandoffPlan.newBuilder()
         .setAttempt(context.getAttemptNumber().value())
         .setEpoch(epoch.value())
-        .setTarget(update)
+        .setUnknownFields(encodedTarget)
         .setInput(input)
         .setCompletedCheckpointId(MetadataQueries.getLatestCheckpointId(metadata).value())
         .setReadUpToMillis(computeReadUpToMillis());
@@ -221,7 +229,14 @@ final class Participants {
             .anyMatch(
                 other ->
                     hasReached(other, HandoffStep.HANDOFF_STEP_PREPARED)
+                        && hasProbedStore(other)
                         && !getStatus(other).getStoreUnreachable());
+  }
+
+  private boolean hasProbedStore(WorkerSession worker) {
+    return !getTargetShare(worker)
+        .getKeyGroups()
+        .equals(membership.getAssignment(worker).getKeyGroups());
   }
 
   /** A split may move to a worker that cannot read it if its present reader cannot either. */

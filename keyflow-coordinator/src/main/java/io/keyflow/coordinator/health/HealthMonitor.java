@@ -8,6 +8,7 @@ import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.runtime.Backoff;
@@ -113,7 +114,8 @@ public final class HealthMonitor implements LeaderComponent {
     plannedRemoval =
         sustainedFault
             .filter(fault -> fault.blocksCheckpoints() || membership.isOwner(fault.worker()))
-            .flatMap(this::planRemoval);
+            .flatMap(this::planRemoval)
+            .or(() -> plannedRemoval.filter(removal -> isLeaving(removal.fault())));
   }
 
   @Override
@@ -136,6 +138,16 @@ public final class HealthMonitor implements LeaderComponent {
     return fault.blocksCheckpoints()
         ? !membership.isMember(fault.worker())
         : !membership.isOwner(fault.worker());
+  }
+
+  /** A slow worker that looks healthy during its handoff must still be quarantined after it. */
+  private boolean isLeaving(WorkerFault fault) {
+    return !fault.blocksCheckpoints()
+        && membership.isOwner(fault.worker())
+        && context.getMetadata().hasHandoff()
+        && AssignmentUpdates.findWorkerIndex(
+                context.getMetadata().getHandoff().getTarget(), fault.worker().getIncarnation())
+            < 0;
   }
 
   private void recordFault(WorkerFault fault) {

@@ -11,11 +11,15 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.Holding;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
+import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -26,7 +30,9 @@ public final class Holdings {
   private final ClusterMetadata metadata;
   private final ReplicatedCheckpoint checkpoint;
   private final long[] ownerByKeyGroup = new long[KeyGroups.COUNT];
-  private final long[] backupByKeyGroup = new long[KeyGroups.COUNT];
+
+  /** Entry {@code n} has the nth backup of each key group, of which a move has several (M7). */
+  private final List<long[]> backupTables = new ArrayList<>();
 
   /** The workers that have passed the checkpoint's barrier, and have been members ever since. */
   private final Set<Long> participants = new HashSet<>();
@@ -40,8 +46,11 @@ public final class Holdings {
       }
       KeyGroupSets.fillEntries(ownerByKeyGroup, holding.getKeyGroups(), holding.getIncarnation());
       for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
-        KeyGroupSets.fillEntries(
-            backupByKeyGroup, backup.getKeyGroups(), backup.getHolderIncarnation());
+        for (KeyGroupRange range : KeyGroupSets.listRanges(backup.getKeyGroups())) {
+          for (int keyGroup = range.start(); keyGroup < range.end(); keyGroup++) {
+            addBackup(keyGroup, backup.getHolderIncarnation());
+          }
+        }
       }
     }
   }
@@ -81,21 +90,60 @@ public final class Holdings {
   }
 
   public static int countBackups(ReplicatedCheckpoint checkpoint) {
-    int count = 0;
+    return collectProtectedKeyGroups(checkpoint).cardinality();
+  }
+
+  /** A copy on the owner itself, or on a worker that is still joining, cannot be promoted. */
+  public static BitSet collectProtectedKeyGroups(ReplicatedCheckpoint checkpoint) {
+    Set<Long> participants =
+        checkpoint.getHoldingsList().stream()
+            .map(Holding::getIncarnation)
+            .collect(Collectors.toSet());
+    var keyGroups = new BitSet();
     for (Holding holding : checkpoint.getHoldingsList()) {
       for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
-        count += KeyGroupSets.countKeyGroups(backup.getKeyGroups());
+        long holder = backup.getHolderIncarnation();
+        if (holder != holding.getIncarnation() && participants.contains(holder)) {
+          KeyGroupSets.listRanges(backup.getKeyGroups())
+              .forEach(range -> keyGroups.set(range.start(), range.end()));
+        }
       }
     }
-    return count;
+    return keyGroups;
   }
 
   public long getOwner(int keyGroup) {
     return ownerByKeyGroup[keyGroup];
   }
 
+  /**
+   * Returns the first participant that holds the key group and is available: the owner, or else a
+   * backup.
+   */
+  public long findHolder(int keyGroup, LongPredicate isAvailable) {
+    long holder = getOwner(keyGroup);
+    for (int index = 0; !(isAvailable.test(holder) && isParticipant(holder)); index++) {
+      if (index == backupTables.size()) {
+        return 0;
+      }
+      holder = backupTables.get(index)[keyGroup];
+    }
+    return holder;
+  }
+
+  /** Returns the backup that would be promoted if only the owner were lost. */
   public long getBackup(int keyGroup) {
-    return backupByKeyGroup[keyGroup];
+    return findHolder(keyGroup, holder -> holder != getOwner(keyGroup));
+  }
+
+  /** Returns whether two key groups have the same owner and the same backups. */
+  public boolean haveSameHolders(int first, int second) {
+    for (long[] table : backupTables) {
+      if (table[first] != table[second]) {
+        return false;
+      }
+    }
+    return getOwner(first) == getOwner(second);
   }
 
   /** Returns whether the worker can be a member of an attempt that restores the checkpoint. */
@@ -126,7 +174,9 @@ public final class Holdings {
     }
     for (int keyGroup = 0; keyGroup < members.length; keyGroup++) {
       long member = members[keyGroup];
-      if (member != 0 && member != getOwner(keyGroup) && member != getBackup(keyGroup)) {
+      if (member != 0
+          && member != getOwner(keyGroup)
+          && findHolder(keyGroup, holder -> holder == member) == 0) {
         return false;
       }
     }
@@ -155,6 +205,17 @@ public final class Holdings {
       }
     }
     return restored.build();
+  }
+
+  private void addBackup(int keyGroup, long holder) {
+    int index = 0;
+    while (index < backupTables.size() && backupTables.get(index)[keyGroup] != 0) {
+      index++;
+    }
+    if (index == backupTables.size()) {
+      backupTables.add(new long[KeyGroups.COUNT]);
+    }
+    backupTables.get(index)[keyGroup] = holder;
   }
 
   private static Holding retainBackups(Holding holding, KeyGroupSet owned, Set<Long> members) {

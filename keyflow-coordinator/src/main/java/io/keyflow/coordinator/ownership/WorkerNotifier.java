@@ -1,10 +1,6 @@
 package io.keyflow.coordinator.ownership;
 
-import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
 
-import com.google.protobuf.UnknownFieldSet;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
@@ -13,28 +9,16 @@ import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
-import io.keyflow.protocol.assignment.AssignmentUpdates;
-import io.keyflow.protocol.assignment.JobTime;
-import io.keyflow.protocol.control.AssignmentUpdate;
-import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.DrainState;
-import io.keyflow.protocol.control.OwnershipUpdate;
-import io.keyflow.protocol.manifest.InputPosition;
-import io.keyflow.protocol.manifest.SplitId;
-import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** Sends each worker the current attempt's plan and assignment, followed by the cluster state. */
@@ -50,19 +34,10 @@ public final class WorkerNotifier implements LeaderComponent {
   private final BooleanSupplier isDrainBlocked;
   private final Set<WorkerSession> workersAwaitingReply = new LinkedHashSet<>();
   private final Map<WorkerSession, SentState> sentStates = new HashMap<>();
-  private final Map<Long, UnknownFieldSet> encodedUpdatesByBaseEpoch = new HashMap<>();
+  private final AssignmentSender assignments;
   private long repetitionNanos;
   private ClusterMetadata notified;
   private boolean isRestored;
-  private long startReadUpToMillis;
-  private boolean hasOffsetsToRegain;
-  private AssignmentUpdate latestUpdate;
-  private InputPosition startInput;
-  private ReplicatedRestores replicatedRestores;
-  private Map<SplitId, SplitPosition> startPositions;
-  private Map<String, List<SplitId>> assignedSplitsBySource;
-  private long startJobMillis;
-  private long startNanos;
 
   /**
    * {@code isDrainBlocked} tells whether the remaining workers cannot take the draining members'
@@ -78,9 +53,7 @@ public final class WorkerNotifier implements LeaderComponent {
     this.leases = leases;
     this.isDrainBlocked = isDrainBlocked;
     this.notified = context.getMetadata();
-    readStartPositions(notified);
-    startJobClock();
-    this.latestUpdate = AssignmentUpdates.createFullUpdate(context.getAssignment());
+    this.assignments = new AssignmentSender(context, membership);
   }
 
   /** Makes the next step answer the worker's heartbeat. */
@@ -96,23 +69,9 @@ public final class WorkerNotifier implements LeaderComponent {
   @Override
   public void advance() {
     ClusterMetadata metadata = context.getMetadata();
-    Attempt previous = notified.getAttempt();
-    boolean isNewAttempt = previous.getNumber() != context.getAttemptNumber().value();
-    if (isNewAttempt) {
-      readStartPositions(metadata);
-      startJobClock();
-    }
-    if (!MetadataQueries.getEpoch(notified).equals(context.getEpoch())) {
-      encodedUpdatesByBaseEpoch.clear();
-      latestUpdate =
-          AssignmentUpdates.createUpdate(
-              MetadataQueries.getEpoch(notified).value(),
-              previous.getAssignment(),
-              context.getAssignment());
-    }
-    for (WorkerSession worker : membership.getWorkers()) {
-      sendPlanIfMissing(worker);
-    }
+    boolean isNewAttempt = notified.getAttempt().getNumber() != context.getAttemptNumber().value();
+    assignments.applyChangesSince(notified);
+    membership.getWorkers().forEach(assignments::sendAssignmentIfMissing);
     boolean wasRestored = isRestored && !isNewAttempt;
     isRestored = membership.getMembers().stream().allMatch(WorkerSession::isProcessing);
     boolean concernsAllWorkers =
@@ -129,115 +88,6 @@ public final class WorkerNotifier implements LeaderComponent {
     sendClusterState(
         concernsAllWorkers ? membership.getWorkers() : List.copyOf(workersAwaitingReply));
     workersAwaitingReply.clear();
-  }
-
-  /** Makes a member that gets its plan late start with the same job time as the others have. */
-  private void startJobClock() {
-    ClusterMetadata metadata = context.getMetadata();
-    if (metadata.getCheckpointsCount() > 0) {
-      // Every attempt from one checkpoint starts at the same job time, on every leader.
-      startJobMillis =
-          JobTime.selectStartMillis(startInput, MetadataQueries.getRestorableTimeMillis(metadata));
-    }
-    startNanos = context.getNowNanos();
-  }
-
-  private void readStartPositions(ClusterMetadata metadata) {
-    startInput = MetadataQueries.getRestorableInput(metadata);
-    replicatedRestores = new ReplicatedRestores(metadata);
-    startPositions = MetadataQueries.indexBySplit(startInput);
-    assignedSplitsBySource =
-        metadata.getAttempt().getAssignment().getWorkersList().stream()
-            .flatMap(member -> member.getSplitsList().stream())
-            .collect(groupingBy(SplitId::getSource, TreeMap::new, toList()));
-    startReadUpToMillis = MetadataQueries.getReadUpToMillis(metadata);
-    hasOffsetsToRegain = startPositions.values().stream().anyMatch(SplitPosition::hasRegainOffset);
-  }
-
-  private void sendPlanIfMissing(WorkerSession worker) {
-    if (!worker.isConnected() || !worker.getDeliveredEpoch().isBefore(context.getEpoch())) {
-      return;
-    }
-    AssignmentUpdate update =
-        worker.getDeliveredEpoch().value() == latestUpdate.getBaseEpoch()
-            ? latestUpdate
-            : AssignmentUpdates.createFullUpdate(context.getAssignment());
-    if (worker.getDeliveredAttempt().equals(context.getAttemptNumber())) {
-      worker.sendMessage(
-          CoordinatorMessage.newBuilder()
-              .setOwnershipUpdate(
-                  OwnershipUpdate.newBuilder()
-                      .setAttempt(context.getAttemptNumber().value())
-                      .setEpoch(context.getEpoch().value())
-                      .setAssignment(update)));
-      return;
-    }
-    // No later checkpoint completes before every member has its plan, so startInput is that of the
-    // restored one.
-
-    worker.sendMessage(
-        CoordinatorMessage.newBuilder()
-            .setAttemptPlan(
-                replicatedRestores
-                    .createPlan(worker.getIncarnation())
-                    .setAttempt(context.getAttemptNumber().value())
-                    .setEpoch(context.getEpoch().value())
-                    .setUnknownFields(encodeUpdate(update))
-                    .setRestoreCheckpoint(context.getMetadata().getAttempt().getRestoreCheckpoint())
-                    .setReadUpToMillis(startReadUpToMillis)
-                    .setHasOffsetsToRegain(hasOffsetsToRegain)
-                    .addAllWarmUpSplits(listWarmUpSplits(worker))
-                    .setInput(
-                        startInput.toBuilder()
-                            .setJobTimeMillis(startJobMillis + context.getMillisSince(startNanos))
-                            .clearSplits()
-                            .addAllSplits(listStartPositions(worker)))));
-  }
-
-  /**
-   * Returns {@code update} as the serialized {@code assignment} field of a plan. Serializing it for
-   * each worker would take time in the square of their count.
-   */
-  private UnknownFieldSet encodeUpdate(AssignmentUpdate update) {
-    return encodedUpdatesByBaseEpoch.computeIfAbsent(
-        update.getBaseEpoch(),
-        _ ->
-            UnknownFieldSet.newBuilder()
-                .addField(
-                    AttemptPlan.ASSIGNMENT_FIELD_NUMBER,
-                    UnknownFieldSet.Field.newBuilder()
-                        .addLengthDelimited(update.toByteString())
-                        .build())
-                .build());
-  }
-
-  /** A worker that stands by gets a member's share of the splits, for its warm-up. */
-  private List<SplitPosition> listStartPositions(WorkerSession worker) {
-    if (membership.isOwner(worker)) {
-      return membership.getAssignment(worker).getSplitsList().stream()
-          .map(split -> requireNonNull(startPositions.get(split)))
-          .toList();
-    }
-    List<SplitPosition> positions =
-        new ArrayList<>(MetadataQueries.getRestorableInput(context.getMetadata()).getSplitsList());
-    Collections.shuffle(positions, context.getEnvironment().getRandom());
-    return positions.subList(
-        0, Math.ceilDiv(positions.size(), Math.max(1, context.getAssignment().getWorkersCount())));
-  }
-
-  private List<SplitPosition> listWarmUpSplits(WorkerSession worker) {
-    List<SplitPosition> positions = new ArrayList<>();
-    if (membership.isOwner(worker)) {
-      List<SplitId> ownSplits = membership.getAssignment(worker).getSplitsList();
-      assignedSplitsBySource.forEach(
-          (source, splits) -> {
-            if (ownSplits.stream().noneMatch(split -> split.getSource().equals(source))) {
-              SplitId split = splits.get(Math.floorMod(worker.getIncarnation(), splits.size()));
-              positions.add(requireNonNull(startPositions.get(split)));
-            }
-          });
-    }
-    return positions;
   }
 
   private void sendClusterState(List<WorkerSession> recipients) {
@@ -258,7 +108,7 @@ public final class WorkerNotifier implements LeaderComponent {
             .setHandoffEpoch(metadata.getHandoff().getEpoch())
             .build();
     for (WorkerSession worker : recipients) {
-      sendPlanIfMissing(worker);
+      assignments.sendAssignmentIfMissing(worker);
       ClusterState.Builder state = shared.toBuilder().setDrainState(getDrainState(worker));
 
       if (context.getAssignment().getWorkersCount() > 0

@@ -1,32 +1,39 @@
 package io.keyflow.coordinator.replication;
 
 import io.keyflow.coordinator.assignment.AssignmentPlanner;
+import io.keyflow.coordinator.assignment.BackupConstraints;
 import io.keyflow.coordinator.assignment.BackupPlacement;
+import io.keyflow.coordinator.assignment.BackupTransition;
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.Holdings;
+import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
-import io.keyflow.protocol.control.BackupPlan;
-import io.keyflow.protocol.control.BackupTarget;
-import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.assignment.Move;
+import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
-import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.Handoff;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tells each member where its backups are. A placement follows from its predecessor, and a new
- * leader's from the logged holdings, so that neither an attempt nor an election moves a backup.
+ * Decides when backups are placed. A placement follows from its predecessor, and a new leader's
+ * from the replicated checkpoint, so that neither an attempt nor an election moves a backup.
+ *
+ * <p>Invariant (M7): no plan changes from a handoff's commit until a checkpoint after its barrier
+ * is replicated, or the handoff ends. In that time the backups pass from the old owners to the new
+ * ones.
  *
  * <p>Thread ownership: the control thread. Placements are computed on the blocking executor.
  */
@@ -34,37 +41,66 @@ public final class BackupController implements LeaderComponent {
   /** State sizes and capacities change, so whether the backups fit is checked again. */
   private static final Duration REPLAN_INTERVAL = Duration.ofSeconds(5);
 
-  /** Backups that are still missing this long after a change of ownership delay nothing else. */
+  /** Backups that have been missing for this long delay nothing else. */
   private static final Duration SEEDING_TIMEOUT = Duration.ofSeconds(60);
 
+  /** {@code handoffEpoch} is 0 unless a handoff is in preparation. */
   private record PlanInput(
-      OwnershipEpoch epoch, List<WorkerDescriptor> leavingWorkers, Set<Long> excludedHolders) {}
+      OwnershipEpoch epoch,
+      long handoffEpoch,
+      List<WorkerDescriptor> leavingWorkers,
+      Set<Long> drainingHolders,
+      Map<Long, Set<Long>> failedHoldersByOwner) {}
 
-  private record Delivery(AttemptId attempt, int connectionCount, List<BackupTarget> targets) {}
+  private record Plan(BackupPlacement placement, BackupTransition transition) {}
 
   private final LeaderContext context;
   private final Membership membership;
   private final LoadMonitor load;
-  private final Map<WorkerSession, Delivery> deliveries = new HashMap<>();
-  private BackupPlacement placement;
+  private final HolderFailures failures;
+  private final BackupPlanSender sender;
+  private Plan plan;
   private @Nullable PlanInput placedInput;
   private boolean isPlanning;
+
+  /** The input of the placement from which the latest step has sent plans, if it has. */
+  private @Nullable PlanInput sentInput;
+
   private Set<Long> owners;
   private long planNanos;
-  private long inputNanos;
+  private long seedingStartNanos;
 
   public BackupController(LeaderContext context, Membership membership, LoadMonitor load) {
     this.context = context;
     this.membership = membership;
     this.load = load;
-    placement = BackupPlacement.fromCheckpoint(context.getMetadata().getReplicatedCheckpoint());
+    failures = new HolderFailures(context, membership);
+    sender = new BackupPlanSender(context, membership);
+    plan =
+        new Plan(
+            BackupPlacement.fromCheckpoint(context.getMetadata().getReplicatedCheckpoint()),
+            BackupTransition.NONE);
     owners = AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet();
   }
 
-  /** Returns whether owners are still copying key groups to their backups. */
+  /** Returns whether a placed backup has recently been missing from the replicated checkpoint. */
   public boolean isSeeding() {
-    return !context.getLoop().hasElapsed(inputNanos, SEEDING_TIMEOUT)
-        && Holdings.countProtectedKeyGroups(context.getMetadata()) < placement.countBackups();
+    return !context.getLoop().hasElapsed(seedingStartNanos, SEEDING_TIMEOUT)
+        && sender.countUnlistedCopies() > 0;
+  }
+
+  /**
+   * Returns how many copies the handoff in preparation still needs before its barrier (M7), which
+   * is {@code Integer.MAX_VALUE} until they have been placed.
+   */
+  public int countCopiesMissingForHandoff() {
+    if (!context.getConfig().checkpoint().backups()) {
+      return 0;
+    }
+    return sentInput != null
+            && sentInput.handoffEpoch() == context.getMetadata().getHandoff().getEpoch()
+        ? sender.countUnlistedRequiredCopies()
+        : Integer.MAX_VALUE;
   }
 
   @Override
@@ -74,31 +110,45 @@ public final class BackupController implements LeaderComponent {
 
   @Override
   public void advance() {
+    ClusterMetadata metadata = context.getMetadata();
+    sentInput = null;
+    long barrierId = metadata.getHandoff().getCheckpointId();
+    if (barrierId > 0 && metadata.getReplicatedCheckpoint().getCheckpointId() <= barrierId) {
+      return;
+    }
     if (context.getConfig().checkpoint().backups()) {
       PlanInput input = createPlanInput();
       planIfDue(input);
-      if (!input.equals(placedInput)) {
-        return;
+      if (input.equals(placedInput)) {
+        sentInput = input;
+        seedingStartNanos =
+            sender.countUnlistedCopies() == 0 ? context.getNowNanos() : seedingStartNanos;
+        sender.sendPlans();
       }
-    } else if (context.getMetadata().hasReplicatedCheckpoint()) {
-      placement = BackupPlacement.NONE; // A leader with other settings has placed backups.
-    } else {
-      return;
+    } else if (metadata.hasReplicatedCheckpoint()) {
+      sender.sendPlans(); // A leader with other settings may have placed backups.
     }
-    membership.getMembers().forEach(this::sendPlanIfChanged);
+  }
+
+  @Override
+  public void collectWaitReasons(List<WaitReason> reasons) {
+    if (sentInput != null) {
+      ProtectionReport.collectWaitReasons(
+          context.getMetadata(), membership, plan.placement(), reasons);
+    }
   }
 
   private PlanInput createPlanInput() {
-    Set<Long> excludedHolders = new HashSet<>();
-    for (WorkerSession member : membership.getMembers()) {
-      if (membership.isDraining(member)) {
-        excludedHolders.add(member.getIncarnation());
-      }
-    }
+    Handoff handoff = context.getMetadata().getHandoff();
     return new PlanInput(
         context.getEpoch(),
-        context.getMetadata().getHandoff().getLeavingWorkersList(),
-        excludedHolders);
+        handoff.getPhase() == Handoff.Phase.PHASE_PREPARING ? handoff.getEpoch() : 0,
+        handoff.getLeavingWorkersList(),
+        membership.getMembers().stream()
+            .filter(membership::isDraining)
+            .map(WorkerSession::getIncarnation)
+            .collect(Collectors.toSet()),
+        failures.updateFailedHolders());
   }
 
   private void planIfDue(PlanInput input) {
@@ -109,47 +159,71 @@ public final class BackupController implements LeaderComponent {
       return;
     }
     isPlanning = true;
-    AssignmentPlanner planner = load.createPlanner(membership.getMembers());
-    BackupPlacement previous = placement;
+    ClusterMetadata metadata = context.getMetadata();
+    AssignmentPlanner planner = load.createPlanner(membership.getWorkers());
+    BackupPlacement previous = selectPredecessor(input);
     Set<Long> newOwners = AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet();
     boolean haveWorkersJoined = !owners.containsAll(newOwners);
     owners = newOwners;
     context.callBlocking(
-        () ->
-            planner.planBackups(
-                input.leavingWorkers(), input.excludedHolders(), previous, haveWorkersJoined),
-        planned -> recordPlacement(input, planned),
+        () -> createPlan(planner, metadata, input, previous, haveWorkersJoined),
+        planned -> recordPlan(input, planned),
         failure -> {
           throw new IllegalStateException(
               "Cannot place the backups of epoch " + input.epoch().value(), failure);
         });
   }
 
-  private void recordPlacement(PlanInput input, BackupPlacement planned) {
-    isPlanning = false;
-    planNanos = context.getNowNanos();
-    inputNanos = input.equals(placedInput) ? inputNanos : planNanos;
-    placedInput = input;
-    placement = planned;
-    deliveries.keySet().removeIf(worker -> !membership.isMember(worker));
+  private BackupPlacement selectPredecessor(PlanInput input) {
+    return placedInput != null && placedInput.handoffEpoch() == input.epoch().value()
+        ? plan.transition().getPlacement()
+        : plan.placement();
   }
 
-  private void sendPlanIfChanged(WorkerSession member) {
-    if (!member.isConnected() || !member.getDeliveredEpoch().equals(context.getEpoch())) {
-      return;
+  private static Plan createPlan(
+      AssignmentPlanner planner,
+      ClusterMetadata metadata,
+      PlanInput input,
+      BackupPlacement previous,
+      boolean haveWorkersJoined) {
+    Assignment current = metadata.getAttempt().getAssignment();
+    BackupPlacement present =
+        planner.planBackups(
+            new BackupConstraints(
+                current,
+                input.leavingWorkers(),
+                input.drainingHolders(),
+                input.failedHoldersByOwner(),
+                haveWorkersJoined),
+            previous);
+    if (input.handoffEpoch() == 0) {
+      return new Plan(present, BackupTransition.NONE);
     }
-    var delivery =
-        new Delivery(
-            context.getAttemptNumber(),
-            member.getConnectionCount(),
-            placement.getTargets(member.getIncarnation()));
-    if (!delivery.equals(deliveries.put(member, delivery))) {
-      member.sendMessage(
-          CoordinatorMessage.newBuilder()
-              .setBackupPlan(
-                  BackupPlan.newBuilder()
-                      .setAttempt(delivery.attempt().value())
-                      .addAllTargets(delivery.targets())));
+    // A future owner's holder is seeded by the present owners, so it must work for those too.
+    Assignment target = metadata.getHandoff().getTarget();
+    Map<Long, Set<Long>> failedHolders = new HashMap<>();
+    input
+        .failedHoldersByOwner()
+        .forEach((owner, holders) -> failedHolders.put(owner, new HashSet<>(holders)));
+    for (Move move : Move.listMoves(current, target)) {
+      failedHolders
+          .computeIfAbsent(move.receiver().getIncarnation(), _ -> new HashSet<>())
+          .addAll(
+              input.failedHoldersByOwner().getOrDefault(move.sender().getIncarnation(), Set.of()));
     }
+    BackupPlacement future =
+        planner.planBackups(
+            new BackupConstraints(target, List.of(), input.drainingHolders(), failedHolders, false),
+            present);
+    return new Plan(present, BackupTransition.planTransition(metadata, present, future));
+  }
+
+  private void recordPlan(PlanInput input, Plan planned) {
+    isPlanning = false;
+    planNanos = context.getNowNanos();
+    seedingStartNanos = input.equals(placedInput) ? seedingStartNanos : planNanos;
+    placedInput = input;
+    plan = planned;
+    sender.setPlacement(planned.placement(), planned.transition());
   }
 }

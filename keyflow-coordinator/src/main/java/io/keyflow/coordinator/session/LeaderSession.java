@@ -101,7 +101,7 @@ public final class LeaderSession implements ControlServer.Listener {
             .entrySet().stream()
                 .map(source -> new SplitDiscovery(context, source.getKey(), source.getValue()))
                 .toList();
-    var handoffs = new HandoffController(context, membership, checkpoints, health);
+    var handoffs = new HandoffController(context, membership, checkpoints, backups, health);
     AttemptController attempts =
         new AttemptController(
             context,

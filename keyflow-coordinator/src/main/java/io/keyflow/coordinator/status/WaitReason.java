@@ -38,6 +38,7 @@ public record WaitReason(Code code, @Nullable String worker, String message) {
     CHECKPOINT_UNREADABLE,
     CHECKPOINT_FAILING,
     CHECKPOINT_DELAYED,
+    BACKUP_UNAVAILABLE,
     WORKERS_JOINING,
     MOST_WORKERS_SILENT,
     INSUFFICIENT_MEMORY,

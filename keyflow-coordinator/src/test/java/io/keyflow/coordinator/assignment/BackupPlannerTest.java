@@ -13,6 +13,7 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Holding;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.routing.KeyGroups;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -98,6 +99,65 @@ class BackupPlannerTest {
   }
 
   @Test
+  void usesTheOwnZoneOnceTheOnlyHolderInAnotherIsFull() {
+    List<WorkerDescriptor> workers = new ArrayList<>(configureCapacities(createWorkers(7, 2)));
+    workers.set(6, workers.get(6).toBuilder().setZone("new").build());
+    Assignment assignment = assignEvenly(workers);
+    AssignmentPlanner planner = createPlanner(assignment, Map.of(7L, STATE_BYTES / 2));
+
+    BackupPlacement placement =
+        planBackups(planner, List.of(), Set.of(), BackupPlacement.NONE, false);
+    BackupPlacement next = planBackups(planner, List.of(), Set.of(), placement, false);
+    BackupPlacement last = planBackups(planner, List.of(), Set.of(), next, false);
+
+    assertComplete(assignment, placement);
+    assertThat(countHeldKeyGroups(assignment, placement).get(7L))
+        .isBetween(KeyGroups.COUNT / 5, KeyGroups.COUNT / 4);
+    for (WorkerDescriptor owner : workers) {
+      assertThat(placement.getTargets(owner.getIncarnation()))
+          .noneMatch(target -> target.getHolder().getMachine().equals(owner.getMachine()))
+          .isEqualTo(last.getTargets(owner.getIncarnation()));
+    }
+  }
+
+  @Test
+  void usesTheOwnMachineOnlyIfNoOtherHasRoom() {
+    Assignment assignment = assignEvenly(configureCapacities(createWorkers(3, 2)));
+
+    BackupPlacement placement =
+        planBackups(
+            createPlanner(assignment, Map.of(3L, STATE_BYTES / 3)),
+            List.of(),
+            Set.of(),
+            BackupPlacement.NONE,
+            false);
+
+    assertComplete(assignment, placement);
+    assertThat(countHeldKeyGroups(assignment, placement).get(3L)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void replacesAFailedHolderUnlessItIsTheOnlyOne(int workerCount) {
+    Assignment assignment = assignEvenly(createWorkers(workerCount, 1));
+    BackupPlacement before = place(assignment, BackupPlacement.NONE);
+
+    BackupPlacement after =
+        createPlanner(assignment)
+            .planBackups(
+                new BackupConstraints(
+                    assignment, List.of(), Set.of(), Map.of(1L, Set.of(2L)), false),
+                before);
+
+    assertComplete(assignment, after);
+    assertThat(
+            after.getTargets(1).stream()
+                .anyMatch(target -> target.getHolder().getIncarnation() == 2))
+        .isEqualTo(workerCount == 2);
+    assertThat(after.getTargets(workerCount)).isEqualTo(before.getTargets(workerCount));
+  }
+
+  @Test
   void movesBackupsOffTheOwnersMachineOnceThereIsAnother() {
     BackupPlacement before = place(assignEvenly(createWorkers(2, 2)), BackupPlacement.NONE);
 
@@ -114,7 +174,7 @@ class BackupPlannerTest {
     BackupPlacement before = place(assignment, BackupPlacement.NONE);
 
     BackupPlacement after =
-        createPlanner(assignment).planBackups(List.of(), Set.of(5L), before, false);
+        planBackups(createPlanner(assignment), List.of(), Set.of(5L), before, false);
 
     assertComplete(assignment, after);
     assertThat(countHeldKeyGroups(assignment, after)).doesNotContainKey(5L);
@@ -173,8 +233,12 @@ class BackupPlannerTest {
     long capacityBytes = STATE_BYTES * 2 / 5;
 
     BackupPlacement placement =
-        createPlanner(assignment, Map.of(1L, capacityBytes))
-            .planBackups(List.of(), Set.of(), unlimited, false);
+        planBackups(
+            createPlanner(assignment, Map.of(1L, capacityBytes)),
+            List.of(),
+            Set.of(),
+            unlimited,
+            false);
 
     assertComplete(assignment, placement);
     long heldCount = countHeldKeyGroups(assignment, placement).getOrDefault(1L, 0);
@@ -187,8 +251,12 @@ class BackupPlannerTest {
     Assignment assignment = assignEvenly(configureCapacities(createWorkers(2, 1)));
 
     BackupPlacement placement =
-        createPlanner(assignment, Map.of(1L, STATE_BYTES / 2, 2L, STATE_BYTES / 2))
-            .planBackups(List.of(), Set.of(), BackupPlacement.NONE, false);
+        planBackups(
+            createPlanner(assignment, Map.of(1L, STATE_BYTES / 2, 2L, STATE_BYTES / 2)),
+            List.of(),
+            Set.of(),
+            BackupPlacement.NONE,
+            false);
 
     assertThat(placement.countBackups()).isZero();
     assertThat(placement.getTargets(1)).singleElement().matches(BackupTarget::getHoldsOutput);
@@ -200,8 +268,12 @@ class BackupPlannerTest {
 
     assertComplete(
         assignment,
-        createPlanner(assignment, Map.of(1L, STATE_BYTES, 2L, STATE_BYTES))
-            .planBackups(List.of(), Set.of(), BackupPlacement.NONE, false));
+        planBackups(
+            createPlanner(assignment, Map.of(1L, STATE_BYTES, 2L, STATE_BYTES)),
+            List.of(),
+            Set.of(),
+            BackupPlacement.NONE,
+            false));
   }
 
   @Test
@@ -211,7 +283,7 @@ class BackupPlannerTest {
     Assignment remaining = assignEvenly(workers.subList(0, 3));
 
     BackupPlacement after =
-        createPlanner(remaining).planBackups(workers.subList(3, 4), Set.of(), before, false);
+        planBackups(createPlanner(remaining), workers.subList(3, 4), Set.of(), before, false);
 
     assertComplete(remaining, after);
     assertThat(countHeldKeyGroups(remaining, after)).doesNotContainKey(4L);
@@ -226,8 +298,8 @@ class BackupPlannerTest {
     Assignment large = createPlanner(small).planAssignment(workers, List.of()).orElseThrow();
 
     BackupPlacement placement =
-        createPlanner(large)
-            .planBackups(List.of(), Set.of(), place(small, BackupPlacement.NONE), true);
+        planBackups(
+            createPlanner(large), List.of(), Set.of(), place(small, BackupPlacement.NONE), true);
 
     assertComplete(large, placement);
     assertThat(countHeldKeyGroups(large, placement).values())
@@ -290,7 +362,19 @@ class BackupPlannerTest {
   }
 
   private static BackupPlacement place(Assignment assignment, BackupPlacement previous) {
-    return createPlanner(assignment).planBackups(List.of(), Set.of(), previous, false);
+    return planBackups(createPlanner(assignment), List.of(), Set.of(), previous, false);
+  }
+
+  private static BackupPlacement planBackups(
+      AssignmentPlanner planner,
+      List<WorkerDescriptor> leavingWorkers,
+      Set<Long> drainingHolders,
+      BackupPlacement previous,
+      boolean rebalancesHolders) {
+    return planner.planBackups(
+        new BackupConstraints(
+            planner.current(), leavingWorkers, drainingHolders, Map.of(), rebalancesHolders),
+        previous);
   }
 
   private static Assignment assignEvenly(List<WorkerDescriptor> workers) {

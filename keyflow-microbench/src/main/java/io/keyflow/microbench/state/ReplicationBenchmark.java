@@ -138,7 +138,12 @@ public final class ReplicationBenchmark {
         });
     try (StateSnapshot stored = received.getFirst().stored();
         StateSnapshot changes = received.getFirst().changes()) {
-      List<SnapshotBlock> blocks = changes.getBlocks();
+      List<SnapshotBlock> blocks =
+          seeds.isEmpty()
+              ? changes.getBlocks()
+              : changes.getBlocks().stream()
+                  .filter(block -> block.isSelfContained() == seeds.get(block.getKeyGroup()))
+                  .toList();
       for (int start = 0; start < blocks.size(); start += 256) {
         applyBlocks(blocks.subList(start, Math.min(blocks.size(), start + 256)));
       }

@@ -79,12 +79,6 @@ final class BlockRun {
     }
   }
 
-  /** Adds a reference to each segment and returns the segments. */
-  List<SharedBytes> retainSegments() {
-    segments.forEach(SharedBytes::retain);
-    return segments;
-  }
-
   void retain() {
     referenceCount.incrementAndGet();
   }

@@ -3,12 +3,10 @@ package io.keyflow.state.log;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.state.SharedBytes;
-import io.keyflow.state.StateSnapshot;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.ChangedEntries;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.Prefetcher;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +40,6 @@ final class CheckpointChain {
 
   private @Nullable BlockBuilder builder;
   private @Nullable SegmentBuffer deletions;
-
-  /** The changes since the last barrier that an export has taken from the key group. */
-  private @Nullable List<SharedBytes> exportedSegments;
-
-  private long exportedBytes;
 
   CheckpointChain(KeyGroup group, ChainSummary durable, long adoptionCheckpointId) {
     this.group = group;
@@ -91,7 +84,7 @@ final class CheckpointChain {
 
   /** Returns the estimated size of the changes since the last barrier; 0 only if there are none. */
   long estimateChangedBytes() {
-    return group.getDirtyBytes() + exportedBytes;
+    return group.getDirtyBytes();
   }
 
   /** Returns true if a restore would apply a delta, once one of {@code deltaBytes} is stored. */
@@ -130,7 +123,7 @@ final class CheckpointChain {
     if (!encodesDelta) {
       discardChanges();
     }
-    builder = new BlockBuilder(group, encodesDelta, encodesBase, takeChanges());
+    builder = new BlockBuilder(group, encodesDelta, encodesBase, takeDeletions());
   }
 
   boolean isBuilding() {
@@ -169,32 +162,6 @@ final class CheckpointChain {
     }
   }
 
-  /**
-   * Returns the changes since the last barrier or export, or null if there are none. The next
-   * barrier's delta still has them.
-   */
-  @Nullable StateSnapshot exportChanges(Prefetcher prefetcher) {
-    if (group.getDirtyBytes() == 0) {
-      return null;
-    }
-    BlockRun run = buildAtOnce(new BlockBuilder(group, true, false, takeDeletions()), prefetcher);
-    if (exportedSegments == null) {
-      exportedSegments = new ArrayList<>();
-    }
-    exportedSegments.addAll(run.retainSegments());
-    exportedBytes += run.getSizeBytes();
-    return wrapRun(run, false);
-  }
-
-  /** Returns the whole key group, from which {@link #exportChanges} continues. */
-  StateSnapshot exportKeyGroup(Prefetcher prefetcher) {
-    StateSnapshot earlierChanges = exportChanges(prefetcher);
-    if (earlierChanges != null) {
-      earlierChanges.close();
-    }
-    return wrapRun(buildAtOnce(new BlockBuilder(group, false, true, List.of()), prefetcher), true);
-  }
-
   void setPendingBlock(long checkpointId, boolean isSelfContained, int sizeBytes) {
     pending = durable.withBlock(checkpointId, isSelfContained, sizeBytes);
   }
@@ -226,34 +193,7 @@ final class CheckpointChain {
 
   /** Frees the records of the changes since the last barrier. */
   void discardChanges() {
-    takeChanges().forEach(SharedBytes::release);
-  }
-
-  private static BlockRun buildAtOnce(BlockBuilder blockBuilder, Prefetcher prefetcher) {
-    var run = new BlockRun.Builder(1);
-    blockBuilder.continueBlock(run, run, prefetcher, Long.MAX_VALUE);
-    return run.build(0);
-  }
-
-  /** Takes over the caller's reference to {@code run}. */
-  private StateSnapshot wrapRun(BlockRun run, boolean isSelfContained) {
-    var header = new BlockHeader(group.getId(), isSelfContained, group.getEntryCount());
-    List<BlockRun> runs = List.of(run);
-    var snapshot =
-        new RetainedSnapshot(List.of(new GatheredBlock(header, runs, run.getSizeBytes())), runs);
-    run.release();
-    return snapshot;
-  }
-
-  private List<SharedBytes> takeChanges() {
-    List<SharedBytes> segments = exportedSegments;
-    if (segments == null) {
-      return takeDeletions();
-    }
-    exportedSegments = null;
-    exportedBytes = 0;
-    segments.addAll(takeDeletions());
-    return segments;
+    takeDeletions().forEach(SharedBytes::release);
   }
 
   private List<SharedBytes> takeDeletions() {

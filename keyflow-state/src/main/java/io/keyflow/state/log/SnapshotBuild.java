@@ -63,7 +63,7 @@ final class SnapshotBuild {
         request.needsChanges() && request.seedKeyGroups().get(chain.getGroup().getId());
     if (isChanged || isSeed || isStoredBase) {
       // Only an abort of this checkpoint would need that delta, and the next base replaces it then.
-      boolean omitsDelta = isStoredBase && (isSeed || !request.needsChanges());
+      boolean omitsDelta = isStoredBase && !request.needsChanges();
       if (isChanged && omitsDelta) {
         chain.markDeltaMissing(request.checkpointId());
       }
@@ -112,10 +112,11 @@ final class SnapshotBuild {
       boolean hasDelta =
           deltaIndex < deltaRun.getSliceCount() && deltaRun.getKeyGroup(deltaIndex) == keyGroup;
       long deltaBytes = hasDelta ? deltaRun.getSliceBytes(deltaIndex++) : 0;
+      if (request.needsChanges() && hasDelta) {
+        changedBlocks.add(createBlock(part, false, deltaRuns, deltaBytes));
+      }
       if (part.isSeed) {
         changedBlocks.add(createBlock(part, true, baseRuns, baseRun.getKeyGroupBytes(keyGroup)));
-      } else if (request.needsChanges() && hasDelta) {
-        changedBlocks.add(createBlock(part, false, deltaRuns, deltaBytes));
       }
       long intervalBytes = part.earlierBytes + deltaBytes;
       if (part.isStoredBase || (request.isStored() && intervalBytes > 0)) {

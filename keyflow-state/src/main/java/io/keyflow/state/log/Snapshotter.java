@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
-import io.keyflow.state.StateSnapshot;
 import io.keyflow.state.table.ChangedEntries;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.Prefetcher;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * checkpoint. If one of them is missing, the block is self-contained.
  *
  * <p>Thread ownership: the store's writer, which finishes or discards a snapshot before it starts
- * another, exports or rolls back.
+ * another or rolls back.
  */
 public final class Snapshotter {
   private record RunningSnapshot(SnapshotBuild build, Consumer<BarrierSnapshot> receiver) {}
@@ -159,18 +158,6 @@ public final class Snapshotter {
       running = null;
       current.build.discardSnapshot();
     }
-  }
-
-  /** Returns the whole key group. No snapshot may be in progress. */
-  public StateSnapshot exportKeyGroup(KeyGroup group) {
-    return getChain(group).exportKeyGroup(prefetcher);
-  }
-
-  /**
-   * Returns the changes since the last export or snapshot, if any. No snapshot may be in progress.
-   */
-  public @Nullable StateSnapshot exportChanges(KeyGroup group) {
-    return getChain(group).exportChanges(prefetcher);
   }
 
   /**

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotRequest;
-import io.keyflow.state.StateSnapshot;
 import io.keyflow.state.StateStatistics;
 import io.keyflow.state.log.ChangeTracker;
 import io.keyflow.state.log.Snapshotter;
@@ -320,23 +319,6 @@ public final class KeyedStore implements AutoCloseable {
 
   public boolean isSnapshotInProgress() {
     return snapshotter.isSnapshotInProgress();
-  }
-
-  /** Returns a self-contained block of a key group's present state, to start a copy from. */
-  public StateSnapshot exportKeyGroup(int keyGroup) {
-    timerWriter.applyWrites();
-    finishSnapshot();
-    return snapshotter.exportKeyGroup(directory.getGroup(keyGroup));
-  }
-
-  /**
-   * Returns a block with a key group's changes since its last export, or null if there are none. A
-   * copy is complete only if this precedes every {@link #startSnapshot}.
-   */
-  public @Nullable StateSnapshot exportChanges(int keyGroup) {
-    timerWriter.applyWrites();
-    finishSnapshot();
-    return snapshotter.exportChanges(directory.getGroup(keyGroup));
   }
 
   /**

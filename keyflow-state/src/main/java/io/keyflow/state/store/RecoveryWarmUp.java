@@ -90,7 +90,11 @@ final class RecoveryWarmUp {
   private void applyChanges(
       BarrierSnapshot snapshot, CopyLoader loader, List<DetachedKeyGroup> copies) {
     try (StateSnapshot changes = snapshot.changes()) {
-      List<SnapshotBlock> blocks = changes.getBlocks();
+      boolean hasSeeds = changes.getBlocks().stream().anyMatch(SnapshotBlock::isSelfContained);
+      List<SnapshotBlock> blocks =
+          changes.getBlocks().stream()
+              .filter(block -> block.isSelfContained() == hasSeeds)
+              .toList();
       var bytes = new byte[blocks.stream().mapToInt(SnapshotBlock::getSizeBytes).sum()];
       var offsets = new int[blocks.size() + 1];
       for (int index = 0; index < blocks.size(); index++) {

@@ -11,8 +11,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The changes that a backup of all key groups has been sent. */
 final class BackupLog {
@@ -27,6 +30,14 @@ final class BackupLog {
 
   void addGap(long checkpointId) {
     gapCheckpointIds.add(checkpointId);
+  }
+
+  IntStream listSeededKeyGroups(long checkpointId) {
+    long gapId = gapCheckpointIds.headSet(checkpointId, true).last();
+    return blocks.stream()
+        .filter(block -> block.isSelfContained() && block.checkpointId() > gapId)
+        .mapToInt(Block::keyGroup)
+        .distinct();
   }
 
   void discardAfter(long checkpointId) {
@@ -57,8 +68,17 @@ final class BackupLog {
     var bytes = new ByteArrayOutputStream();
     var offsets = new int[blocks.size() + 1];
     var targets = new ArrayList<DetachedKeyGroup>();
+    // A holder that has a copy takes the delta, or the seed if its owner has given up that copy.
+    Set<Integer> seeds =
+        blocks.stream()
+            .filter(Block::isSelfContained)
+            .map(Block::keyGroup)
+            .filter(keyGroup -> !copies.containsKey(keyGroup) || checkpointId % 2 == 0)
+            .collect(Collectors.toSet());
     for (Block block : blocks) {
-      if (block.isSelfContained() || copies.containsKey(block.keyGroup())) {
+      if (seeds.contains(block.keyGroup())
+          ? block.isSelfContained()
+          : !block.isSelfContained() && copies.containsKey(block.keyGroup())) {
         targets.add(copies.computeIfAbsent(block.keyGroup(), loader::createCopy));
         bytes.writeBytes(block.bytes());
         offsets[targets.size()] = bytes.size();

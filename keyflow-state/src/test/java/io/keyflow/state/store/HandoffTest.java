@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
-import io.keyflow.state.StateSnapshot;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,13 +23,17 @@ class HandoffTest {
   void handOverKeyGroup() {
     newOwner.store.dropKeyGroup(0);
     oldOwner.addElement(KEY, TestStore.LIST, "checkpointed");
-    List.of(oldOwner, newOwner).forEach(TestStore::runCheckpoint);
+    var seeds = new BitSet();
+    seeds.set(0);
+    List<TestStore.Block> changes = oldOwner.passBarrier(SnapshotMode.INCREMENTAL, seeds);
+    oldOwner.completeCheckpoint(true);
+    newOwner.runCheckpoint();
     DetachedKeyGroup copy = newOwner.factory.createDetachedKeyGroup(0);
-    applyExport(copy, oldOwner.store.exportKeyGroup(0));
+    TestStore.applyBlocks(copy, changes.stream().filter(TestStore.Block::isSelfContained).toList());
     oldOwner.updateKey(KEY, transaction -> transaction.registerTimer(0, 7));
     oldOwner.addElement(KEY, TestStore.LIST, "streamed");
-    applyExport(copy, oldOwner.store.exportChanges(0));
-    List.of(oldOwner, newOwner).forEach(test -> test.startSnapshot(SnapshotMode.INCREMENTAL));
+    TestStore.applyBlocks(copy, oldOwner.passBarrier(SnapshotMode.INCREMENTAL, new BitSet()));
+    newOwner.startSnapshot(SnapshotMode.INCREMENTAL);
     oldOwner.store.retireKeyGroup(0, BARRIER_ID);
     newOwner.store.adoptCopy(copy, BARRIER_ID);
     newOwner.addElement(KEY, TestStore.LIST, "later");
@@ -82,13 +86,6 @@ class HandoffTest {
 
     assertThat(oldOwner.store.rollBack(BARRIER_ID + 1, BARRIER_ID + 1)).isTrue();
     assertThat(oldOwner.store.hasKeyGroup(0)).isFalse();
-  }
-
-  private static void applyExport(DetachedKeyGroup copy, StateSnapshot export) {
-    try (export) {
-      byte[] block = export.getBlocks().getFirst().toByteArray();
-      copy.applyBlock(0, block, 0, block.length);
-    }
   }
 
   private static List<String> readList(TestStore test) {

@@ -7,7 +7,6 @@ import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
-import io.keyflow.state.StateSnapshot;
 import io.keyflow.state.store.TestStore.Block;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,7 +16,6 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Takes the part of the leader, the checkpoint store and the backups for two stores. */
 final class RandomHistory implements AutoCloseable {
@@ -44,9 +42,6 @@ final class RandomHistory implements AutoCloseable {
 
   private final List<Block> durableBlocks = new ArrayList<>();
   private final List<Block> pendingBlocks = new ArrayList<>();
-
-  /** What future owners have received since the last rollback, by key group. */
-  private final Map<Integer, List<Block>> exports = new HashMap<>();
 
   private long lastCheckpointId;
   private long pendingCheckpointId = NONE;
@@ -84,8 +79,7 @@ final class RandomHistory implements AutoCloseable {
       case 8, 9 -> recoverState();
       case 10 -> events.advanceTime();
       case 11 -> events.fireTimer(selectStore(), random.nextInt(2));
-      case 12, 13 -> exportKeyGroup(random.nextInt(keyGroupCount));
-      case 14 -> handOverKeyGroups();
+      case 12, 13, 14 -> handOverKeyGroups();
       case 15 -> verifyBackup();
       default -> applyEvents(1 << random.nextInt(9));
     }
@@ -93,7 +87,7 @@ final class RandomHistory implements AutoCloseable {
 
   /** Restores a random barrier, or the durable checkpoint if a key group has no copy of that. */
   void recoverState() {
-    exports.clear();
+
     List<Long> ids = List.copyOf(barriers.keySet());
     long checkpointId = random.nextBoolean() ? ids.getLast() : ids.get(random.nextInt(ids.size()));
     if (!tryRestore(checkpointId)) {
@@ -119,7 +113,7 @@ final class RandomHistory implements AutoCloseable {
   }
 
   private void passBarrier(SnapshotMode mode) {
-    exports.keySet().forEach(this::exportChanges);
+
     finishSnapshots();
     lastCheckpointId += 1 + random.nextInt(3); // The IDs between are skipped barriers.
     var seeds = new BitSet();
@@ -208,8 +202,7 @@ final class RandomHistory implements AutoCloseable {
       pendingCheckpointId = NONE;
     }
     isHandoffPending = false;
-    Map<TestStore, Map<Integer, DetachedKeyGroup>> copies = new HashMap<>();
-    stores.forEach(test -> copies.put(test, backup.loadCopies(test.factory, checkpointId)));
+    Map<TestStore, Map<Integer, DetachedKeyGroup>> copies = loadCopies(checkpointId);
     boolean isRestored = true;
     for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
       isRestored &= tryAssignKeyGroup(keyGroup, checkpointId, copies);
@@ -247,42 +240,23 @@ final class RandomHistory implements AutoCloseable {
     return true;
   }
 
-  private void exportKeyGroup(int keyGroup) {
-    if (exports.containsKey(keyGroup)) {
-      exportChanges(keyGroup);
-    } else {
-      exports.put(keyGroup, new ArrayList<>());
-      addExport(keyGroup, owners[keyGroup].store.exportKeyGroup(keyGroup));
-    }
-    verifyKeyGroup(
-        owners[keyGroup].factory, loadExport(owners[keyGroup], keyGroup), events.copyModel());
-  }
-
-  private void exportChanges(int keyGroup) {
-    addExport(keyGroup, owners[keyGroup].store.exportChanges(keyGroup));
-  }
-
-  private void addExport(int keyGroup, @Nullable StateSnapshot export) {
-    if (export != null) {
-      requireNonNull(exports.get(keyGroup)).addAll(TestStore.takeBlocks(0, export));
-    }
-  }
-
-  private DetachedKeyGroup loadExport(TestStore receiver, int keyGroup) {
-    return TestStore.applyBlocks(
-        receiver.factory.createDetachedKeyGroup(keyGroup), requireNonNull(exports.get(keyGroup)));
-  }
-
   private void handOverKeyGroups() {
-    if (isHandoffPending || exports.isEmpty()) {
+    if (isHandoffPending) {
       return;
     }
     passBarrier(SnapshotMode.INCREMENTAL);
-    for (int keyGroup : exports.keySet()) {
+    int[] moving =
+        backup.listSeededKeyGroups(lastCheckpointId).filter(_ -> random.nextBoolean()).toArray();
+    for (int keyGroup : moving) {
+      owners[keyGroup].store.retireKeyGroup(keyGroup, lastCheckpointId);
+    }
+    finishSnapshots();
+    Map<TestStore, Map<Integer, DetachedKeyGroup>> copies = loadCopies(lastCheckpointId);
+    for (int keyGroup : moving) {
       TestStore oldOwner = owners[keyGroup];
       owners[keyGroup] = getOther(oldOwner);
-      oldOwner.store.retireKeyGroup(keyGroup, lastCheckpointId);
-      owners[keyGroup].store.adoptCopy(loadExport(owners[keyGroup], keyGroup), lastCheckpointId);
+      owners[keyGroup].store.adoptCopy(
+          copies.get(owners[keyGroup]).get(keyGroup), lastCheckpointId);
       holdings.replaceAll(
           holding ->
               holding.keyGroup == keyGroup
@@ -290,9 +264,16 @@ final class RandomHistory implements AutoCloseable {
                   : holding);
       holdings.add(new Holding(owners[keyGroup], keyGroup, lastCheckpointId, Long.MAX_VALUE));
     }
-    exports.clear();
+
+    copies.values().forEach(group -> group.values().forEach(DetachedKeyGroup::close));
     isHandoffPending = true;
     events.verifyLiveState();
+  }
+
+  private Map<TestStore, Map<Integer, DetachedKeyGroup>> loadCopies(long checkpointId) {
+    Map<TestStore, Map<Integer, DetachedKeyGroup>> copies = new HashMap<>();
+    stores.forEach(test -> copies.put(test, backup.loadCopies(test.factory, checkpointId)));
+    return copies;
   }
 
   private void verifyBackup() {

@@ -105,11 +105,20 @@ final class TestStore implements AutoCloseable {
 
   /** Passes a barrier that is only replicated, and returns its changes. */
   List<Block> passBarrier() {
+    return passBarrier(SnapshotMode.NONE, new BitSet());
+  }
+
+  List<Block> passBarrier(SnapshotMode mode, BitSet seeds) {
     long checkpointId = ++lastCheckpointId;
     var changes = new ArrayList<Block>();
     store.startSnapshot(
-        new SnapshotRequest(checkpointId, 0, SnapshotMode.NONE, true, new BitSet()),
-        snapshot -> changes.addAll(takeBlocks(checkpointId, snapshot.changes())));
+        new SnapshotRequest(checkpointId, completedCheckpointId, mode, true, seeds),
+        snapshot -> {
+          changes.addAll(takeBlocks(checkpointId, snapshot.changes()));
+          if (mode != SnapshotMode.NONE) {
+            pendingBlocks = takeBlocks(checkpointId, snapshot.stored());
+          }
+        });
     store.finishSnapshot();
     return changes;
   }

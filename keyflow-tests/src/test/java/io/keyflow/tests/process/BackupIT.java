@@ -3,6 +3,7 @@ package io.keyflow.tests.process;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
+import io.keyflow.bench.check.Event;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
 import java.nio.file.Files;
@@ -44,6 +45,51 @@ class BackupIT {
       assertThat(after.restoredCheckpointId())
           .isGreaterThanOrEqualTo(before.replicatedCheckpointId());
       assertThat(after.completedCheckpointId()).isEqualTo(before.completedCheckpointId());
+      Files.delete(store);
+      Files.move(movedStore, store);
+      cluster.verifyPromises();
+    }
+  }
+
+  /** The recovery promotes copies that two handoffs have passed between owners (M7). */
+  @Test
+  void keepsEveryBackupInHandoffsAndPromotesThemWithoutTheStore(
+      @TempDir(cleanup = ON_SUCCESS) Path directory) throws Exception {
+    try (var cluster = new ClusterFixture(directory, 2, SETTINGS)) {
+      cluster.startLoad();
+      long protectedId =
+          waitUntilReplicated(cluster, List.of("worker-0", "worker-1")).replicatedCheckpointId();
+      String joined = cluster.getProcesses().addWorker().name();
+      ClusterStatus before = waitUntilReplicated(cluster, List.of("worker-0", "worker-1", joined));
+      Path store = cluster.getProcesses().getDirectory().resolve("checkpoints");
+      Path movedStore = Files.move(store, directory.resolve("moved-store"));
+      Files.createFile(store);
+
+      cluster.getProcesses().sendSignal("worker-0", "TERM");
+      long switchedId = waitUntilServedBy(cluster, 2).replicatedCheckpointId();
+      cluster
+          .getAdmin()
+          .waitForStatus(
+              "a checkpoint of the new owners",
+              status -> status.replicatedCheckpointId() > switchedId + 2);
+      assertThat(Event.readLogs(List.of(cluster.getProcesses().getDirectory())))
+          .filteredOn(
+              event ->
+                  event.type().equals("checkpoint_replicated")
+                      && event.checkpointId() >= protectedId)
+          .isNotEmpty()
+          .allMatch(event -> event.unprotectedKeyGroupCount() == 0);
+      cluster.getProcesses().killNode(joined);
+
+      ClusterStatus after =
+          cluster
+              .getAdmin()
+              .waitForStatus(
+                  "a recovery",
+                  status ->
+                      status.attempt() > before.attempt()
+                          && status.state() == ClusterStatus.State.RUNNING);
+      assertThat(after.restoredCheckpointKind()).isEqualTo(CheckpointKind.REPLICATED);
       Files.delete(store);
       Files.move(movedStore, store);
       cluster.verifyPromises();

@@ -5,13 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.protocol.backup.BackupRequest;
 import io.keyflow.protocol.backup.OwnerItem;
 import io.keyflow.protocol.backup.OwnerMessage;
 import io.keyflow.protocol.backup.SessionStart;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.MetadataCommand.BodyCase;
-import io.keyflow.protocol.transfer.BackupRequest;
-import io.keyflow.protocol.transfer.ReceiverMessage;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.memory.Allocator;
@@ -228,9 +227,14 @@ class ReplicationScenarioTest extends SimulationScenario {
     events.scheduleRepeatedly(
         () -> Duration.ofMillis(10),
         () -> assertThat(cluster.isServing() || !getWorker(0).getProcess().isAlive()).isTrue());
+    // One unreachable holder would be replaced by the other (M9).
     cluster
-        .getNetwork()
-        .blockServer(getFirstBackup(getWorker(0)).getTransferEndpoint(), Duration.ofSeconds(25));
+        .getBackups(getWorker(0))
+        .forEach(
+            holder ->
+                cluster
+                    .getNetwork()
+                    .blockServer(holder.getTransferEndpoint(), Duration.ofSeconds(25)));
     runForSeconds(5);
     long replicatedId = getReplicatedCheckpointId();
 
@@ -353,10 +357,7 @@ class ReplicationScenarioTest extends SimulationScenario {
                   public void onClosed(String cause) {}
                 });
     connection.sendMessage(
-        ReceiverMessage.newBuilder()
-            .setBackupRequest(
-                BackupRequest.newBuilder().setHolderIncarnation(holder.getIncarnation()))
-            .build());
+        BackupRequest.newBuilder().setHolderIncarnation(holder.getIncarnation()).build());
     connection.sendMessage(
         OwnerMessage.newBuilder()
             .addItems(

@@ -3,10 +3,11 @@ package io.keyflow.worker.backup;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.backup.BackupRequest;
+import io.keyflow.protocol.backup.InheritedCopies;
 import io.keyflow.protocol.backup.SessionStart;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
-import io.keyflow.protocol.transfer.BackupRequest;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.CopyLoader;
@@ -41,11 +42,11 @@ final class BackupHolder {
   /** About a minute. The leader may since have given that owner's backup fewer key groups. */
   private static final int DROPPED_SIZE_CHECK_COUNT = 300;
 
-  private final long incarnation;
   private final BackupMemory memory;
   private final List<CopyLoader> loaders;
   private final Map<Long, OwnerConnection> connectionsByOwner = new LinkedHashMap<>();
   private final List<BackupSession> sessions = new ArrayList<>();
+  private final CopyInheritances inheritances = new CopyInheritances();
 
   /** As of {@link #restoreCheckpointId}, and in no session. */
   private final KeyGroupCopies restoredCopies;
@@ -60,8 +61,8 @@ final class BackupHolder {
   private CheckpointId restoreCheckpointId = CheckpointId.NONE;
   private CheckpointId completedCheckpointId = CheckpointId.NONE;
 
-  BackupHolder(long incarnation, List<CopyLoader> loaders, BackupMemory memory) {
-    this.incarnation = incarnation;
+  BackupHolder(List<CopyLoader> loaders, BackupMemory memory) {
+
     this.memory = memory;
     this.loaders = loaders;
     restoredCopies = new KeyGroupCopies(loaders);
@@ -69,8 +70,7 @@ final class BackupHolder {
 
   ConnectionHandler acceptOwner(Connection connection, BackupRequest request) {
     var accepted = new OwnerConnection(this, request.getOwnerIncarnation(), connection);
-    if (request.getHolderIncarnation() != incarnation
-        || !memory.canAcceptBackup(droppedBytesByOwner.getOrDefault(accepted.getOwner(), 0L))) {
+    if (!memory.canAcceptBackup(droppedBytesByOwner.getOrDefault(accepted.getOwner(), 0L))) {
       accepted.close();
       return accepted;
     }
@@ -95,6 +95,8 @@ final class BackupHolder {
     restoreCheckpointId = checkpointId;
     completedCheckpointId = checkpointId;
     connectionsByOwner.values().forEach(OwnerConnection::detachSession);
+    inheritances.moveCopiesBefore(checkpointId);
+    inheritances.clear();
     for (BackupSession session : sessions) {
       session
           .restoreCheckpoint(checkpointId, restoredCopies)
@@ -124,7 +126,7 @@ final class BackupHolder {
       return null;
     }
     BitSet keyGroups = KeyGroupSets.decode(start.getKeyGroups());
-    List<BitSet> keyGroupsByStage = loaders.stream().map(_ -> keyGroups).toList();
+    List<BitSet> keyGroupsByStage = restoredCopies.repeatForStages(keyGroups);
     if (!restoredCopies.containsAll(keyGroupsByStage)) {
       throw new IOException(
           "There is no copy of key groups %s at checkpoint %d"
@@ -135,6 +137,10 @@ final class BackupHolder {
     var session = new BackupSession(owner, copies, restoreCheckpointId, keyGroupsByStage);
     sessions.add(session);
     return session;
+  }
+
+  void inheritCopies(BackupSession session, InheritedCopies inherited) throws IOException {
+    inheritances.addInheritance(sessions, session, inherited);
   }
 
   void removeConnection(OwnerConnection connection) {
@@ -177,6 +183,7 @@ final class BackupHolder {
     }
     completedCheckpointId = completedId;
     freeRestoredCopies();
+    inheritances.moveCopiesBefore(completedId);
     sessions.forEach(session -> session.advanceTo(completedId));
     List.copyOf(connectionsByOwner.values()).forEach(OwnerConnection::checkSession);
     for (BackupSession session : List.copyOf(sessions)) {

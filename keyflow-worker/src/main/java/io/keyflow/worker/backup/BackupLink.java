@@ -4,6 +4,7 @@ import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.keyflow.checkpoint.BlockContent;
 import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.backup.BackupRequest;
 import io.keyflow.protocol.backup.CheckpointEnd;
 import io.keyflow.protocol.backup.HolderMessage;
 import io.keyflow.protocol.backup.OwnerItem;
@@ -11,8 +12,8 @@ import io.keyflow.protocol.backup.OwnerMessage;
 import io.keyflow.protocol.backup.SessionStart;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.CheckpointId;
-import io.keyflow.protocol.transfer.BackupRequest;
-import io.keyflow.protocol.transfer.ReceiverMessage;
+import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.runtime.transport.Transport;
@@ -22,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 
 /**
@@ -33,11 +35,13 @@ import java.util.Queue;
 final class BackupLink implements ConnectionHandler {
   /** What the links of one worker share. */
   static final class Context {
+    final EventLog eventLog;
     private final Transport transport;
     private final long incarnation;
     private final byte[] frameContent = new byte[FRAME_CONTENT_BYTES];
 
-    Context(Transport transport, long incarnation) {
+    Context(Transport transport, long incarnation, EventLog eventLog) {
+      this.eventLog = eventLog;
       this.transport = transport;
       this.incarnation = incarnation;
     }
@@ -61,6 +65,12 @@ final class BackupLink implements ConnectionHandler {
   /** Checks are counted, not timed, so that a pause of this process is not the holder's silence. */
   private static final int MAX_SILENT_CHECK_COUNT = 6;
 
+  /** A check is slow if the holder has received less than this since the previous one. */
+  private static final int MIN_BYTES_PER_CHECK = WINDOW_BYTES / 4;
+
+  /** An acknowledgement waits for a confirmation for this many slow checks (M9). */
+  private static final int MAX_AWAITED_SLOW_CHECK_COUNT = 2;
+
   /** Bounds the changes that wait for a holder that is slow, but not silent. */
   private static final int MAX_UNCONFIRMED_CHECKPOINT_COUNT = 16;
 
@@ -69,32 +79,38 @@ final class BackupLink implements ConnectionHandler {
   /** A message, and the content that follows it. */
   private record Item(OwnerItem message, Queue<Part> parts, Runnable release) {}
 
+  /** {@code slowCheckCount} is the link's count when the checkpoint was sent. */
+  private record UnconfirmedCheckpoint(long id, long slowCheckCount) {}
+
   private final Context context;
   private final Listener listener;
   private final Connection connection;
   private final Queue<Item> items = new ArrayDeque<>();
-  private final Queue<Long> unconfirmedCheckpointIds = new ArrayDeque<>();
+  private final Queue<UnconfirmedCheckpoint> unconfirmedCheckpoints = new ArrayDeque<>();
   private boolean isFirstItemStarted;
   private int partOffset;
   private long queuedBytes;
   private long sentBytes;
   private long receivedBytes;
+  private long checkedBytes;
+  private long slowCheckCount;
   private int silentCheckCount;
   private boolean isAccepted;
   private boolean isClosed;
 
-  BackupLink(Context context, WorkerDescriptor holder, Listener listener) {
+  /** {@code handoffEpoch} is NONE unless the holder is a future owner. */
+  BackupLink(
+      Context context, WorkerDescriptor holder, OwnershipEpoch handoffEpoch, Listener listener) {
     this.context = context;
     this.listener = listener;
     connection =
         context.transport.connect(
             new NodeAddress(holder.getHost(), holder.getPort()).getTransferEndpoint(), this);
     connection.sendMessage(
-        ReceiverMessage.newBuilder()
-            .setBackupRequest(
-                BackupRequest.newBuilder()
-                    .setOwnerIncarnation(context.incarnation)
-                    .setHolderIncarnation(holder.getIncarnation()))
+        BackupRequest.newBuilder()
+            .setOwnerIncarnation(context.incarnation)
+            .setHolderIncarnation(holder.getIncarnation())
+            .setHandoffEpoch(handoffEpoch.value())
             .build());
   }
 
@@ -103,9 +119,25 @@ final class BackupLink implements ConnectionHandler {
     return isAccepted;
   }
 
-  /** The changes of the present barrier's other tasks may be queued. */
   boolean hasCapacityForSeeds() {
-    return isAccepted && queuedBytes < WINDOW_BYTES && unconfirmedCheckpointIds.isEmpty();
+    return isAccepted && !hasBacklog() && unconfirmedCheckpoints.isEmpty();
+  }
+
+  /** The changes of the present barrier's other tasks may be queued without being a backlog. */
+  boolean hasBacklog() {
+    return queuedBytes >= WINDOW_BYTES;
+  }
+
+  /** Returns whether the holder is so far behind that no acknowledgement should wait for it. */
+  boolean isLate() {
+    return countUnconfirmedSlowChecks() > MAX_AWAITED_SLOW_CHECK_COUNT;
+  }
+
+  /** Needs no credit, and may pass the queued items. */
+  void sendKeepalive() {
+    if (isAccepted) {
+      connection.sendMessage(OwnerMessage.getDefaultInstance());
+    }
   }
 
   /** Discards what the previous session has not sent. The start goes with the next barrier. */
@@ -124,25 +156,30 @@ final class BackupLink implements ConnectionHandler {
   }
 
   void sendCheckpointEnd(CheckpointEnd end) {
-    unconfirmedCheckpointIds.add(end.getCheckpointId());
+    unconfirmedCheckpoints.add(new UnconfirmedCheckpoint(end.getCheckpointId(), slowCheckCount));
     sendContent(OwnerItem.newBuilder().setCheckpointEnd(end).build(), List.of(), () -> {});
     sendFrames();
   }
 
-  /** Call it once per {@link #CHECK_INTERVAL}. */
-  void checkProgress() {
+  /** Returns the timeout that has elapsed, if any. Call it once per {@link #CHECK_INTERVAL}. */
+  Optional<String> checkProgress() {
     boolean isWaiting =
         !isAccepted
-            || !unconfirmedCheckpointIds.isEmpty()
+            || !unconfirmedCheckpoints.isEmpty()
             || sentBytes - receivedBytes >= WINDOW_BYTES;
     silentCheckCount = isWaiting ? silentCheckCount + 1 : 0;
+    slowCheckCount += receivedBytes - checkedBytes < MIN_BYTES_PER_CHECK ? 1 : 0;
+    checkedBytes = receivedBytes;
+    long timeoutMillis = CHECK_INTERVAL.toMillis() * MAX_SILENT_CHECK_COUNT;
     if (silentCheckCount > MAX_SILENT_CHECK_COUNT) {
-      onClosed(
-          "it has sent nothing for %d ms"
-              .formatted(CHECK_INTERVAL.toMillis() * MAX_SILENT_CHECK_COUNT));
-    } else if (unconfirmedCheckpointIds.size() > MAX_UNCONFIRMED_CHECKPOINT_COUNT) {
-      onClosed("it is %d checkpoints behind".formatted(unconfirmedCheckpointIds.size()));
+      return Optional.of("it has sent nothing for %d ms".formatted(timeoutMillis));
     }
+    if (countUnconfirmedSlowChecks() > MAX_SILENT_CHECK_COUNT) {
+      return Optional.of("it is more than %d ms behind".formatted(timeoutMillis));
+    }
+    return unconfirmedCheckpoints.size() > MAX_UNCONFIRMED_CHECKPOINT_COUNT
+        ? Optional.of("it is %d checkpoints behind".formatted(unconfirmedCheckpoints.size()))
+        : Optional.empty();
   }
 
   void close() {
@@ -160,7 +197,7 @@ final class BackupLink implements ConnectionHandler {
     isAccepted = true;
     silentCheckCount = 0;
     receivedBytes = message.getReceivedBytes();
-    unconfirmedCheckpointIds.removeIf(id -> id <= message.getCheckpointId());
+    unconfirmedCheckpoints.removeIf(checkpoint -> checkpoint.id() <= message.getCheckpointId());
     sendFrames();
     listener.onProgress(new CheckpointId(message.getCheckpointId()));
   }
@@ -173,16 +210,23 @@ final class BackupLink implements ConnectionHandler {
     }
   }
 
+  private long countUnconfirmedSlowChecks() {
+    return unconfirmedCheckpoints.isEmpty()
+        ? 0
+        : slowCheckCount - unconfirmedCheckpoints.element().slowCheckCount();
+  }
+
   private void discardItems() {
     items.forEach(item -> item.release().run());
     items.clear();
-    unconfirmedCheckpointIds.clear();
+    unconfirmedCheckpoints.clear();
     isFirstItemStarted = false;
     partOffset = 0;
     queuedBytes = 0;
   }
 
-  private void sendFrames() {
+  /** Sends the queued items, as far as the credit allows. */
+  void sendFrames() {
     while (!items.isEmpty() && sentBytes - receivedBytes < WINDOW_BYTES) {
       OwnerMessage.Builder message = OwnerMessage.newBuilder();
       int position = 0;

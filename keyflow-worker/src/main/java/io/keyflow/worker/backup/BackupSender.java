@@ -5,12 +5,15 @@ import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.Transport;
 import io.keyflow.worker.task.BackupFeed.TaskChanges;
 import java.util.ArrayList;
@@ -24,9 +27,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An owner's side of its backups: one {@link BackupStream} for each holder of the leader's plan.
+ * An owner's side of its backups: one {@link BackupStream} for each holder of the leader's plan,
+ * and for each future owner in a handoff.
  *
- * <p>Thread ownership: the transfer thread, except for the two getters.
+ * <p>Thread ownership: the transfer thread, except for the getters.
  */
 final class BackupSender {
   private record AwaitedCheckpoint(
@@ -40,26 +44,33 @@ final class BackupSender {
   private final BackupLink.Context linkContext;
   private final int stageCount;
   private final Map<Long, BackupStream> streamsByHolder = new LinkedHashMap<>();
+  private List<BackupStream> futureOwnerStreams = List.of();
   private AttemptId attempt = AttemptId.NONE;
   private CheckpointId restoreCheckpointId = CheckpointId.NONE;
   private CheckpointId latestBarrierId = CheckpointId.NONE;
   private @Nullable AwaitedCheckpoint awaited;
   private volatile boolean hasBackups;
+  private volatile boolean hasFutureOwners;
+  private volatile List<Long> failedHolders = List.of();
   private volatile List<BitSet> unseededByStage;
 
-  BackupSender(Transport transport, long incarnation, int stageCount) {
-    this.linkContext = new BackupLink.Context(transport, incarnation);
+  BackupSender(Transport transport, EventLog eventLog, long incarnation, int stageCount) {
+    this.linkContext = new BackupLink.Context(transport, incarnation, eventLog);
     this.stageCount = stageCount;
     unseededByStage = Stream.generate(BitSet::new).limit(stageCount).toList();
-    transport
-        .getScheduler()
-        .scheduleRepeatedly(
-            BackupLink.CHECK_INTERVAL,
-            () -> streamsByHolder.values().forEach(BackupStream::checkLink));
+    transport.getScheduler().scheduleRepeatedly(BackupLink.CHECK_INTERVAL, this::checkLinks);
   }
 
   boolean hasBackups() {
     return hasBackups;
+  }
+
+  boolean hasFutureOwners() {
+    return hasFutureOwners;
+  }
+
+  List<Long> getFailedHolders() {
+    return failedHolders;
   }
 
   BitSet getUnseededKeyGroups(int stageIndex) {
@@ -99,10 +110,63 @@ final class BackupSender {
       }
     }
     for (BackupTarget target : plan.getTargetsList()) {
-      streamsByHolder
-          .computeIfAbsent(
-              target.getHolder().getIncarnation(), _ -> createStream(target.getHolder()))
+      getOrCreateStream(target.getHolder())
           .setTarget(KeyGroupSets.decode(target.getKeyGroups()), target.getHoldsOutput());
+    }
+    onStreamsChanged();
+  }
+
+  /** Creates a stream that {@link #setFutureOwnerStreams} then supplies with changes. */
+  BackupStream createFutureOwnerStream(OwnershipEpoch epoch, Move move, Runnable changeListener) {
+    var stream =
+        new BackupStream(
+            linkContext,
+            move.receiver(),
+            epoch,
+            stageCount,
+            () -> {
+              onStreamsChanged();
+              changeListener.run();
+            });
+    stream.setTarget(move.keyGroups(), false);
+    stream.openLink();
+    return stream;
+  }
+
+  void setFutureOwnerStreams(List<BackupStream> streams) {
+    futureOwnerStreams = streams;
+    onStreamsChanged();
+  }
+
+  /** Opens links without a barrier, which a worker does not have while it joins. */
+  void openDueLinks() {
+    streamsByHolder.values().stream()
+        .filter(BackupStream::isLinkDue)
+        .limit(MAX_NEW_LINK_COUNT_PER_BARRIER)
+        .forEach(BackupStream::openLink);
+  }
+
+  /**
+   * Continues the backups of the key groups that this worker has adopted at a handoff's barrier
+   * (M7). A holder outside the plan is continued only for key groups that no planned holder has.
+   */
+  void inheritBackups(CheckpointId barrierId, List<BackupTarget> backups) {
+    streamsByHolder.values().forEach(BackupStream::clearInheritedCopies);
+    var inherited = new BitSet();
+    for (BackupTarget backup : backups) {
+      BackupStream stream = streamsByHolder.get(backup.getHolder().getIncarnation());
+      if (stream != null) {
+        BitSet planned = stream.selectTargetKeyGroups(KeyGroupSets.decode(backup.getKeyGroups()));
+        stream.inheritCopies(barrierId, planned);
+        inherited.or(planned);
+      }
+    }
+    for (BackupTarget backup : backups) {
+      BitSet unplanned = KeyGroupSets.decode(backup.getKeyGroups());
+      unplanned.andNot(inherited);
+      if (!unplanned.isEmpty()) {
+        getOrCreateStream(backup.getHolder()).inheritCopies(barrierId, unplanned);
+      }
     }
     onStreamsChanged();
   }
@@ -112,6 +176,7 @@ final class BackupSender {
       if (taskAttempt.equals(attempt)) {
         latestBarrierId = CheckpointId.max(latestBarrierId, task.checkpointId());
         streamsByHolder.values().forEach(stream -> stream.sendChanges(task, changes));
+        futureOwnerStreams.forEach(stream -> stream.sendChanges(task, changes));
         onStreamsChanged();
       }
     }
@@ -124,13 +189,18 @@ final class BackupSender {
         && !latestBarrierId.isAfter(checkpoint.checkpointId())) {
       List<BackupStream> streams = List.copyOf(streamsByHolder.values());
       streams.forEach(stream -> stream.sendCheckpointEnd(checkpoint));
-      streams.stream()
-          .filter(BackupStream::isLinkDue)
-          .limit(MAX_NEW_LINK_COUNT_PER_BARRIER)
-          .forEach(BackupStream::openLink);
+      openDueLinks();
       awaited = new AwaitedCheckpoint(checkpoint.checkpointId(), streams, receiver);
       onStreamsChanged();
     }
+  }
+
+  /** Returns the backups that have been sent some of {@code keyGroups} up to the latest barrier. */
+  List<BackupTarget> describeBackups(BitSet keyGroups) {
+    return streamsByHolder.values().stream()
+        .map(stream -> stream.describeCopies(keyGroups))
+        .filter(backup -> backup.getKeyGroups().getRunsCount() > 0)
+        .toList();
   }
 
   void closeStreams() {
@@ -139,17 +209,40 @@ final class BackupSender {
     onStreamsChanged();
   }
 
-  private BackupStream createStream(WorkerDescriptor holder) {
-    var stream = new BackupStream(linkContext, holder, stageCount, this::onStreamsChanged);
-    stream.startSession(attempt, restoreCheckpointId, new BitSet());
-    return stream;
+  private BackupStream getOrCreateStream(WorkerDescriptor holder) {
+    return streamsByHolder.computeIfAbsent(
+        holder.getIncarnation(),
+        _ -> {
+          var stream =
+              new BackupStream(
+                  linkContext, holder, OwnershipEpoch.NONE, stageCount, this::onStreamsChanged);
+          stream.startSession(attempt, restoreCheckpointId, new BitSet());
+          return stream;
+        });
+  }
+
+  private void checkLinks() {
+    streamsByHolder.values().forEach(BackupStream::checkLink);
+    futureOwnerStreams.forEach(BackupStream::checkLink);
+    failedHolders =
+        streamsByHolder.entrySet().stream()
+            .filter(entry -> entry.getValue().isHolderFailing())
+            .map(Map.Entry::getKey)
+            .toList();
+    acknowledgeIfConfirmed();
   }
 
   private void onStreamsChanged() {
-    hasBackups = !streamsByHolder.isEmpty();
+    hasFutureOwners = !futureOwnerStreams.isEmpty();
+    hasBackups = hasFutureOwners || !streamsByHolder.isEmpty();
     List<BitSet> unseeded = Stream.generate(BitSet::new).limit(stageCount).toList();
     streamsByHolder.values().forEach(stream -> stream.collectUnseeded(unseeded));
+    futureOwnerStreams.forEach(stream -> stream.collectUnseeded(unseeded));
     unseededByStage = unseeded;
+    acknowledgeIfConfirmed();
+  }
+
+  private void acknowledgeIfConfirmed() {
 
     AwaitedCheckpoint checkpoint = awaited;
     if (checkpoint != null

@@ -1,16 +1,16 @@
 package io.keyflow.worker.backup;
 
 import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
-import io.keyflow.protocol.transfer.BackupRequest;
+import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
-import io.keyflow.runtime.transport.Connection;
-import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.runtime.transport.Transport;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.worker.memory.BackupMemory;
@@ -31,19 +31,44 @@ public final class BackupService implements Backups {
   private final Scheduler scheduler;
   private final BackupSender sender;
   private final BackupHolder holder;
+  private final OwnerAcceptor acceptor;
+  private final long incarnation;
+  private final List<CopyLoader> loaders;
 
-  /** {@code loaders} are indexed by stage. */
+  /** Listens for owners on {@code port}. {@code loaders} are indexed by stage. */
   public BackupService(
-      Transport transport, long incarnation, List<CopyLoader> loaders, BackupMemory memory) {
+      NodeEnvironment environment,
+      long incarnation,
+      int port,
+      List<CopyLoader> loaders,
+      BackupMemory memory) {
+    this.incarnation = incarnation;
+    this.loaders = loaders;
+    // A transport of its own, so that state never waits behind records or delays them (B3).
+    Transport transport = environment.createTransport("transfer");
     scheduler = transport.getScheduler();
-    sender = new BackupSender(transport, incarnation, loaders.size());
-    holder = new BackupHolder(incarnation, loaders, memory);
+    sender = new BackupSender(transport, environment.getEventLog(), incarnation, loaders.size());
+    holder = new BackupHolder(loaders, memory);
+    acceptor = new OwnerAcceptor(incarnation, holder);
+    transport.listen(port, acceptor::acceptConnection);
     scheduler.scheduleRepeatedly(MEMORY_CHECK_INTERVAL, holder::checkMemory);
   }
 
-  /** Returns the handler of an owner's connection. Only the transfer thread may call this. */
-  public ConnectionHandler acceptOwner(Connection connection, BackupRequest request) {
-    return holder.acceptOwner(connection, request);
+  /** Starts this worker's part of {@code moves}. The previous handoff's streams must be closed. */
+  public HandoffStreams startHandoff(
+      OwnershipEpoch epoch, List<Move> moves, HandoffStreams.Listener listener) {
+    var streams = new HandoffStreams(scheduler, sender, epoch, listener);
+    scheduler.execute(
+        () -> {
+          streams.startMoves(incarnation, moves, loaders);
+          acceptor.setHandoff(streams);
+        });
+    return streams;
+  }
+
+  /** Returns the holders that are unreachable or too slow, or refuse this worker's backup (M9). */
+  public List<Long> getFailedHolders() {
+    return sender.getFailedHolders();
   }
 
   /**
@@ -87,6 +112,11 @@ public final class BackupService implements Backups {
       @Override
       public boolean hasBackups() {
         return sender.hasBackups();
+      }
+
+      @Override
+      public boolean hasFutureOwners() {
+        return sender.hasFutureOwners();
       }
 
       @Override

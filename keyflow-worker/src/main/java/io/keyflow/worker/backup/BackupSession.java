@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * What one owner has sent on one connection in one attempt: copies as of the latest completed
- * checkpoint, the later blocks, and unpublished output. Blocks are applied only once their
+ * checkpoint, the later blocks, and unpublished output. A backup applies blocks only once their
  * checkpoint has completed, so a copy never needs to roll back.
  *
  * <p>Thread ownership: the transfer thread.
@@ -62,7 +62,7 @@ final class BackupSession {
       case OUTPUT_HEADER -> outputs.add(new OutputCopy(item.getOutputHeader()));
       case CONTENT -> addContent(item.getContent());
       case CHECKPOINT_END -> addCoverage(item.getCheckpointEnd());
-      case SESSION_START, BODY_NOT_SET ->
+      case SESSION_START, INHERITED_COPIES, PROMOTION, RELEASED, BODY_NOT_SET ->
           throw new IOException("Unexpected backup item " + item.getBodyCase());
     }
   }
@@ -70,17 +70,36 @@ final class BackupSession {
   /** Applies the blocks up to a completed checkpoint, and frees the copies that it lacks. */
   void advanceTo(CheckpointId checkpointId) {
     coverageByCheckpoint.headMap(checkpointId.value(), false).clear();
+    applyBlocksUpTo(checkpointId);
     Coverage coverage = coverageByCheckpoint.get(checkpointId.value());
+    if (coverage != null) {
+      copies.retainCopies(coverage.keyGroupsByStage());
+    }
+  }
+
+  /** Closes the session if a block is corrupt. */
+  void applyBlocksUpTo(CheckpointId checkpointId) {
     try {
       applyBlocks(checkpointId);
     } catch (CorruptBlockException e) {
       LOG.warn("Dropping a backup: {}", e.getMessage());
       close();
-      return;
     }
+  }
+
+  KeyGroupCopies getCopies() {
+    return copies;
+  }
+
+  /** Returns those of {@code keyGroups} that the session holds at a barrier, in every stage. */
+  BitSet selectCoveredKeyGroups(CheckpointId checkpointId, BitSet keyGroups) {
+    var covered = new BitSet();
+    Coverage coverage = coverageByCheckpoint.get(checkpointId.value());
     if (coverage != null) {
-      copies.retainCopies(coverage.keyGroupsByStage());
+      covered.or(keyGroups);
+      coverage.keyGroupsByStage().forEach(covered::and);
     }
+    return covered;
   }
 
   /** Does a bounded step of the copies' compaction. */

@@ -4,13 +4,16 @@ import io.keyflow.checkpoint.BlockContent;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.backup.BlocksHeader;
 import io.keyflow.protocol.backup.CheckpointEnd;
+import io.keyflow.protocol.backup.InheritedCopies;
 import io.keyflow.protocol.backup.OutputHeader;
 import io.keyflow.protocol.backup.OwnerItem;
 import io.keyflow.protocol.backup.SessionStart;
+import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.state.SnapshotBlock;
 import io.keyflow.worker.task.BackupFeed.TaskChanges;
@@ -20,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +31,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides what one holder gets, and knows what it has. After a failure it connects again and starts
- * with new seeds.
+ * Decides what one holder gets, and knows what it has. After a failure, the stream to a backup
+ * connects again and starts with new seeds.
  *
  * <p>Invariant (M1): for a key group that is seeded in a stage, the holder's session has been sent
- * a seed, or has continued a copy, and every change since.
+ * a seed, or has continued or inherited a copy, and every change since.
  *
  * <p>Thread ownership: the transfer thread.
  */
@@ -42,6 +46,7 @@ final class BackupStream implements BackupLink.Listener {
 
   private final BackupLink.Context context;
   private final WorkerDescriptor holder;
+  private final OwnershipEpoch handoffEpoch;
   private final Runnable changeListener;
   private final List<BitSet> seededByStage;
   private SessionStart emptySession = SessionStart.getDefaultInstance();
@@ -51,23 +56,44 @@ final class BackupStream implements BackupLink.Listener {
   private CheckpointId outputCheckpointId = CheckpointId.NONE;
   private @Nullable BackupLink link;
   private int failureCount;
+  private boolean hasTimedOut;
+  private @Nullable String failureCause;
   private long checkCountUntilReconnect;
+
+  /** The copies that the holder has from previous owners, as of the latest handoff's barrier. */
+  private final BitSet inheritedKeyGroups = new BitSet();
+
+  /** That barrier, until the holder has been told. */
+  private CheckpointId inheritanceBarrierId = CheckpointId.NONE;
+
+  /** The latest barrier at which the link had no backlog, and whose seeds it therefore takes. */
+  private CheckpointId seedBarrierId = CheckpointId.NONE;
 
   /** What the holder has once it confirms {@link #endedCheckpointId}. */
   private ReplicationAcknowledgement.Backup backup =
       ReplicationAcknowledgement.Backup.getDefaultInstance();
 
+  /** Whether {@link #backup} has every key group of the target that this worker owns. */
+  private boolean isBackupComplete;
+
   private CheckpointId endedCheckpointId = CheckpointId.NONE;
   private CheckpointId confirmedCheckpointId = CheckpointId.NONE;
 
-  /** {@code changeListener} runs after each event of the connection. */
+  /**
+   * Creates a stream without a connection.
+   *
+   * @param handoffEpoch the handoff that promotes the holder, or NONE for a backup
+   * @param changeListener runs after each event of the connection
+   */
   BackupStream(
       BackupLink.Context context,
       WorkerDescriptor holder,
+      OwnershipEpoch handoffEpoch,
       int stageCount,
       Runnable changeListener) {
     this.context = context;
     this.holder = holder;
+    this.handoffEpoch = handoffEpoch;
     this.changeListener = changeListener;
     seededByStage = Stream.generate(BitSet::new).limit(stageCount).toList();
   }
@@ -97,8 +123,66 @@ final class BackupStream implements BackupLink.Listener {
   }
 
   void openLink() {
-    link = new BackupLink(context, holder, this);
-    link.startSession(emptySession);
+    link = new BackupLink(context, holder, handoffEpoch, this);
+    if (!isToFutureOwner()) {
+      link.startSession(emptySession);
+    }
+  }
+
+  /** Returns those of {@code candidates} that the holder should have. */
+  BitSet selectTargetKeyGroups(BitSet candidates) {
+    var selected = (BitSet) candidates.clone();
+    selected.and(keyGroups);
+    return selected;
+  }
+
+  /** Returns the holder with those of {@code candidates} that are seeded in every stage. */
+  BackupTarget describeCopies(BitSet candidates) {
+    BitSet selected = selectTargetKeyGroups(candidates);
+    seededByStage.forEach(selected::and);
+    return BackupTarget.newBuilder()
+        .setHolder(holder)
+        .setKeyGroups(KeyGroupSets.encode(selected))
+        .build();
+  }
+
+  /** Forgets the copies of earlier handoffs. */
+  void clearInheritedCopies() {
+    inheritedKeyGroups.clear();
+  }
+
+  /** Continues the holder's copies of key groups that this worker has adopted at a barrier (M7). */
+  void inheritCopies(CheckpointId barrierId, BitSet inherited) {
+    inheritanceBarrierId = barrierId;
+    inheritedKeyGroups.or(inherited);
+    keyGroups.or(inherited);
+    if (link == null) {
+      openLink();
+    }
+  }
+
+  /** Sends {@code item} behind the blocks so far, unless the connection has failed. */
+  void sendItem(OwnerItem item) {
+    if (link != null) {
+      link.sendContent(item, List.of(), () -> {});
+      link.sendFrames();
+    }
+  }
+
+  void sendKeepalive() {
+    if (link != null) {
+      link.sendKeepalive();
+    }
+  }
+
+  /** Returns the cause of the latest failure of the connection. */
+  Optional<String> findFailureCause() {
+    return Optional.ofNullable(failureCause);
+  }
+
+  /** Returns whether the holder should be replaced (M9). One closed connection is no reason. */
+  boolean isHolderFailing() {
+    return failureCount > 1 || hasTimedOut;
   }
 
   /** A holder of the output stays one for the session, which then has no gap in it. */
@@ -129,16 +213,28 @@ final class BackupStream implements BackupLink.Listener {
       seeded.andNot(task.interruptedKeyGroups());
       isFullySeeded = false;
     }
-    if (link == null || !link.isAccepted()) {
+    if (link == null || !canSend(link)) {
       return;
     }
+    if (inheritedKeyGroups.intersects(task.adoptedKeyGroups())) {
+      announceInheritedCopies();
+      BitSet continued = selectTargetKeyGroups(task.adoptedKeyGroups());
+      continued.and(inheritedKeyGroups);
+      seeded.or(continued);
+    }
+    // Seeds come at the pace of the fastest holder, and must not accumulate for a slower one.
+    seedBarrierId = link.hasBacklog() ? seedBarrierId : task.checkpointId();
+    boolean takesSeeds = seedBarrierId.equals(task.checkpointId());
     BlocksHeader.Builder header =
         BlocksHeader.newBuilder()
             .setCheckpointId(task.checkpointId().value())
             .setStageIndex(task.stageIndex());
     List<BackupLink.Part> parts = new ArrayList<>();
     for (SnapshotBlock block : task.changes().getBlocks()) {
-      if ((block.isSelfContained() ? keyGroups : seeded).get(block.getKeyGroup())) {
+      boolean isSeeded = seeded.get(block.getKeyGroup());
+      if (block.isSelfContained()
+          ? takesSeeds && !isSeeded && keyGroups.get(block.getKeyGroup())
+          : isSeeded) {
         seeded.set(block.getKeyGroup());
         header.addKeyGroups(block.getKeyGroup()).addSizesBytes(block.getSizeBytes());
         parts.add(new BackupLink.Part(block::copyTo, block.getSizeBytes()));
@@ -149,6 +245,9 @@ final class BackupStream implements BackupLink.Listener {
       link.sendContent(
           OwnerItem.newBuilder().setBlocksHeader(header).build(), parts, changes::close);
     }
+    if (isToFutureOwner()) {
+      link.sendFrames(); // No CheckpointEnd follows, which would send the blocks.
+    }
   }
 
   void sendCheckpointEnd(Backups.Checkpoint checkpoint) {
@@ -156,7 +255,7 @@ final class BackupStream implements BackupLink.Listener {
     covered.and(checkpoint.keyGroups());
     isFullySeeded &= covered.equals(keyGroups);
     seededByStage.forEach(seeded -> seeded.and(covered));
-    if (link == null || !link.isAccepted() || (keyGroups.isEmpty() && !holdsOutput)) {
+    if (link == null || !canSend(link) || (keyGroups.isEmpty() && !holdsOutput)) {
       return;
     }
     if (holdsOutput) {
@@ -171,6 +270,7 @@ final class BackupStream implements BackupLink.Listener {
       covered.and(seeded);
     }
     endedCheckpointId = checkpoint.checkpointId();
+    isBackupComplete = covered.equals(selectTargetKeyGroups(checkpoint.keyGroups()));
     backup =
         ReplicationAcknowledgement.Backup.newBuilder()
             .setHolderIncarnation(holder.getIncarnation())
@@ -181,7 +281,7 @@ final class BackupStream implements BackupLink.Listener {
   }
 
   boolean isAwaitingConfirmation() {
-    return link != null && endedCheckpointId.isAfter(confirmedCheckpointId);
+    return link != null && !link.isLate() && endedCheckpointId.isAfter(confirmedCheckpointId);
   }
 
   Optional<ReplicationAcknowledgement.Backup> findConfirmedBackup(CheckpointId checkpointId) {
@@ -191,7 +291,15 @@ final class BackupStream implements BackupLink.Listener {
   /** Call it once per {@link BackupLink#CHECK_INTERVAL}. */
   void checkLink() {
     if (link != null) {
-      link.checkProgress();
+      boolean wasLate = link.isLate();
+      Optional<String> timeout = link.checkProgress();
+      if (timeout.isPresent()) {
+        close();
+        hasTimedOut = true;
+        onFailure(timeout.get());
+      } else if (link.isLate() && !wasLate) {
+        recordInterruption("its confirmation is late");
+      }
     } else {
       checkCountUntilReconnect--;
     }
@@ -207,15 +315,18 @@ final class BackupStream implements BackupLink.Listener {
   @Override
   public void onProgress(CheckpointId confirmedId) {
     confirmedCheckpointId = CheckpointId.max(confirmedCheckpointId, confirmedId);
-    if (isFullySeeded) {
+    if (isBackupComplete && confirmedCheckpointId.equals(endedCheckpointId)) {
       failureCount = 0;
+      hasTimedOut = false;
     }
     changeListener.run();
   }
 
   @Override
   public void onFailure(String cause) {
-    if (failureCount == 0) {
+    failureCause = cause;
+    recordInterruption(cause);
+    if (failureCount == 0 && !isToFutureOwner()) {
       LOG.info("The backup on worker '{}' has stopped: {}", holder.getName(), cause);
     }
     link = null;
@@ -226,7 +337,39 @@ final class BackupStream implements BackupLink.Listener {
     changeListener.run();
   }
 
+  private void recordInterruption(String cause) {
+    if (!isToFutureOwner()) {
+      context.eventLog.recordEvent(
+          "backup_interrupted", Map.of("holder", holder.getName(), "cause", cause));
+    }
+  }
+
+  private boolean isToFutureOwner() {
+    return !handoffEpoch.equals(OwnershipEpoch.NONE);
+  }
+
+  /** An inherited copy needs every delta, so these do not wait until the holder has answered. */
+  private boolean canSend(BackupLink openLink) {
+    return openLink.isAccepted() || !inheritedKeyGroups.isEmpty();
+  }
+
+  /** Waits for the next barrier, by which the holder has the previous owners' last blocks. */
+  private void announceInheritedCopies() {
+    if (!inheritanceBarrierId.equals(CheckpointId.NONE)) {
+      sendItem(
+          OwnerItem.newBuilder()
+              .setInheritedCopies(
+                  InheritedCopies.newBuilder()
+                      .setCheckpointId(inheritanceBarrierId.value())
+                      .setKeyGroups(KeyGroupSets.encode(inheritedKeyGroups)))
+              .build());
+      inheritanceBarrierId = CheckpointId.NONE;
+    }
+  }
+
   private void forgetCopies() {
+    clearInheritedCopies();
+    isBackupComplete = false;
     seededByStage.forEach(BitSet::clear);
     isFullySeeded = false;
     outputCheckpointId = CheckpointId.NONE;

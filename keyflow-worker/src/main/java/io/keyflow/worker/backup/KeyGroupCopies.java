@@ -8,6 +8,7 @@ import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -95,6 +96,16 @@ final class KeyGroupCopies {
   /** Does a bounded step of compaction and relocation. */
   void maintainCopies() {
     stages.forEach(Stage::maintainCopies);
+  }
+
+  /** Returns the number of copies, summed over the stages. */
+  int countCopies() {
+    return stages.stream().mapToInt(stage -> stage.keyGroups.cardinality()).sum();
+  }
+
+  /** Returns {@code keyGroups} once for each stage. */
+  List<BitSet> repeatForStages(BitSet keyGroups) {
+    return Collections.nCopies(stages.size(), keyGroups);
   }
 
   long computeSizeBytes() {

@@ -99,13 +99,13 @@ final class AttemptLifecycle {
 
   void finishRestore() {
     progress.phaseTimes.setRestoreMicros(getElapsedMicros());
-    progress.phase = WorkerPhase.WORKER_PHASE_CATCHING_UP;
+    changePhase(WorkerPhase.WORKER_PHASE_RESTORING, WorkerPhase.WORKER_PHASE_CATCHING_UP);
     recordEvent("attempt_restored");
   }
 
   void finishCatchUp() {
     progress.phaseTimes.setCatchUpMicros(getElapsedMicros());
-    progress.phase = WorkerPhase.WORKER_PHASE_CAUGHT_UP;
+    changePhase(WorkerPhase.WORKER_PHASE_CATCHING_UP, WorkerPhase.WORKER_PHASE_CAUGHT_UP);
     if (progress.failure == null) {
       publishKeyGroups();
     }
@@ -124,13 +124,17 @@ final class AttemptLifecycle {
   }
 
   void enterHandoff() {
-    progress.phase = WorkerPhase.WORKER_PHASE_CAUGHT_UP;
+    changePhase(
+        progress.workerIndex < 0
+            ? WorkerPhase.WORKER_PHASE_STANDBY
+            : WorkerPhase.WORKER_PHASE_CAUGHT_UP,
+        WorkerPhase.WORKER_PHASE_CAUGHT_UP);
   }
 
   /** Returns a worker that the handoff has left without a share to STANDBY. */
   void leaveHandoff() {
     if (progress.workerIndex < 0) {
-      progress.phase = WorkerPhase.WORKER_PHASE_STANDBY;
+      changePhase(WorkerPhase.WORKER_PHASE_CAUGHT_UP, WorkerPhase.WORKER_PHASE_STANDBY);
       serving.stopServing();
     }
   }
@@ -167,6 +171,15 @@ final class AttemptLifecycle {
                 "cause",
                 failure.getMessage()));
     LOG.warn("Attempt {} failed: {}", progress.attempt.value(), failure.getMessage());
+  }
+
+  private void changePhase(WorkerPhase expected, WorkerPhase next) {
+    if (progress.phase != expected) {
+      throw new IllegalStateException(
+          "Cannot enter %s in attempt %d: the phase is %s, expected %s"
+              .formatted(next, progress.attempt.value(), progress.phase, expected));
+    }
+    progress.phase = next;
   }
 
   private void publishKeyGroups() {

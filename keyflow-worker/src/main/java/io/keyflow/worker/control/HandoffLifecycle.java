@@ -81,11 +81,14 @@ final class HandoffLifecycle implements Handoff.Listener {
     unreleasedKeyGroups = subtractKeyGroups(after, before);
     addMovingSources(before.getSplitsList(), after.getSplitsList());
     addMovingSources(after.getSplitsList(), before.getSplitsList());
-    boolean hasJoiner =
-        !AssignmentUpdates.indexByIncarnation(progress.assignment)
-            .keySet()
-            .containsAll(AssignmentUpdates.indexByIncarnation(target).keySet());
-    isStoreReachable = hasJoiner ? Optional.empty() : Optional.of(true);
+    // The workers whose key groups change show whether the store fails only for a joining worker.
+    boolean probesStore =
+        progress.workerIndex < 0
+            || (!before.getKeyGroups().equals(after.getKeyGroups())
+                && !AssignmentUpdates.indexByIncarnation(progress.assignment)
+                    .keySet()
+                    .containsAll(AssignmentUpdates.indexByIncarnation(target).keySet()));
+    isStoreReachable = probesStore ? Optional.empty() : Optional.of(true);
     attempt.enterHandoff();
     handoff =
         dataflow.startHandoff(
@@ -103,8 +106,8 @@ final class HandoffLifecycle implements Handoff.Listener {
     return epoch;
   }
 
-  /** Also takes the step to PREPARED, whose conditions no event announces. */
-  HandoffStatus createStatus() {
+  /** Takes the step to PREPARED if its conditions hold, some of which no event announces. */
+  void pollPreparation() {
     if (step == HandoffStep.HANDOFF_STEP_COPYING) {
       collectProbes();
       if (hasCopies
@@ -112,9 +115,12 @@ final class HandoffLifecycle implements Handoff.Listener {
           && isStoreReachable.isPresent()
           && attempt.holdsLease()
           && failure == null) {
-        step = HandoffStep.HANDOFF_STEP_PREPARED;
+        advanceTo(HandoffStep.HANDOFF_STEP_PREPARED);
       }
     }
+  }
+
+  HandoffStatus createStatus() {
     return HandoffStatus.newBuilder()
         .setEpoch(epoch.value())
         .setStep(step)
@@ -130,7 +136,7 @@ final class HandoffLifecycle implements Handoff.Listener {
     if (step != HandoffStep.HANDOFF_STEP_PREPARED) {
       return;
     }
-    step = HandoffStep.HANDOFF_STEP_TRANSFERRING;
+    advanceTo(HandoffStep.HANDOFF_STEP_TRANSFERRING);
     handoff.sendBarrier(
         new CheckpointId(trigger.getCheckpointId()),
         trigger.hasBaseCheckpointId()
@@ -144,7 +150,7 @@ final class HandoffLifecycle implements Handoff.Listener {
   void switchOwnership() {
     attempt.releaseKeyGroups(epoch, outgoingKeyGroups);
     handoff.releaseKeyGroups();
-    step = HandoffStep.HANDOFF_STEP_SWITCHED;
+    advanceTo(HandoffStep.HANDOFF_STEP_SWITCHED);
     finishIfAnswering();
   }
 
@@ -162,7 +168,7 @@ final class HandoffLifecycle implements Handoff.Listener {
 
   @Override
   public void onTransferred() {
-    step = HandoffStep.HANDOFF_STEP_TRANSFERRED;
+    advanceTo(HandoffStep.HANDOFF_STEP_TRANSFERRED);
     statusListener.run();
   }
 
@@ -191,9 +197,19 @@ final class HandoffLifecycle implements Handoff.Listener {
     statusListener.run();
   }
 
+  /** Each step follows only the one before it. */
+  private void advanceTo(HandoffStep next) {
+    if (next.getNumber() != step.getNumber() + 1) {
+      throw new IllegalStateException(
+          "Cannot enter %s in handoff %d: the step is %s, expected %s"
+              .formatted(next, epoch.value(), step, HandoffStep.forNumber(next.getNumber() - 1)));
+    }
+    step = next;
+  }
+
   private void finishIfAnswering() {
     if (step == HandoffStep.HANDOFF_STEP_SWITCHED && unreleasedKeyGroups.isEmpty()) {
-      step = HandoffStep.HANDOFF_STEP_ANSWERING;
+      advanceTo(HandoffStep.HANDOFF_STEP_ANSWERING);
     }
     statusListener.run();
   }
@@ -214,14 +230,17 @@ final class HandoffLifecycle implements Handoff.Listener {
   }
 
   private void addMovingSources(List<SplitId> splits, List<SplitId> keptSplits) {
+    Set<SplitId> kept = Set.copyOf(keptSplits);
     splits.stream()
-        .filter(split -> !keptSplits.contains(split))
+        .filter(split -> !kept.contains(split))
         .forEach(split -> unprobedSources.add(split.getSource()));
   }
 
   private static WorkerAssignment findShare(Assignment assignment, long incarnation) {
-    return AssignmentUpdates.indexByIncarnation(assignment)
-        .getOrDefault(incarnation, WorkerAssignment.getDefaultInstance());
+    int workerIndex = AssignmentUpdates.findWorkerIndex(assignment, incarnation);
+    return workerIndex < 0
+        ? WorkerAssignment.getDefaultInstance()
+        : assignment.getWorkers(workerIndex);
   }
 
   private static BitSet subtractKeyGroups(WorkerAssignment first, WorkerAssignment second) {

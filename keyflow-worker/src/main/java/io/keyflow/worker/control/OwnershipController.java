@@ -146,6 +146,7 @@ final class OwnershipController {
 
   void addReport(Heartbeat.Builder heartbeat) {
     if (handoff != null) {
+      handoff.pollPreparation();
       heartbeat.setHandoff(handoff.createStatus());
     }
   }

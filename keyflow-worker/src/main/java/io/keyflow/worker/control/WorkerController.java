@@ -321,7 +321,9 @@ public final class WorkerController {
     public void onRestored(AttemptId attempt) {
       // The next acknowledgement must report the size of the restored state.
       nextStatisticsNanos = 0;
-      attempts.onRestored();
+      if (!isStopped) {
+        attempts.onRestored();
+      }
     }
 
     @Override
@@ -331,7 +333,9 @@ public final class WorkerController {
 
     @Override
     public void onCaughtUp(AttemptId attempt) {
-      attempts.onCatchUpMarkers();
+      if (!isStopped) {
+        attempts.onCatchUpMarkers();
+      }
     }
 
     @Override

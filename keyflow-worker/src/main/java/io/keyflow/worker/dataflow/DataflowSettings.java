@@ -8,7 +8,7 @@ import io.keyflow.worker.task.SourceConfig;
  * What is constant for the data plane of one worker process.
  *
  * @param shufflePort the port of the worker's internal endpoint, on which the shuffle listens
- * @param transferPort the port from which future owners copy key groups
+ * @param transferPort the port to which owners send copies of their key groups
  * @param keyedTaskCount tasks per keyed stage
  * @param sourceTaskCount tasks per source
  */

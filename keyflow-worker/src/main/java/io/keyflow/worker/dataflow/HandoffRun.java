@@ -3,8 +3,10 @@ package io.keyflow.worker.dataflow;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.protocol.assignment.Move;
+import io.keyflow.protocol.backup.PlannedPromotion;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.AttemptId;
@@ -14,14 +16,17 @@ import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
-import io.keyflow.state.DetachedKeyGroup;
+import io.keyflow.worker.backup.HandoffStreams;
+import io.keyflow.worker.backup.PromotedCopies;
 import io.keyflow.worker.task.TaskSnapshot;
 import io.keyflow.worker.task.keyed.KeyedTask;
-import io.keyflow.worker.transfer.TransferListener;
-import io.keyflow.worker.transfer.Transfers;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -44,13 +49,22 @@ final class HandoffRun implements Handoff {
     DataflowEpoch createEpoch(
         DataflowPlan plan, boolean readsReplays, DataflowListener listener, Runnable onConnected);
 
-    Transfers startTransfers(OwnershipEpoch epoch, List<Move> moves, TransferListener listener);
+    HandoffStreams startStreams(
+        OwnershipEpoch epoch, List<Move> moves, HandoffStreams.Listener listener);
 
     /** Sends the last barrier of the present epoch, if any, and makes {@code next} the present. */
     void enterEpoch(DataflowEpoch next, CheckpointId checkpointId, CheckpointId baseCheckpointId);
 
     /** Removes an epoch's channels. {@code isLeaving} also ends the worker's part in the job. */
     void removeEpoch(DataflowEpoch epoch, boolean isLeaving);
+  }
+
+  /** The results that the two reports to the listener wait for. Each pair arrives in any order. */
+  private enum Condition {
+    SEEDED,
+    CONNECTED,
+    SOURCES_CONTINUED,
+    STAGES_CONTINUED
   }
 
   private final Host host;
@@ -60,7 +74,7 @@ final class HandoffRun implements Handoff {
   private final Listener listener;
   private final @Nullable DataflowEpoch previous;
   private final DataflowEpoch next;
-  private final Transfers transfers;
+  private final HandoffStreams streams;
   private final WorkerAssignment share;
   private final boolean isLeaving;
 
@@ -68,13 +82,13 @@ final class HandoffRun implements Handoff {
   private final InputPosition.Builder input;
 
   private final InputPosition.Builder barrierInput = InputPosition.newBuilder();
+  private final Map<Integer, StageWatermark> barrierClocksByStage = new TreeMap<>();
+  private final List<BackupTarget> inheritedBackups = new ArrayList<>();
+  private final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
   private volatile CheckpointId barrierCheckpointId = CheckpointId.INITIAL;
   private int missingLocalInputCount;
+  private int missingSnapshotCount;
   private long missingRemoteInputCount;
-  private boolean hasCopies;
-  private boolean isConnected;
-  private boolean haveSourcesContinued;
-  private boolean haveStagesContinued;
   private boolean isClosed;
 
   /**
@@ -121,17 +135,16 @@ final class HandoffRun implements Handoff {
                 : plan,
             workerIndex == 0,
             new NextEpochListener(),
-            () -> runIfOpen(() -> markPrepared(hasCopies, true)));
-    transfers = host.startTransfers(plan.epoch(), moves, new TransferEvents());
+            () -> runIfOpen(() -> reportIfPrepared(Condition.CONNECTED)));
+    streams = host.startStreams(plan.epoch(), moves, new StreamListener());
     next.launcher()
         .planStages(
-            (task, taskPlan) ->
-                task.prepareHandoff(taskPlan, transfers, () -> barrierCheckpointId.value()));
+            (task, taskPlan) -> task.prepareHandoff(taskPlan, () -> barrierCheckpointId.value()));
   }
 
   @Override
   public long getCopiedCount() {
-    return transfers.getCopiedCount();
+    return streams.getCopiedCount();
   }
 
   @Override
@@ -142,7 +155,8 @@ final class HandoffRun implements Handoff {
       tasks.listKeyedTasks().forEach(KeyedTask::skipHandoffBarrier);
     } else {
       missingLocalInputCount = tasks.listSourceTasks().size() + (previous.readsReplays() ? 1 : 0);
-      previous.tracker().setSnapshotObserver(this::addLocalInput);
+      missingSnapshotCount = missingLocalInputCount + tasks.listKeyedTasks().size();
+      previous.tracker().setSnapshotObserver(this::addSnapshot);
     }
     host.enterEpoch(next, checkpointId, baseCheckpointId);
     continueSourcesIfReady();
@@ -150,7 +164,7 @@ final class HandoffRun implements Handoff {
 
   @Override
   public void releaseKeyGroups() {
-    transfers.sendRelease();
+    streams.sendRelease();
     tasks.listKeyedTasks().forEach(task -> task.getStatistics().setReadUpToFrozen(false));
   }
 
@@ -173,10 +187,10 @@ final class HandoffRun implements Handoff {
     }
   }
 
-  /** Ends the transfers and the reports. What the tasks hold, their next plan replaces. */
+  /** Ends the streams and the reports. What the tasks hold, their next plan replaces. */
   void abandon() {
     isClosed = true;
-    transfers.close();
+    streams.close();
     if (!hasSentBarrier()) {
       next.tracker().ignoreProgress();
     } else if (previous != null) {
@@ -188,28 +202,49 @@ final class HandoffRun implements Handoff {
     return barrierCheckpointId.isAfter(CheckpointId.INITIAL);
   }
 
-  private void markPrepared(boolean newHasCopies, boolean newIsConnected) {
-    hasCopies = newHasCopies;
-    isConnected = newIsConnected;
-    if (hasCopies && isConnected) {
+  private void reportIfPrepared(Condition condition) {
+    conditions.add(condition);
+    if (conditions.contains(Condition.SEEDED) && conditions.contains(Condition.CONNECTED)) {
       listener.onCopied();
     }
   }
 
-  private void addLocalInput(TaskSnapshot snapshot) {
+  private void addSnapshot(TaskSnapshot snapshot) {
     if (isClosed || !snapshot.barrier().checkpointId().equals(barrierCheckpointId)) {
       return;
     }
     switch (snapshot) {
       case TaskSnapshot.OfSource source -> barrierInput.addAllSplits(source.splits());
       case TaskSnapshot.OfReplay replay -> barrierInput.setReplay(replay.position());
-      case TaskSnapshot.OfStage _ -> {
-        return;
-      }
+      case TaskSnapshot.OfStage stage ->
+          barrierClocksByStage.merge(
+              stage.stageIndex(), stage.clocks(), SnapshotCollector::selectLaterClocks);
     }
-    if (--missingLocalInputCount == 0) {
-      transfers.sendInput(barrierInput.build());
+    if (!(snapshot instanceof TaskSnapshot.OfStage) && --missingLocalInputCount == 0) {
       input.mergeFrom(barrierInput.build());
+      continueSourcesIfReady();
+    }
+    if (--missingSnapshotCount == 0) {
+      streams.sendPromotions(barrierInput.addAllWatermarks(barrierClocksByStage.values()).build());
+    }
+  }
+
+  private void adoptPromotion(PromotedCopies copies, PlannedPromotion promotion) {
+    if (isClosed) {
+      copies.close();
+      return;
+    }
+    inheritedBackups.addAll(promotion.getBackupsList());
+    for (int stageIndex = 0; stageIndex < tasks.stages().size(); stageIndex++) {
+      StageWatermark clocks = promotion.getClocks(stageIndex);
+      tasks.distributeKeyGroups(
+          stageIndex,
+          copies.keyGroupsByStage().get(stageIndex),
+          (task, keyGroups) -> task.receiveKeyGroups(keyGroups, clocks));
+    }
+    if (promotion.getInput().getSplitsCount() > 0 || promotion.getInput().hasReplay()) {
+      input.mergeFrom(promotion.getInput());
+      missingRemoteInputCount--;
       continueSourcesIfReady();
     }
   }
@@ -225,12 +260,15 @@ final class HandoffRun implements Handoff {
     input.clearSplits();
     share.getSplitsList().forEach(split -> input.addSplits(requireNonNull(positions.get(split))));
     next.launcher().launchSources(input.build());
-    haveSourcesContinued = true;
-    reportIfTransferred();
+    reportIfTransferred(Condition.SOURCES_CONTINUED);
   }
 
-  private void reportIfTransferred() {
-    if (haveSourcesContinued && haveStagesContinued && !isClosed) {
+  private void reportIfTransferred(Condition condition) {
+    conditions.add(condition);
+    if (conditions.contains(Condition.SOURCES_CONTINUED)
+        && conditions.contains(Condition.STAGES_CONTINUED)
+        && !isClosed) {
+      streams.inheritBackups(barrierCheckpointId, List.copyOf(inheritedBackups));
       if (previous != null) {
         // This worker has had all that the old channels carry, and their peers may now close them.
         previous.tracker().ignoreProgress();
@@ -248,49 +286,20 @@ final class HandoffRun implements Handoff {
         });
   }
 
-  private final class TransferEvents implements TransferListener {
+  private final class StreamListener implements HandoffStreams.Listener {
     @Override
-    public DetachedKeyGroup createKeyGroup(int stageIndex, int keyGroup) {
-      return tasks.getOperatorFactory(stageIndex).createDetachedKeyGroup(keyGroup);
+    public void onSeeded() {
+      runIfOpen(() -> reportIfPrepared(Condition.SEEDED));
     }
 
     @Override
-    public void onCopied() {
-      runIfOpen(() -> markPrepared(true, isConnected));
-    }
-
-    @Override
-    public void onKeyGroups(
-        int stageIndex, List<DetachedKeyGroup> keyGroups, StageWatermark clocks) {
-      controlExecutor.execute(
-          () -> {
-            if (isClosed) {
-              keyGroups.forEach(DetachedKeyGroup::close);
-            } else {
-              tasks.distributeKeyGroups(
-                  stageIndex, keyGroups, (task, share) -> task.receiveKeyGroups(share, clocks));
-            }
-          });
-    }
-
-    @Override
-    public void onInput(InputPosition received) {
-      runIfOpen(
-          () -> {
-            input.mergeFrom(received);
-            missingRemoteInputCount--;
-            continueSourcesIfReady();
-          });
+    public void onPromoted(PromotedCopies copies, PlannedPromotion promotion) {
+      controlExecutor.execute(() -> adoptPromotion(copies, promotion));
     }
 
     @Override
     public void onReleased(BitSet keyGroups) {
       runIfOpen(() -> listener.onReleased(keyGroups));
-    }
-
-    @Override
-    public void onCapacity() {
-      tasks.listKeyedTasks().forEach(KeyedTask::wakeUp);
     }
 
     @Override
@@ -306,8 +315,7 @@ final class HandoffRun implements Handoff {
 
     @Override
     public void onRestored(AttemptId attempt) {
-      haveStagesContinued = true;
-      reportIfTransferred();
+      reportIfTransferred(Condition.STAGES_CONTINUED);
     }
 
     @Override

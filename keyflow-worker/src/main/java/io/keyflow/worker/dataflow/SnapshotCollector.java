@@ -185,7 +185,7 @@ final class SnapshotCollector {
   }
 
   /** Source time arrives with the barrier, so only event time can differ between tasks. */
-  private static StageWatermark selectLaterClocks(StageWatermark first, StageWatermark second) {
+  static StageWatermark selectLaterClocks(StageWatermark first, StageWatermark second) {
     return first.getEventTimeMillis() >= second.getEventTimeMillis() ? first : second;
   }
 

@@ -7,7 +7,6 @@ import io.keyflow.api.connector.Source;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.operators.ViewReader;
-import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.HeldEventsRequest;
@@ -21,25 +20,16 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.Replay;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
-import io.keyflow.runtime.transport.Transport;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.BackupService;
 import io.keyflow.worker.backup.Backups;
+import io.keyflow.worker.backup.HandoffStreams;
 import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.memory.WorkerMemory;
-import io.keyflow.worker.shuffle.EpochChannels;
 import io.keyflow.worker.shuffle.Exchange;
-import io.keyflow.worker.task.CallSupervisor;
-import io.keyflow.worker.task.JobClock;
-import io.keyflow.worker.task.OutputQuota;
-import io.keyflow.worker.task.SplitCatalog;
-import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.replay.ReplayTask;
 import io.keyflow.worker.task.source.SourceTask;
-import io.keyflow.worker.transfer.TransferListener;
-import io.keyflow.worker.transfer.TransferService;
-import io.keyflow.worker.transfer.Transfers;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -58,14 +48,15 @@ public final class TaskGraph implements Dataflow {
 
   private final DataflowSettings settings;
 
-  private final Clock clock;
   private final Executor controlExecutor;
   private final DataflowListener listener;
   private final Exchange exchange;
-  private final TransferService transferService;
+
   private final BackupService backups;
   private final Tasks tasks;
   private final ReplayTask replayTask;
+  private final EpochFactory epochs;
+  private final BarrierInjector barriers;
   private final DataflowMonitor monitor;
   private @Nullable DataflowAttempt current;
 
@@ -75,9 +66,6 @@ public final class TaskGraph implements Dataflow {
   private @Nullable HandoffRun handoff;
 
   private boolean isWarmingUp;
-  private MemoryQuota latestMemoryQuota;
-  private CheckpointId triggeredCheckpointId = CheckpointId.NONE;
-  private CheckpointId completedCheckpointId = CheckpointId.NONE;
 
   /** Starts the tasks and listens for other workers. {@code sources} are keyed by logical name. */
   public TaskGraph(
@@ -90,39 +78,26 @@ public final class TaskGraph implements Dataflow {
       DataflowListener listener) {
     this.settings = settings;
 
-    latestMemoryQuota = new MemoryQuota(memory, 0);
-    this.clock = environment.getClock();
+    var memoryQuota = new MemoryQuota(memory, 0);
+    Clock clock = environment.getClock();
     this.controlExecutor = controlExecutor;
     this.listener = listener;
     exchange =
         new Exchange(
             environment, settings.shuffle(), settings.incarnation(), settings.shufflePort());
     tasks = Tasks.startTasks(environment, settings, graph, sources);
-    Transport transferTransport = environment.createTransport("transfer");
     backups =
         new BackupService(
-            transferTransport,
-            settings.incarnation(),
-            tasks.createCopyLoaders(),
-            latestMemoryQuota.getBackupMemory());
-    transferService =
-        new TransferService(
-            transferTransport,
+            environment,
             settings.incarnation(),
             settings.transferPort(),
-            backups::acceptOwner);
-    List<Boolean> hasEventTimeByStage =
-        tasks.stages().stream()
-            .map(stage -> stage.getFirst().getDefinition().hasEventTime())
-            .toList();
-    replayTask =
-        new ReplayTask(
-            new ReplayTask.Definition(
-                graph, sources, hasEventTimeByStage, settings.source(), environment));
-    replayTask.startThread(environment, "replay");
-    environment.startTasklet(
-        "replay-supervisor",
-        new CallSupervisor(List.of(replayTask), clock, settings.failures().functionTimeout()));
+            tasks.createCopyLoaders(),
+            memoryQuota.getBackupMemory());
+    replayTask = tasks.startReplayTask(environment, settings, graph, sources);
+    epochs =
+        new EpochFactory(
+            settings, clock, controlExecutor, exchange, backups, tasks, replayTask, memoryQuota);
+    barriers = new BarrierInjector(exchange, tasks, replayTask);
     monitor = new DataflowMonitor(settings, memory, clock, exchange, tasks, replayTask);
   }
 
@@ -130,14 +105,14 @@ public final class TaskGraph implements Dataflow {
   public void startAttempt(DataflowPlan plan) {
     DataflowAttempt previous = current;
     abandonAttempt();
-    completedCheckpointId = plan.durableCheckpointId();
+    barriers.resetDurableCheckpoint(plan.durableCheckpointId());
     backups.startAttempt(
         plan.attempt(),
         plan.getRestoreCheckpointId(),
         plan.assignment(),
         plan.replicatedRestore().getBackupsList());
     if (plan.findWorkerIndex(settings.incarnation()) >= 0) {
-      DataflowAttempt attempt = createAttempt(plan);
+      DataflowAttempt attempt = epochs.createAttempt(plan);
       if (previous != null) {
         attempt.snapshots().inheritOutput(previous.snapshots());
       }
@@ -153,7 +128,7 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public void startWarmUp(DataflowPlan plan) {
-    launchAttempt(createAttempt(plan), plan, new WarmUpListener(this));
+    launchAttempt(epochs.createAttempt(plan), plan, new WarmUpListener(this));
     isWarmingUp = true;
   }
 
@@ -185,8 +160,8 @@ public final class TaskGraph implements Dataflow {
   public Handoff startHandoff(
       Assignment previous, DataflowPlan plan, Handoff.Listener handoffListener) {
     if (current == null) {
-      completedCheckpointId = plan.durableCheckpointId();
-      current = createAttempt(plan);
+      barriers.resetDurableCheckpoint(plan.durableCheckpointId());
+      current = epochs.createAttempt(plan);
     }
     handoff =
         new HandoffRun(
@@ -220,34 +195,22 @@ public final class TaskGraph implements Dataflow {
   @Override
   public void triggerCheckpoint(
       AttemptId attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
-    if (current == null
-        || epoch == null
-        || !current.number().equals(attempt)
-        || !checkpointId.isAfter(triggeredCheckpointId)) {
-      return;
-    }
-    beginCheckpoint(current, checkpointId, baseCheckpointId);
-    tasks.listSourceTasks().forEach(task -> task.triggerCheckpoint(checkpointId, baseCheckpointId));
-    if (epoch.readsReplays()) {
-      replayTask.triggerCheckpoint(checkpointId, baseCheckpointId);
+    if (current != null && epoch != null && current.number().equals(attempt)) {
+      barriers.sendBarrier(current, epoch, checkpointId, baseCheckpointId);
     }
   }
 
   @Override
   public void abortCheckpoint(AttemptId attempt, CheckpointId checkpointId) {
     if (current != null && current.number().equals(attempt)) {
-      current.snapshots().abortCheckpointsUpTo(checkpointId);
-      exchange.abortCheckpointsUpTo(checkpointId);
+      barriers.abortCheckpointsUpTo(current, checkpointId);
     }
   }
 
   @Override
   public void completeCheckpoint(CheckpointId checkpointId) {
-    if (current != null && checkpointId.isAfter(completedCheckpointId)) {
-      completedCheckpointId = checkpointId;
-      current.snapshots().releaseOutput(checkpointId);
-      tasks.listSourceTasks().forEach(task -> task.completeCheckpoint(checkpointId));
-      tasks.listKeyedTasks().forEach(task -> task.completeCheckpoint(checkpointId));
+    if (current != null) {
+      barriers.completeCheckpoint(current, checkpointId);
     }
   }
 
@@ -318,7 +281,9 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public WorkerStatistics sampleStatistics() {
-    return monitor.sampleStatistics(current, epoch, isWarmingUp);
+    return monitor.sampleStatistics(current, epoch, isWarmingUp).toBuilder()
+        .addAllFailedBackupHolders(backups.getFailedHolders())
+        .build();
   }
 
   @Override
@@ -329,15 +294,6 @@ public final class TaskGraph implements Dataflow {
     replayTask.stopThread();
     tasks.listSourceTasks().forEach(SourceTask::stopThread);
     tasks.listKeyedTasks().forEach(KeyedTask::stopThread);
-  }
-
-  private void beginCheckpoint(
-      DataflowAttempt attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
-    triggeredCheckpointId = checkpointId;
-    attempt.snapshots().beginCheckpoint(checkpointId);
-    // The new barrier could be queued behind an input that an abandoned alignment still blocks.
-    exchange.abortCheckpointsUpTo(checkpointId.previous());
-    completeCheckpoint(baseCheckpointId);
   }
 
   private Promotion createPromotion(DataflowAttempt attempt, DataflowPlan plan) {
@@ -352,7 +308,8 @@ public final class TaskGraph implements Dataflow {
       DataflowAttempt attempt, DataflowPlan plan, DataflowListener attemptListener) {
     current = attempt;
     DataflowEpoch first =
-        connectEpoch(
+        epochs.createEpoch(
+            attempt,
             plan,
             /* isRecovery= */ true,
             plan.findWorkerIndex(settings.incarnation()) == 0,
@@ -362,52 +319,6 @@ public final class TaskGraph implements Dataflow {
     first.launcher().launchSources(plan.input());
     first.launcher().planStages(KeyedTask::startAttempt);
     exchange.startEpoch(first.channels());
-  }
-
-  private DataflowAttempt createAttempt(DataflowPlan plan) {
-    var outputQuota = new OutputQuota(settings.shuffle().outputBufferSize().bytes());
-    return new DataflowAttempt(
-        plan.attempt(),
-        new SnapshotCollector(plan, outputQuota, clock),
-        outputQuota,
-        new JobClock(plan.input().getJobTimeMillis(), clock.getElapsedNanos()),
-        backups.createFeed(plan.attempt()));
-  }
-
-  private DataflowEpoch connectEpoch(
-      DataflowPlan plan,
-      boolean isRecovery,
-      boolean readsReplays,
-      DataflowListener epochListener,
-      Runnable onConnected) {
-    DataflowAttempt attempt = requireNonNull(current);
-    int workerIndex = plan.findWorkerIndex(settings.incarnation());
-    int keyedTaskCount = tasks.listKeyedTasks().size();
-    MemoryQuota memoryQuota = latestMemoryQuota.createSuccessor(keyedTaskCount);
-    latestMemoryQuota = memoryQuota;
-    var tracker =
-        new EpochTracker(
-            plan.attempt(), tasks, attempt.snapshots(), controlExecutor, epochListener);
-    EpochChannels channels =
-        exchange.createChannels(
-            new EpochChannels.Membership(
-                plan.epoch(), plan.assignment(), workerIndex, tracker::onFailure, onConnected));
-    var launcher =
-        new TaskLauncher(
-            tasks,
-            readsReplays ? replayTask : null,
-            plan,
-            KeyGroupSets.decode(plan.assignment().getWorkers(workerIndex).getKeyGroups()),
-            new TaskEpoch(
-                new SplitCatalog(plan.assignment()),
-                attempt.jobClock(),
-                attempt.outputQuota(),
-                memoryQuota,
-                attempt.backups(),
-                tracker,
-                isRecovery));
-    launcher.connectTasks(channels);
-    return new DataflowEpoch(plan.epoch(), tracker, channels, launcher, memoryQuota, readsReplays);
   }
 
   private void setEpoch(DataflowEpoch next, CheckpointId firstCheckpointId) {
@@ -449,25 +360,28 @@ public final class TaskGraph implements Dataflow {
         DataflowListener epochListener,
         Runnable onConnected) {
       DataflowEpoch next =
-          connectEpoch(plan, /* isRecovery= */ false, readsReplays, epochListener, onConnected);
+          epochs.createEpoch(
+              requireNonNull(current),
+              plan,
+              /* isRecovery= */ false,
+              readsReplays,
+              epochListener,
+              onConnected);
       exchange.addEpoch(next.channels());
       return next;
     }
 
     @Override
-    public Transfers startTransfers(
-        OwnershipEpoch nextEpoch, List<Move> moves, TransferListener transferListener) {
-      return transferService.startTransfers(
-          nextEpoch, moves, tasks.stages().size(), transferListener);
+    public HandoffStreams startStreams(
+        OwnershipEpoch nextEpoch, List<Move> moves, HandoffStreams.Listener streamListener) {
+      return backups.startHandoff(nextEpoch, moves, streamListener);
     }
 
     @Override
     public void enterEpoch(
         DataflowEpoch next, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
       if (epoch != null) {
-        beginCheckpoint(requireNonNull(current), checkpointId, baseCheckpointId);
-        tasks.listSourceTasks().forEach(task -> task.finishEpoch(checkpointId, baseCheckpointId));
-        replayTask.finishEpoch(checkpointId, baseCheckpointId);
+        barriers.sendLastBarrier(requireNonNull(current), checkpointId, baseCheckpointId);
       }
       exchange.enterEpoch(next.number());
       setEpoch(next, checkpointId.next());

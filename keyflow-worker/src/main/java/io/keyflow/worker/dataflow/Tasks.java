@@ -17,6 +17,7 @@ import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.CallSupervisor;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.keyed.KeyedTask;
+import io.keyflow.worker.task.replay.ReplayTask;
 import io.keyflow.worker.task.source.SourceTask;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -91,6 +92,26 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
             environment.getClock(),
             settings.failures().functionTimeout()));
     return tasks;
+  }
+
+  /** Starts the task that passes replayed records to these stages. */
+  ReplayTask startReplayTask(
+      NodeEnvironment environment,
+      DataflowSettings settings,
+      JobGraph graph,
+      Map<String, Source> connectors) {
+    List<Boolean> hasEventTimeByStage =
+        stages.stream().map(stage -> stage.getFirst().getDefinition().hasEventTime()).toList();
+    var replayTask =
+        new ReplayTask(
+            new ReplayTask.Definition(
+                graph, connectors, hasEventTimeByStage, settings.source(), environment));
+    replayTask.startThread(environment, "replay");
+    environment.startTasklet(
+        "replay-supervisor",
+        new CallSupervisor(
+            List.of(replayTask), environment.getClock(), settings.failures().functionTimeout()));
+    return replayTask;
   }
 
   /** Returns the indexes of the stages to which {@code edges} lead. */

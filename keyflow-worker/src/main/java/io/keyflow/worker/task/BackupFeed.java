@@ -11,14 +11,20 @@ public interface BackupFeed {
    *
    * @param interruptedKeyGroups those whose changes do not continue the task's earlier ones, so
    *     that they need new seeds
+   * @param adoptedKeyGroups those of {@code interruptedKeyGroups} whose changes continue from the
+   *     state in which a handoff delivered them
    */
   record TaskChanges(
       CheckpointId checkpointId,
       int stageIndex,
       BitSet interruptedKeyGroups,
+      BitSet adoptedKeyGroups,
       StateSnapshot changes) {}
 
   boolean hasBackups();
+
+  /** Returns whether a handoff waits for this worker's seeds. */
+  boolean hasFutureOwners();
 
   /**
    * Returns the key groups whose backup is ready for a seed. The caller must not modify the set.

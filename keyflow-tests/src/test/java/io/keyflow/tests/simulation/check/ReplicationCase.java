@@ -7,6 +7,8 @@ public enum ReplicationCase {
    * A checkpoint completes without a backup that the previous one had, although its holder runs.
    */
   OMITTED_BACKUP,
+  /** A key group has a backup at the first checkpoint of its new owner (M7). */
+  BACKUP_KEPT_IN_HANDOFF,
   /** An attempt restores a replicated checkpoint; likewise the next ones up to the fallbacks. */
   REPLICATED_RESTORE,
   PROMOTION,

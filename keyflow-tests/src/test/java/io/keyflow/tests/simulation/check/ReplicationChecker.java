@@ -31,6 +31,7 @@ public final class ReplicationChecker {
   private record Reported(long replicatedId, long durableId) {}
 
   private final EventQueue events;
+  private final ProtectionChecker protection;
   private final Map<ReplicationCase, Long> caseCounts = new EnumMap<>(ReplicationCase.class);
   private final Map<Long, Assignment> assignmentsByEpoch = new HashMap<>();
   private final Set<Long> skippedIds = new HashSet<>();
@@ -50,6 +51,7 @@ public final class ReplicationChecker {
 
   public ReplicationChecker(EventQueue events) {
     this.events = events;
+    protection = new ProtectionChecker(events);
   }
 
   public Map<ReplicationCase, Long> getCaseCounts() {
@@ -91,6 +93,9 @@ public final class ReplicationChecker {
 
   /** A member of the latest attempt must have what the log says that it holds. */
   public void checkWorkerEvent(String worker, String type, Map<String, ?> fields) {
+    if (type.equals("backup_interrupted")) {
+      protection.recordInterruption(worker);
+    }
     if (!type.equals("attempt_failed") || !"KIND_COPY_MISSING".equals(fields.get("kind"))) {
       return;
     }
@@ -121,6 +126,7 @@ public final class ReplicationChecker {
         MetadataQueries.getEpoch(next).value(), next.getAttempt().getAssignment());
     if (next.getAttempt().getNumber() != committed.getAttempt().getNumber()) {
       checkAttempt(next);
+      protection.recordAttempt();
     } else if (next.getReplicatedCheckpoint().getCheckpointId()
         != committed.getReplicatedCheckpoint().getCheckpointId()) {
       checkCompletion(next.getReplicatedCheckpoint());
@@ -157,6 +163,9 @@ public final class ReplicationChecker {
     events.checkInvariant(
         !skippedIds.contains(id), () -> "C5: skipped checkpoint " + id + " was replicated");
     checkParticipants(checkpoint);
+    countIf(
+        protection.checkCheckpoint(checkpoint, assignmentsByEpoch.get(checkpoint.getEpoch())),
+        ReplicationCase.BACKUP_KEPT_IN_HANDOFF);
     var next = new SurvivingCopies(checkpoint);
     countIf(true, ReplicationCase.REPLICATED_CHECKPOINT);
     countIf(

@@ -101,7 +101,7 @@ public final class SimulatedConsensus {
     restartElectionTimeout();
   }
 
-  MetadataStateMachine getCommittedState() {
+  public MetadataStateMachine getCommittedState() {
     return committedState;
   }
 

@@ -29,6 +29,10 @@ final class BackupCapture {
   /** Small workers share a machine, so the rate follows the size of the state. */
   private static final double SEED_STATE_SHARE_PER_SECOND = 0.1;
 
+  /** A drain must end within {@code worker.drain-timeout}, so a handoff's seeds are faster. */
+  private static final int HANDOFF_RATE_FACTOR = 4;
+
+  /** With the rates, bounds the memory of one barrier's seeds. */
   private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
 
   private final KeyedTask.Definition<?> definition;
@@ -50,6 +54,7 @@ final class BackupCapture {
   Capture planCapture(Barrier barrier, BackupFeed feed, BitSet keyGroups) {
     boolean needsChanges = feed.hasBackups();
     BitSet interruptedKeyGroups = needsChanges ? adoptedKeyGroups : keyGroups;
+    BitSet continuedKeyGroups = needsChanges ? adoptedKeyGroups : new BitSet();
     adoptedKeyGroups = new BitSet();
     int stageIndex = definition.stageIndex();
     return new Capture(
@@ -58,19 +63,27 @@ final class BackupCapture {
             barrier.baseCheckpointId().value(),
             barrier.isStored() ? SnapshotMode.INCREMENTAL : SnapshotMode.NONE,
             needsChanges,
-            selectSeeds(feed.getUnseededKeyGroups(stageIndex), keyGroups)),
+            selectSeeds(
+                feed.getUnseededKeyGroups(stageIndex),
+                keyGroups,
+                feed.hasFutureOwners() ? HANDOFF_RATE_FACTOR : 1)),
         changes ->
             feed.sendChanges(
                 new BackupFeed.TaskChanges(
-                    barrier.checkpointId(), stageIndex, interruptedKeyGroups, changes)));
+                    barrier.checkpointId(),
+                    stageIndex,
+                    interruptedKeyGroups,
+                    continuedKeyGroups,
+                    changes)));
   }
 
   /** Returns at least one of the owned key groups that are unseeded, if there is any. */
-  private BitSet selectSeeds(BitSet unseeded, BitSet owned) {
+  private BitSet selectSeeds(BitSet unseeded, BitSet owned, int rateFactor) {
     long nowNanos = definition.clock().getElapsedNanos();
     long intervalNanos = Math.clamp(nowNanos - previousBarrierNanos, 0, MAX_INTERVAL_NANOS);
     previousBarrierNanos = nowNanos;
-    double budgetBytes = unseeded.isEmpty() ? 0 : computeSeedBytesPerSecond() * intervalNanos / 1e9;
+    double budgetBytes =
+        unseeded.isEmpty() ? 0 : rateFactor * computeSeedBytesPerSecond() * intervalNanos / 1e9;
     var seeds = new BitSet();
     for (int keyGroup = unseeded.nextSetBit(0);
         keyGroup >= 0 && budgetBytes >= 0;

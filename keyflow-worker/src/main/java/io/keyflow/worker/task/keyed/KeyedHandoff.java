@@ -4,15 +4,14 @@ import io.keyflow.operators.KeyedOperator;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.state.DetachedKeyGroup;
-import io.keyflow.worker.transfer.Transfers;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
- * One keyed task's part in a handoff: it exports the key groups that leave, retires them at the
- * barrier, and adopts those that arrive.
+ * One keyed task's part in a handoff: at the barrier it retires the key groups that leave, and
+ * adopts those that arrive.
  *
  * <p>Invariant (H1): the task reads nothing from the next epoch's channel until it has passed the
  * barrier and has every key group of that epoch.
@@ -23,7 +22,7 @@ final class KeyedHandoff {
   private final KeyedOperator operator;
   private final KeyedTaskPlan nextPlan;
   private final LongSupplier barrierCheckpointId;
-  private final KeyGroupExporter exporter;
+  private final BitSet outgoingKeyGroups;
   private final BitSet missingKeyGroups;
   private final List<DetachedKeyGroup> arrivedKeyGroups = new ArrayList<>();
   private StageWatermark clocks;
@@ -32,24 +31,22 @@ final class KeyedHandoff {
   /** {@code barrierCheckpointId} is 0 until the barrier can arrive. */
   KeyedHandoff(
       KeyedOperator operator,
-      int stageIndex,
       BitSet ownedKeyGroups,
       KeyedTaskPlan nextPlan,
-      Transfers transfers,
       LongSupplier barrierCheckpointId) {
     this.operator = operator;
     this.nextPlan = nextPlan;
     this.barrierCheckpointId = barrierCheckpointId;
-    var outgoingKeyGroups = (BitSet) ownedKeyGroups.clone();
+    outgoingKeyGroups = (BitSet) ownedKeyGroups.clone();
     outgoingKeyGroups.andNot(nextPlan.keyGroups());
-    exporter = new KeyGroupExporter(operator, stageIndex, outgoingKeyGroups, transfers);
+
     missingKeyGroups = (BitSet) nextPlan.keyGroups().clone();
     missingKeyGroups.andNot(ownedKeyGroups);
     clocks = nextPlan.clocks();
   }
 
-  KeyGroupExporter getExporter() {
-    return exporter;
+  boolean hasOutgoingKeyGroups() {
+    return !outgoingKeyGroups.isEmpty();
   }
 
   boolean isBarrier(CheckpointId checkpointId) {
@@ -58,8 +55,7 @@ final class KeyedHandoff {
 
   /** Directly follows the start of the barrier's snapshot. */
   void passBarrier(StageWatermark barrierClocks) {
-    exporter.finishExport(barrierClocks);
-    exporter.getKeyGroups().stream()
+    outgoingKeyGroups.stream()
         .forEach(keyGroup -> operator.retireKeyGroup(keyGroup, barrierCheckpointId.getAsLong()));
     mergeClocks(barrierClocks);
     hasPassedBarrier = true;

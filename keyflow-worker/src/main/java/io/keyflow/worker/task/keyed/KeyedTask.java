@@ -22,7 +22,6 @@ import io.keyflow.worker.task.HeldEventMessages;
 import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.TaskOutput;
-import io.keyflow.worker.transfer.Transfers;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -144,21 +143,18 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   }
 
   /**
-   * Starts to export the key groups that {@code nextPlan} lacks.
+   * Makes the task change to {@code nextPlan} at the handoff's barrier.
    *
    * @param barrierCheckpointId returns 0 until the handoff's barrier can arrive
    */
-  public void prepareHandoff(
-      KeyedTaskPlan nextPlan, Transfers transfers, LongSupplier barrierCheckpointId) {
+  public void prepareHandoff(KeyedTaskPlan nextPlan, LongSupplier barrierCheckpointId) {
     postCommand(
         () ->
             handoff =
                 new KeyedHandoff(
                     operator,
-                    definition.stageIndex(),
                     plan == null ? new BitSet() : plan.keyGroups(),
                     nextPlan,
-                    transfers,
                     barrierCheckpointId));
   }
 
@@ -235,17 +231,12 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
     markBusy(definition.clock().getElapsedNanos());
     long waitNanos = current.processInput();
     boolean hasMaintenance = operator.runMaintenance();
-    if (handoff != null && current != null) {
-      waitNanos =
-          Math.min(waitNanos, handoff.getExporter().runStep(definition.clock().getElapsedNanos()));
-    }
+
     return hasMaintenance ? RUN_AGAIN : Math.min(waitNanos, MAINTENANCE_INTERVAL_NANOS);
   }
 
   BackupCapture.Capture prepareSnapshot(Barrier barrier) {
-    if (handoff != null) {
-      handoff.getExporter().exportAllChanges();
-    }
+
     KeyedTaskPlan currentPlan = requireNonNull(plan);
     return backupCapture.planCapture(
         barrier, currentPlan.epoch().backups(), currentPlan.keyGroups());
@@ -254,7 +245,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   void afterSnapshot(CheckpointId checkpointId, StageWatermark clocks) {
     if (handoff != null && handoff.isBarrier(checkpointId)) {
       current = null;
-      statistics.setReadUpToFrozen(!handoff.getExporter().getKeyGroups().isEmpty());
+      statistics.setReadUpToFrozen(handoff.hasOutgoingKeyGroups());
       handoff.passBarrier(clocks);
       continueIfHandedOver();
     }

@@ -1,0 +1,127 @@
+package io.keyflow.coordinator.assignment;
+
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.ReplicationAcknowledgement;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.Holding;
+import io.keyflow.routing.KeyGroups;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The holders that a handoff needs before its barrier, so that every key group stays protected
+ * (M7).
+ *
+ * <p>A key group that moves, or whose holder leaves, gets its future holder from its present owner.
+ * That holder can be the present owner itself. The future owner is told of the same holder, and
+ * continues its copy from the barrier on. Immutable.
+ */
+public final class BackupTransition {
+  public static final BackupTransition NONE = new BackupTransition(BackupPlacement.NONE);
+
+  private final BackupPlacement placement;
+  private final Map<Long, BackupSet> addedByOwner = new HashMap<>();
+  private final Map<Long, BackupSet> requiredByOwner = new HashMap<>();
+
+  private BackupTransition(BackupPlacement placement) {
+    this.placement = placement;
+  }
+
+  /**
+   * Plans the transition of the handoff that {@code metadata} prepares.
+   *
+   * @param present the placement for the present assignment
+   * @param future the successor of {@code present} for the handoff's target
+   */
+  public static BackupTransition planTransition(
+      ClusterMetadata metadata, BackupPlacement present, BackupPlacement future) {
+    Assignment current = metadata.getAttempt().getAssignment();
+    Assignment target = metadata.getHandoff().getTarget();
+    Set<Long> remaining = AssignmentUpdates.indexByIncarnation(target).keySet();
+    var keyGroupsOnLeavingHolders = new BitSet();
+    Set<Long> ownersWithLeavingOutputHolder = new HashSet<>();
+    for (Holding holding : metadata.getReplicatedCheckpoint().getHoldingsList()) {
+      for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
+        if (!remaining.contains(backup.getHolderIncarnation())) {
+          keyGroupsOnLeavingHolders.or(KeyGroupSets.decode(backup.getKeyGroups()));
+          if (backup.getHoldsOutput()) {
+            ownersWithLeavingOutputHolder.add(holding.getIncarnation());
+          }
+        }
+      }
+    }
+
+    long[] holderByKeyGroup = new long[KeyGroups.COUNT];
+    Map<Long, Long> outputHolderByOwner = new HashMap<>();
+    var transition =
+        new BackupTransition(new BackupPlacement(holderByKeyGroup, outputHolderByOwner, Map.of()));
+    long[] owners = indexOwners(current);
+    long[] futureOwners = indexOwners(target);
+    for (int keyGroup = 0; keyGroup < KeyGroups.COUNT; keyGroup++) {
+      boolean moves = owners[keyGroup] != futureOwners[keyGroup];
+      long presentHolder = present.getHolder(keyGroup);
+      boolean isReplanned = moves || !remaining.contains(presentHolder);
+      long holder = isReplanned ? future.getHolder(keyGroup) : presentHolder;
+      holderByKeyGroup[keyGroup] = holder;
+      if (holder != 0 && moves) {
+        getOrCreateSet(transition.addedByOwner, futureOwners[keyGroup])
+            .addKeyGroup(holder, keyGroup);
+      }
+      if (holder != 0
+          && (keyGroupsOnLeavingHolders.get(keyGroup) || (isReplanned && presentHolder != 0))) {
+        getOrCreateSet(transition.requiredByOwner, owners[keyGroup]).addKeyGroup(holder, keyGroup);
+      }
+    }
+    Set<Long> presentOwners = AssignmentUpdates.indexByIncarnation(current).keySet();
+    for (long owner : remaining) {
+      long presentHolder = present.getOutputHolder(owner);
+      long holder =
+          remaining.contains(presentHolder) ? presentHolder : future.getOutputHolder(owner);
+      outputHolderByOwner.put(owner, holder);
+      if (holder != 0) {
+        boolean isRequired =
+            presentOwners.contains(owner) && ownersWithLeavingOutputHolder.contains(owner);
+        getOrCreateSet(isRequired ? transition.requiredByOwner : transition.addedByOwner, owner)
+            .addOutput(holder);
+      }
+    }
+    return transition;
+  }
+
+  /** Returns the holders after the barrier, as the predecessor of the next placement. */
+  public BackupPlacement getPlacement() {
+    return placement;
+  }
+
+  /** Returns a new set of the copies that the worker needs besides its present placement. */
+  public BackupSet copyAddedBackups(long owner) {
+    BackupSet backups = copyRequiredBackups(owner);
+    backups.addAll(addedByOwner.getOrDefault(owner, new BackupSet()));
+    return backups;
+  }
+
+  /** Returns a new set of the copies that a checkpoint must list before the barrier. */
+  public BackupSet copyRequiredBackups(long owner) {
+    var backups = new BackupSet();
+    backups.addAll(requiredByOwner.getOrDefault(owner, new BackupSet()));
+    return backups;
+  }
+
+  private static BackupSet getOrCreateSet(Map<Long, BackupSet> setsByOwner, long owner) {
+    return setsByOwner.computeIfAbsent(owner, _ -> new BackupSet());
+  }
+
+  private static long[] indexOwners(Assignment assignment) {
+    long[] owners = new long[KeyGroups.COUNT];
+    for (WorkerAssignment share : assignment.getWorkersList()) {
+      KeyGroupSets.fillEntries(owners, share.getKeyGroups(), share.getWorker().getIncarnation());
+    }
+    return owners;
+  }
+}

@@ -1,0 +1,84 @@
+package io.keyflow.coordinator.ownership;
+
+import com.google.protobuf.ByteString;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.OwnershipUpdate;
+import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Brings each worker to the current attempt and ownership epoch, by a difference where it has the
+ * previous assignment.
+ *
+ * <p>Thread ownership: the control thread.
+ */
+final class AssignmentSender {
+  private final LeaderContext context;
+  private final Membership membership;
+
+  /** The serialized updates to the current assignment. The base epoch of the whole one is NONE. */
+  private final Map<OwnershipEpoch, ByteString> updatesByBaseEpoch = new HashMap<>();
+
+  private AttemptPlans plans;
+
+  AssignmentSender(LeaderContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+    plans = new AttemptPlans(context, membership);
+  }
+
+  /** Follows the changes from {@code previous} to the present metadata. */
+  void applyChangesSince(ClusterMetadata previous) {
+    if (previous.getAttempt().getNumber() != context.getAttemptNumber().value()) {
+      plans = new AttemptPlans(context, membership);
+    }
+    OwnershipEpoch previousEpoch = MetadataQueries.getEpoch(previous);
+    if (!previousEpoch.equals(context.getEpoch())) {
+      updatesByBaseEpoch.clear();
+      updatesByBaseEpoch.put(
+          previousEpoch,
+          AssignmentUpdates.createUpdate(
+                  previousEpoch.value(),
+                  previous.getAttempt().getAssignment(),
+                  context.getAssignment())
+              .toByteString());
+    }
+  }
+
+  void sendAssignmentIfMissing(WorkerSession worker) {
+    if (!worker.isConnected() || !worker.getDeliveredEpoch().isBefore(context.getEpoch())) {
+      return;
+    }
+    ByteString update = updatesByBaseEpoch.get(worker.getDeliveredEpoch());
+    if (update == null) {
+      update =
+          updatesByBaseEpoch.computeIfAbsent(
+              OwnershipEpoch.NONE,
+              _ -> AssignmentUpdates.createFullUpdate(context.getAssignment()).toByteString());
+    }
+    CoordinatorMessage.Builder message = CoordinatorMessage.newBuilder();
+    if (worker.getDeliveredAttempt().equals(context.getAttemptNumber())) {
+      message.setOwnershipUpdate(
+          OwnershipUpdate.newBuilder()
+              .setAttempt(context.getAttemptNumber().value())
+              .setEpoch(context.getEpoch().value())
+              .setUnknownFields(
+                  SharedFields.encodeField(OwnershipUpdate.ASSIGNMENT_FIELD_NUMBER, update)));
+    } else {
+      message.setAttemptPlan(
+          plans
+              .createPlan(worker)
+              .setUnknownFields(
+                  SharedFields.encodeField(AttemptPlan.ASSIGNMENT_FIELD_NUMBER, update)));
+    }
+    worker.sendMessage(message);
+  }
+}

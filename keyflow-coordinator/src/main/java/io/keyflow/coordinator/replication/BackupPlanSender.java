@@ -1,0 +1,162 @@
+package io.keyflow.coordinator.replication;
+
+import io.keyflow.coordinator.assignment.BackupPlacement;
+import io.keyflow.coordinator.assignment.BackupSet;
+import io.keyflow.coordinator.assignment.BackupTransition;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.control.BackupPlan;
+import io.keyflow.protocol.control.BackupTarget;
+import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.ReplicationAcknowledgement;
+import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Turns a placement into each worker's {@link BackupPlan}, and compares it with the replicated
+ * checkpoint.
+ *
+ * <p>Invariant (M7): a holder stays in a plan until a completed checkpoint lists its replacement.
+ *
+ * <p>Thread ownership: the control thread.
+ */
+final class BackupPlanSender {
+  /** What one worker's plan was computed from, and what it has been sent. */
+  private static final class WorkerPlan {
+    long placementVersion;
+    List<ReplicationAcknowledgement.Backup> listedBackups = List.of();
+    List<BackupTarget> targets = List.of();
+    int unlistedCopyCount;
+    int unlistedRequiredCopyCount;
+
+    /** The worker's connection count when {@link #targets} were sent, or -1. */
+    int sentConnectionCount = -1;
+  }
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final Map<WorkerSession, WorkerPlan> plans = new LinkedHashMap<>();
+  private final Map<Long, List<ReplicationAcknowledgement.Backup>> listedByOwner = new HashMap<>();
+  private BackupPlacement placement = BackupPlacement.NONE;
+  private BackupTransition transition = BackupTransition.NONE;
+  private AttemptId attempt = AttemptId.NONE;
+  private OwnershipEpoch lastEpoch = OwnershipEpoch.NONE;
+  private long placementVersion;
+  private long listedCheckpointId = -1;
+
+  BackupPlanSender(LeaderContext context, Membership membership) {
+    this.context = context;
+    this.membership = membership;
+  }
+
+  void setPlacement(BackupPlacement newPlacement, BackupTransition newTransition) {
+    placement = newPlacement;
+    transition = newTransition;
+    placementVersion++;
+    listedCheckpointId = -1;
+  }
+
+  /** Returns the number of placed copies that the replicated checkpoint does not list. */
+  int countUnlistedCopies() {
+    return plans.values().stream().mapToInt(plan -> plan.unlistedCopyCount).sum();
+  }
+
+  /** Returns the same for the copies that the handoff in preparation requires. */
+  int countUnlistedRequiredCopies() {
+    return plans.values().stream().mapToInt(plan -> plan.unlistedRequiredCopyCount).sum();
+  }
+
+  /** Sends the plans that have changed. The placement must be that of the present assignment. */
+  void sendPlans() {
+    forgetEndedPlans();
+    ReplicatedCheckpoint checkpoint = context.getMetadata().getReplicatedCheckpoint();
+    if (listedCheckpointId != checkpoint.getCheckpointId()) {
+      listedCheckpointId = checkpoint.getCheckpointId();
+      listedByOwner.clear();
+      checkpoint
+          .getHoldingsList()
+          .forEach(
+              holding -> listedByOwner.put(holding.getIncarnation(), holding.getBackupsList()));
+    }
+    membership.getMembers().forEach(this::sendPlanIfChanged);
+    membership.getJoiners().forEach(this::sendPlanIfChanged);
+  }
+
+  /** An attempt ends every plan, and a cancelled handoff those of the workers that were joining. */
+  private void forgetEndedPlans() {
+    OwnershipEpoch epoch = MetadataQueries.getLastEpoch(context.getMetadata());
+    if (!attempt.equals(context.getAttemptNumber())) {
+      plans.clear();
+    } else if (!epoch.equals(lastEpoch) || membership.getJoiners().isEmpty()) {
+      plans.keySet().removeIf(worker -> !membership.isMember(worker));
+    }
+    attempt = context.getAttemptNumber();
+    lastEpoch = epoch;
+  }
+
+  private void sendPlanIfChanged(WorkerSession worker) {
+    WorkerPlan plan = plans.computeIfAbsent(worker, _ -> new WorkerPlan());
+    List<ReplicationAcknowledgement.Backup> listed =
+        listedByOwner.getOrDefault(worker.getIncarnation(), List.of());
+    boolean isOutdated =
+        plan.placementVersion != placementVersion || !plan.listedBackups.equals(listed);
+    plan.placementVersion = placementVersion;
+    plan.listedBackups = listed;
+    if (isOutdated) {
+      updatePlan(worker, plan);
+    }
+    if (plan.sentConnectionCount != worker.getConnectionCount()
+        && worker.isConnected()
+        && worker.getDeliveredEpoch().equals(context.getEpoch())) {
+      plan.sentConnectionCount = worker.getConnectionCount();
+      worker.sendMessage(
+          CoordinatorMessage.newBuilder()
+              .setBackupPlan(
+                  BackupPlan.newBuilder().setAttempt(attempt.value()).addAllTargets(plan.targets)));
+    }
+  }
+
+  private void updatePlan(WorkerSession worker, WorkerPlan plan) {
+    long owner = worker.getIncarnation();
+    List<Long> failedHolders = worker.getStatistics().getFailedBackupHoldersList();
+    BackupSet listed = BackupSet.fromBackups(plan.listedBackups);
+    BackupSet placed = BackupSet.fromTargets(placement.getTargets(owner));
+    BackupSet unlisted = placed.subtract(listed);
+    plan.unlistedCopyCount = unlisted.countCopies();
+    BackupSet required = transition.copyRequiredBackups(owner).subtract(listed);
+    required.removeHolders(failedHolders::contains);
+    plan.unlistedRequiredCopyCount = required.countCopies();
+
+    BackupSet backups = new BackupSet();
+    if (context.getConfig().checkpoint().backups()) {
+      // A barrier in flight may list a holder of the previous plan that no checkpoint lists yet.
+      backups.addAll(BackupSet.fromTargets(plan.targets));
+      backups.addAll(listed);
+    }
+    backups.removeCoveredBy(placed.subtract(unlisted));
+    backups.removeHolders(
+        holder ->
+            holder == owner
+                || failedHolders.contains(holder)
+                || membership.findSession(holder).filter(membership::isOwner).isEmpty());
+    // A key group without a placed holder has found no room (L9).
+    backups.retainKeyGroups(placed.collectKeyGroups());
+    backups.addAll(placed);
+    backups.addAll(transition.copyAddedBackups(owner));
+
+    List<BackupTarget> targets =
+        backups.toTargets(
+            holder -> membership.findSession(holder).map(WorkerSession::getDescriptor));
+    if (!targets.equals(plan.targets)) {
+      plan.targets = targets;
+      plan.sentConnectionCount = -1;
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.keyflow.coordinator.replication;
+
+import io.keyflow.coordinator.assignment.BackupPlacement;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.Holdings;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.BackupTarget;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** Names the key groups that stay without a backup, unlike those that only wait for a seed (M9). */
+final class ProtectionReport {
+  private static final int MAX_REPORTED_OWNER_COUNT = 10;
+  private static final int MAX_RANGES_LENGTH = 100;
+
+  private ProtectionReport() {}
+
+  static void collectWaitReasons(
+      ClusterMetadata metadata,
+      Membership membership,
+      BackupPlacement placement,
+      List<WaitReason> reasons) {
+    // A job on one worker has no backups by design.
+    if (metadata.getAttempt().getAssignment().getWorkersCount() > 1) {
+      BitSet protectedKeyGroups =
+          Holdings.collectProtectedKeyGroups(metadata.getReplicatedCheckpoint());
+      membership.getMembers().stream()
+          .flatMap(owner -> findReason(membership, owner, placement, protectedKeyGroups).stream())
+          .limit(MAX_REPORTED_OWNER_COUNT)
+          .forEach(reasons::add);
+    }
+  }
+
+  private static Optional<WaitReason> findReason(
+      Membership membership,
+      WorkerSession owner,
+      BackupPlacement placement,
+      BitSet protectedKeyGroups) {
+    BitSet unprotected = KeyGroupSets.decode(membership.getAssignment(owner).getKeyGroups());
+    unprotected.andNot(protectedKeyGroups);
+    List<String> failedHolders = new ArrayList<>();
+    for (BackupTarget target : placement.getTargets(owner.getIncarnation())) {
+      if (owner
+          .getStatistics()
+          .getFailedBackupHoldersList()
+          .contains(target.getHolder().getIncarnation())) {
+        failedHolders.add(target.getHolder().getName());
+      } else if (!unprotected.isEmpty()) {
+        unprotected.andNot(KeyGroupSets.decode(target.getKeyGroups()));
+      }
+    }
+    if (unprotected.isEmpty()) {
+      return Optional.empty();
+    }
+    String ranges = KeyGroupSets.formatRanges(unprotected);
+    String cause =
+        failedHolders.isEmpty()
+            ? "every other worker is full or draining. Add workers or memory"
+            : "replication to %s fails, and no other holder is better. Check their transfer ports, links and memory"
+                .formatted(String.join(", ", failedHolders));
+    return Optional.of(
+        new WaitReason(
+            WaitReason.Code.BACKUP_UNAVAILABLE,
+            owner.getName(),
+            "%d key groups of %s (%s) have no backup, because %s."
+                .formatted(
+                    unprotected.cardinality(),
+                    owner.getName(),
+                    ranges.length() > MAX_RANGES_LENGTH
+                        ? ranges.substring(0, ranges.lastIndexOf(',', MAX_RANGES_LENGTH)) + ",..."
+                        : ranges,
+                    cause)));
+  }
+}

@@ -1,0 +1,183 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.coordinator.metadata.Holdings;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.tests.simulation.check.ReplicationCase;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Planned actions keep every backup (M7), and a holder that fails is replaced (M9). */
+class ProtectionScenarioTest extends SimulationScenario {
+  private boolean hasCommitted;
+  private boolean isInjected;
+
+  /** With two machines, the old owner's machine must take the backups of what it hands over. */
+  @ParameterizedTest
+  @CsvSource({"2, 1", "3, 1", "4, 2", "6, 2"})
+  void protectsEveryKeyGroupAtEveryLogEntryOfAJoinAndARollingRestart(
+      int workerCount, int workersPerMachine) {
+    startProtectedCluster(workerCount, workersPerMachine);
+    int keyGroupCount = Holdings.countProtectedKeyGroups(cluster.getMetadata());
+    cluster
+        .getConsensus()
+        .getCommittedState()
+        .addListener(
+            metadata ->
+                events.checkInvariant(
+                    !MetadataQueries.isReplicatedCheckpointLatest(metadata)
+                        || Holdings.countProtectedKeyGroups(metadata) == keyGroupCount,
+                    () ->
+                        "M7: only %d key groups are protected"
+                            .formatted(Holdings.countProtectedKeyGroups(metadata))));
+
+    cluster.startWorker(workerCount);
+    waitUntilMember(workerCount);
+    for (int index = 0; index < workerCount; index++) {
+      CompletableFuture<Boolean> drain = getWorker(index).getController().requestDrain();
+      driver.waitUntil(() -> "the drain to end", drain::isDone);
+      assertThat(drain).isCompletedWithValue(true);
+      getWorker(index).getProcess().killProcess();
+      cluster.startWorker(index);
+      waitUntilMember(index);
+    }
+
+    driver.verifyFinalState();
+    assertNoRollback();
+  }
+
+  /** The checker compares each checkpoint with its predecessor, and the loss reads the copies. */
+  @Test
+  void keepsTheOldOwnerAsTheBackupIfNoOtherWorkerIsOnItsMachine() {
+    startProtectedCluster(3, 2);
+    driver.callLeader(leader -> leader.drainWorker("worker-1"));
+    driver.waitUntil(() -> "the drain to end", () -> !cluster.getMetadata().hasHandoff());
+
+    // Worker 3 shares its machine with worker 2, which holds all backups of worker 0.
+    cluster.startWorker(3);
+    driver.waitUntil(
+        () -> "worker 3 to have a backup", () -> !cluster.getBackups(getWorker(3)).isEmpty());
+    assertThat(cluster.getBackups(getWorker(3))).containsExactly(getWorker(0));
+    loseMachine(1);
+
+    assertRecoveryWithoutStore();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "handoff_started",
+        "handoff_committed",
+        "checkpoint_acknowledged",
+        "checkpoint_replicated",
+        "handoff_switched",
+        "key_groups_acquired",
+        "handoff_completed"
+      })
+  void recoversFromBackupsIfAMachineIsLostDuringTheDrainOfAnother(String step) {
+    startProtectedCluster(8, 2);
+    cluster.addEventListener(
+        (_, type) -> {
+          hasCommitted |= type.equals("handoff_committed");
+          if (type.equals(step)
+              && (hasCommitted || step.equals("handoff_started"))
+              && !isInjected) {
+            isInjected = true;
+            events.schedule(Duration.ZERO, () -> loseMachine(2));
+          }
+        });
+
+    var _ = getWorker(0).getController().requestDrain();
+    var _ = getWorker(1).getController().requestDrain();
+
+    assertRecoveryWithoutStore();
+  }
+
+  @Test
+  void seedsAFutureOwnerDespiteALongReplicationInterval() {
+    startCluster(3, 1, Map.of("checkpoint.replication-interval", "10s"));
+
+    CompletableFuture<Boolean> drain = getWorker(0).getController().requestDrain();
+
+    assertThat(driver.waitUntil(() -> "the drain to end", drain::isDone))
+        .isLessThan(Duration.ofSeconds(5));
+    driver.verifyFinalState();
+    assertNoRollback();
+  }
+
+  @Test
+  void replacesAHolderWhosePortIsBlocked() {
+    startProtectedCluster(4, 1);
+
+    cluster.getNetwork().blockServer(getWorker(3).getTransferEndpoint(), PERMANENT);
+    driver.waitUntil(
+        () -> "a checkpoint without the holder",
+        () -> !cluster.getReplicationChecker().isProtected());
+    Duration delay = waitUntilProtected();
+
+    assertThat(delay).isLessThan(Duration.ofSeconds(5));
+    assertThat(cluster.getWorkers().stream().flatMap(owner -> cluster.getBackups(owner).stream()))
+        .doesNotContain(getWorker(3));
+    loseMachine(0);
+    assertRecoveryWithoutStore();
+  }
+
+  @Test
+  void namesTheKeyGroupsWhoseOnlyHolderFails() {
+    startProtectedCluster(2, 1);
+
+    cluster.getNetwork().blockServer(getWorker(1).getTransferEndpoint(), Duration.ofSeconds(10));
+
+    assertThat(waitForReason(WaitReason.Code.BACKUP_UNAVAILABLE).message())
+        .startsWith(
+            "8 key groups of worker-0 (0-7) have no backup, because replication to worker-1 fails");
+    driver.waitUntil(
+        () -> "the holder to return", () -> driver.getStatus().unprotectedKeyGroupCount() == 0);
+    assertThat(driver.getStatus().waitReasons())
+        .noneMatch(reason -> reason.code() == WaitReason.Code.BACKUP_UNAVAILABLE);
+  }
+
+  private void startProtectedCluster(int workerCount, int workersPerMachine) {
+    startCluster(
+        workerCount,
+        workersPerMachine,
+        Map.of("checkpoint.interval", "3s", "recovery.join-delay", "100ms"));
+    waitUntilProtected();
+  }
+
+  private Duration waitUntilProtected() {
+    return driver.waitUntil(
+        () -> "every key group to have a backup", cluster.getReplicationChecker()::isProtected);
+  }
+
+  private void waitUntilMember(int index) {
+    driver.waitUntil(
+        () -> "worker " + index + " to join",
+        () ->
+            cluster.getMembers().contains(getWorker(index)) && !cluster.getMetadata().hasHandoff());
+  }
+
+  private void loseMachine(int machineIndex) {
+    cluster.getWorkers().stream()
+        .filter(worker -> worker.getMachineIndex() == machineIndex)
+        .forEach(worker -> worker.getProcess().loseMachine());
+  }
+
+  private void assertRecoveryWithoutStore() {
+    driver.waitUntil(() -> "a recovery", () -> getAttempt() > 1 && cluster.isServing());
+    driver.verifyFinalState();
+    assertThat(
+            cluster
+                .getReplicationChecker()
+                .getCaseCount(ReplicationCase.PROMOTION_WITHOUT_STORE_READ))
+        .isPositive();
+    assertThat(cluster.getReplicationChecker().getCaseCount(ReplicationCase.FALLBACK)).isZero();
+  }
+}

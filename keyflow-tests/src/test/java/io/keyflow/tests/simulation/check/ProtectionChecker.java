@@ -1,0 +1,124 @@
+package io.keyflow.tests.simulation.check;
+
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.ReplicationAcknowledgement;
+import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.metadata.Holding;
+import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
+import io.keyflow.testsupport.runtime.EventQueue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Checks that within an attempt only a failed backup connection lowers the protection of a key
+ * group or of a worker's output, as long as the workers could provide it (M7).
+ */
+final class ProtectionChecker {
+  /** The greatest loss that a part survives. */
+  private enum Level {
+    NONE,
+    WORKER,
+    MACHINE
+  }
+
+  /** A handoff proceeds without a holder that has failed, or has made no progress for 15 s. */
+  private static final long INTERRUPTION_EFFECT_NANOS = Duration.ofSeconds(20).toNanos();
+
+  private record Protection(WorkerDescriptor owner, Level level) {}
+
+  private final EventQueue events;
+  private final Map<Long, WorkerDescriptor> workers = new HashMap<>();
+  private final Map<String, Long> interruptionNanosByOwner = new HashMap<>();
+  private final Map<String, Protection> protectionByPart = new HashMap<>();
+
+  ProtectionChecker(EventQueue events) {
+    this.events = events;
+  }
+
+  void recordInterruption(String owner) {
+    interruptionNanosByOwner.put(owner, events.getNowNanos());
+  }
+
+  void recordAttempt() {
+    protectionByPart.clear();
+  }
+
+  /** Returns whether a key group has changed its owner and has kept a backup. */
+  boolean checkCheckpoint(ReplicatedCheckpoint checkpoint, Assignment assignment) {
+    List<WorkerDescriptor> owners =
+        assignment.getWorkersList().stream().map(WorkerAssignment::getWorker).toList();
+    owners.forEach(worker -> workers.put(worker.getIncarnation(), worker));
+    Set<Long> participants =
+        checkpoint.getHoldingsList().stream()
+            .map(Holding::getIncarnation)
+            .collect(Collectors.toSet());
+    boolean hasInheritedBackup = false;
+    for (Holding holding : checkpoint.getHoldingsList()) {
+      WorkerDescriptor owner = workers.get(holding.getIncarnation());
+      Level possibleLevel = computeLevel(owner, owners);
+      for (Map.Entry<String, List<WorkerDescriptor>> part :
+          indexHolders(holding, participants).entrySet()) {
+        var current = new Protection(owner, computeLevel(owner, part.getValue()));
+        Protection previous = protectionByPart.put(part.getKey(), current);
+        if (previous != null) {
+          events.checkInvariant(
+              current.level().compareTo(previous.level()) >= 0
+                  || current.level().compareTo(possibleLevel) >= 0
+                  || isInterrupted(previous.owner())
+                  || isInterrupted(owner),
+              () ->
+                  "M7: checkpoint %d lowers the protection of %s from %s on %s to %s on %s"
+                      .formatted(
+                          checkpoint.getCheckpointId(),
+                          part.getKey(),
+                          previous.level(),
+                          previous.owner().getName(),
+                          current.level(),
+                          owner.getName()));
+          hasInheritedBackup |= !previous.owner().equals(owner) && current.level() != Level.NONE;
+        }
+      }
+    }
+    return hasInheritedBackup;
+  }
+
+  private Map<String, List<WorkerDescriptor>> indexHolders(
+      Holding holding, Set<Long> participants) {
+    Map<String, List<WorkerDescriptor>> holdersByPart = new TreeMap<>();
+    String output = "the output of incarnation " + holding.getIncarnation();
+    holdersByPart.put(output, new ArrayList<>());
+    KeyGroupSets.decode(holding.getKeyGroups()).stream()
+        .forEach(keyGroup -> holdersByPart.put("key group " + keyGroup, new ArrayList<>()));
+    for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
+      if (participants.contains(backup.getHolderIncarnation())) {
+        WorkerDescriptor holder = workers.get(backup.getHolderIncarnation());
+        KeyGroupSets.decode(backup.getKeyGroups()).stream()
+            .forEach(keyGroup -> holdersByPart.get("key group " + keyGroup).add(holder));
+        if (backup.getHoldsOutput()) {
+          holdersByPart.get(output).add(holder);
+        }
+      }
+    }
+    return holdersByPart;
+  }
+
+  private boolean isInterrupted(WorkerDescriptor owner) {
+    Long timeNanos = interruptionNanosByOwner.get(owner.getName());
+    return timeNanos != null && events.getNowNanos() - timeNanos < INTERRUPTION_EFFECT_NANOS;
+  }
+
+  private static Level computeLevel(WorkerDescriptor owner, List<WorkerDescriptor> holders) {
+    if (holders.stream().anyMatch(holder -> !holder.getMachine().equals(owner.getMachine()))) {
+      return Level.MACHINE;
+    }
+    return holders.stream().anyMatch(holder -> !holder.equals(owner)) ? Level.WORKER : Level.NONE;
+  }
+}

@@ -1,0 +1,78 @@
+package io.keyflow.worker.dataflow;
+
+import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.worker.shuffle.Exchange;
+import io.keyflow.worker.task.replay.ReplayTask;
+
+/**
+ * Starts barriers at a worker's sources, and tells its tasks and channels how checkpoints end.
+ *
+ * <p>Thread ownership: the control thread.
+ */
+final class BarrierInjector {
+  private final Exchange exchange;
+  private final Tasks tasks;
+  private final ReplayTask replayTask;
+  private CheckpointId triggeredCheckpointId = CheckpointId.NONE;
+  private CheckpointId durableCheckpointId = CheckpointId.NONE;
+
+  BarrierInjector(Exchange exchange, Tasks tasks, ReplayTask replayTask) {
+    this.exchange = exchange;
+    this.tasks = tasks;
+    this.replayTask = replayTask;
+  }
+
+  /** Sets the durable checkpoint with which the tasks start in an attempt. */
+  void resetDurableCheckpoint(CheckpointId checkpointId) {
+    durableCheckpointId = checkpointId;
+  }
+
+  /** Ignores a checkpoint that does not follow the latest one. */
+  void sendBarrier(
+      DataflowAttempt attempt,
+      DataflowEpoch epoch,
+      CheckpointId checkpointId,
+      CheckpointId baseCheckpointId) {
+    if (checkpointId.isAfter(triggeredCheckpointId)) {
+      beginCheckpoint(attempt, checkpointId, baseCheckpointId);
+      tasks
+          .listSourceTasks()
+          .forEach(task -> task.triggerCheckpoint(checkpointId, baseCheckpointId));
+      if (epoch.readsReplays()) {
+        replayTask.triggerCheckpoint(checkpointId, baseCheckpointId);
+      }
+    }
+  }
+
+  /** Sends a handoff's barrier, which is the last element of the present epoch's channels (H1). */
+  void sendLastBarrier(
+      DataflowAttempt attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+    beginCheckpoint(attempt, checkpointId, baseCheckpointId);
+    tasks.listSourceTasks().forEach(task -> task.finishEpoch(checkpointId, baseCheckpointId));
+    replayTask.finishEpoch(checkpointId, baseCheckpointId);
+  }
+
+  void abortCheckpointsUpTo(DataflowAttempt attempt, CheckpointId checkpointId) {
+    attempt.snapshots().abortCheckpointsUpTo(checkpointId);
+    exchange.abortCheckpointsUpTo(checkpointId);
+  }
+
+  /** See {@link Dataflow#completeCheckpoint}. */
+  void completeCheckpoint(DataflowAttempt attempt, CheckpointId checkpointId) {
+    if (checkpointId.isAfter(durableCheckpointId)) {
+      durableCheckpointId = checkpointId;
+      attempt.snapshots().releaseOutput(checkpointId);
+      tasks.listSourceTasks().forEach(task -> task.completeCheckpoint(checkpointId));
+      tasks.listKeyedTasks().forEach(task -> task.completeCheckpoint(checkpointId));
+    }
+  }
+
+  private void beginCheckpoint(
+      DataflowAttempt attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
+    triggeredCheckpointId = checkpointId;
+    attempt.snapshots().beginCheckpoint(checkpointId);
+    // The new barrier could be queued behind an input that an abandoned alignment still blocks.
+    exchange.abortCheckpointsUpTo(checkpointId.previous());
+    completeCheckpoint(attempt, baseCheckpointId);
+  }
+}
