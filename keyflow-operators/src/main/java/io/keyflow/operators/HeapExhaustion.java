@@ -28,6 +28,8 @@ public final class HeapExhaustion {
   public static void haltProcess(OutOfMemoryError error) {
     try {
       System.err.println("Stopping the process, because its heap is exhausted: " + error);
+      System.err.close(); // A node writes this stream in the background.
+
     } finally {
       Runtime.getRuntime().halt(EXIT_CODE);
     }

@@ -1,5 +1,6 @@
 package io.keyflow.cli.node;
 
+import io.keyflow.runtime.process.StandardStreams;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -21,7 +22,14 @@ final class ExitLogger {
   /** An exit by the calling thread is not logged, because that thread prints its own error. */
   static void installHook() {
     Thread commandThread = Thread.currentThread();
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> logCause(commandThread), "exit-logger"));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  logCause(commandThread);
+                  StandardStreams.waitUntilWritten();
+                },
+                "exit-logger"));
   }
 
   private static void logCause(Thread commandThread) {

@@ -4,6 +4,7 @@ import io.keyflow.cli.CommandException;
 import io.keyflow.cli.Installation;
 import io.keyflow.cli.SetOption;
 import io.keyflow.runtime.config.ConfigException;
+import io.keyflow.runtime.process.StandardStreams;
 import io.keyflow.server.NodeContext;
 import io.keyflow.server.config.ConfigFile;
 import io.keyflow.server.config.KeyflowConfig;
@@ -40,6 +41,7 @@ abstract class NodeCommand implements Runnable {
   public final void run() {
     KeyflowConfig config =
         KeyflowConfig.load(ConfigFile.readSettings(configFile), setOption.getSettings());
+    StandardStreams.installNonBlockingStreams();
     ExitLogger.installHook();
     try {
       checkExposure(config);

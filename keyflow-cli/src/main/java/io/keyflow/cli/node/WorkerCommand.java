@@ -1,5 +1,6 @@
 package io.keyflow.cli.node;
 
+import io.keyflow.runtime.process.StandardStreams;
 import io.keyflow.server.NodeContext;
 import io.keyflow.server.WorkerServer;
 import io.keyflow.worker.WorkerNode;
@@ -21,6 +22,7 @@ public final class WorkerCommand extends NodeCommand {
                 () -> {
                   if (!node.getTermination().isDone()) {
                     node.drain();
+                    StandardStreams.waitUntilWritten();
                   }
                 },
                 "drain"));

@@ -6,9 +6,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 
 import io.keyflow.runtime.SafeText;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -62,6 +65,9 @@ public final class FileEventLog implements EventLog {
           new ThreadPoolExecutor.DiscardPolicy());
   private long nextSequence;
 
+  /** Confined to the writer thread. */
+  private boolean endsWithCompleteLine;
+
   public FileEventLog(Path dataDirectory, String nodeName) {
     this.file = dataDirectory.resolve(FILE_NAME);
     this.nodeName = nodeName;
@@ -78,9 +84,29 @@ public final class FileEventLog implements EventLog {
     writer.execute(() -> appendLine(JSON.writeValueAsString(event)));
   }
 
+  /** A power loss can leave part of a line or NUL bytes at the end, and so can a full disk. */
+  private void truncateIncompleteLine() throws IOException {
+    try (FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      ByteBuffer lastByte = ByteBuffer.allocate(1);
+      long sizeBytes = channel.size();
+      while (sizeBytes > 0
+          && channel.read(lastByte.clear(), sizeBytes - 1) == 1
+          && lastByte.get(0) != '\n') {
+        sizeBytes--;
+      }
+      channel.truncate(sizeBytes);
+    }
+  }
+
   private void appendLine(String line) {
     try {
+      if (!endsWithCompleteLine && Files.isRegularFile(file)) {
+        truncateIncompleteLine();
+      }
+      endsWithCompleteLine = false;
       Files.write(file, (line + "\n").getBytes(UTF_8), CREATE, APPEND);
+      endsWithCompleteLine = true;
       if (Files.size(file) > ROTATION_SIZE_BYTES) {
         Files.move(
             file, file.resolveSibling(FILE_NAME + ".1"), StandardCopyOption.REPLACE_EXISTING);

@@ -17,6 +17,7 @@ public final class FatalErrors {
   public static void haltProcess(Throwable cause) {
     try {
       LOG.error("Stopping the process after an unexpected exception", cause);
+      System.err.close();
     } finally {
       Runtime.getRuntime().halt(EXIT_CODE);
     }
