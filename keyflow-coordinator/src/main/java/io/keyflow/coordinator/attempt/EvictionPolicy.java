@@ -6,12 +6,16 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.liveness.LivenessState;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.id.AttemptId;
 import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Decides when the leader stops waiting for suspected members (L6, L7). Confined to the control
+ * Decides when the leader stops waiting for suspected members (L6, L7, S3). Confined to the control
  * thread.
  */
 final class EvictionPolicy {
@@ -49,6 +53,9 @@ final class EvictionPolicy {
       lastMajoritySilenceNanos = context.getNowNanos();
       return membership.getSuspects().stream().allMatch(this::isLostRegardlessOfVotes);
     }
+    if (isWaitingForPausedCopies()) {
+      return false;
+    }
     if (membership.getMembers().stream()
         .anyMatch(member -> !member.isConnected() && !member.isSuspected())) {
       // A new leader does not know yet whether this member has survived.
@@ -83,6 +90,32 @@ final class EvictionPolicy {
   /** Records that the next attempt starts the job on workers none of which is running it. */
   void expectJobStart() {
     jobStartAttempt = MetadataQueries.getNextAttempt(context.getMetadata());
+  }
+
+  /**
+   * Returns whether some key group's owner and backup are both paused. Either one's return is
+   * likely to come sooner than the end of a recovery from the store (S3).
+   */
+  private boolean isWaitingForPausedCopies() {
+    List<WorkerSession> paused =
+        membership.getSuspects().stream()
+            .filter(
+                suspect -> suspect.getLiveness().isPaused() && !isLostRegardlessOfVotes(suspect))
+            .toList();
+    if (paused.size() < 2 || !Holdings.isCurrent(context.getMetadata())) {
+      return false;
+    }
+    Set<Long> incarnations =
+        paused.stream().map(WorkerSession::getIncarnation).collect(Collectors.toSet());
+    boolean areBothCopiesPaused =
+        context.getMetadata().getReplicatedCheckpoint().getHoldingsList().stream()
+            .filter(owner -> incarnations.contains(owner.getIncarnation()))
+            .flatMap(owner -> owner.getBackupsList().stream())
+            .anyMatch(backup -> incarnations.contains(backup.getHolderIncarnation()));
+    if (areBothCopiesPaused) {
+      paused.forEach(suspect -> suspect.getLiveness().repeatProbeIfDue(context.getNowNanos()));
+    }
+    return areBothCopiesPaused;
   }
 
   /** One coordinator's refused connection could be its own firewall's, so it needs a majority. */

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A silent worker's machine is probed until it accepts a connection, and then no more: the
  * accept queue of a paused process is finite, and a full one drops requests as a lost machine does.
- * Only a closed connection is probed again, because an exiting process closes its sockets in turn.
+ * A closed connection is probed again, because an exiting process closes its sockets in turn, and
+ * so is a worker for which the leader prolongs its wait (S3).
  *
  * <p>Thread ownership: the control thread.
  */
@@ -21,6 +22,8 @@ public final class WorkerLiveness {
   /** How soon a refusal is noticed. */
   private static final long REFUSAL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  private static final long REPEATED_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private final DetectionTimeouts timeouts;
   private final ProbeRoute route;
   private LivenessState state = LivenessState.RESPONSIVE;
@@ -30,6 +33,7 @@ public final class WorkerLiveness {
   private long stateChangeNanos;
   private long heartbeatSequence;
   private boolean isDisconnected;
+  private boolean hasAcceptedProbe;
 
   WorkerLiveness(DetectionTimeouts timeouts, ProbeRoute route, long nowNanos) {
     this.timeouts = timeouts;
@@ -50,6 +54,23 @@ public final class WorkerLiveness {
   /** Returns the time of the latest message, plus this coordinator's own stalls since. */
   public long getSilenceStartNanos() {
     return silenceStartNanos;
+  }
+
+  /** Returns whether the worker is silent although its machine accepts probes. */
+  public boolean isPaused() {
+    return (state == LivenessState.SUSPECTED || state == LivenessState.TIMED_OUT)
+        && hasAcceptedProbe;
+  }
+
+  /**
+   * Probes the machine again if its last answer is old, so that its loss ends {@link #isPaused}.
+   */
+  public void repeatProbeIfDue(long nowNanos) {
+    if (probes != null
+        && probes.isAccepted()
+        && nowNanos - probes.getLastSendNanos() >= REPEATED_PROBE_INTERVAL_NANOS) {
+      discardProbes();
+    }
   }
 
   /** Returns 0 before the first heartbeat. */
@@ -96,6 +117,7 @@ public final class WorkerLiveness {
     discardProbes();
     silenceStartNanos = nowNanos;
     isDisconnected = false;
+    hasAcceptedProbe = false;
     return changeState(LivenessState.RESPONSIVE, nowNanos);
   }
 
@@ -116,6 +138,7 @@ public final class WorkerLiveness {
     }
     if (probes != null) {
       probes.pollProbes(nowNanos, timeouts.getProbeIntervalNanos());
+      hasAcceptedProbe |= probes.isAccepted();
     }
     LivenessState computed = computeState(nowNanos);
     if (probes != null
