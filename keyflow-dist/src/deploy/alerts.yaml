@@ -15,6 +15,48 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Fewer than three coordinators run. A failure or restart of another stops the cluster.
+      - alert: KeyflowCoordinatorNotReady
+        expr: max by (job, state) (keyflow_cluster_coordinators{state=~"UNREACHABLE|NOT_READY"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A coordinator is {{ $labels.state }}. Do not restart another one."
+      - alert: KeyflowKeyGroupsUnprotected
+        expr: >
+          max by (job) (keyflow_cluster_unprotected_key_groups) > 0
+          unless max by (job) (keyflow_cluster_state{state="SUSPENDED"}) == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: Some key groups have no backup, so the loss of their worker needs the checkpoint store.
+      - alert: KeyflowZoneLost
+        expr: max by (job) (keyflow_cluster_zones >= 0) < max_over_time(max by (job) (keyflow_cluster_zones >= 0)[1d:])
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A zone that had workers during the last day has none.
+      - alert: KeyflowWorkerEvicted
+        expr: sum by (job) (increase(keyflow_events_total{type="worker_evicted"}[10m])) > 0
+        labels: {severity: info}
+        annotations:
+          summary: A worker was evicted. The leader's log names it and the cause.
+      - alert: KeyflowWorkerQuarantined
+        expr: max by (job) (keyflow_cluster_workers{state="QUARANTINED"}) > 0
+        for: 45s
+        labels: {severity: warning}
+        annotations:
+          summary: A worker gets no key groups, because it was unhealthy or lost repeatedly.
+      - alert: KeyflowFrequentElections
+        expr: sum by (job) (increase(keyflow_events_total{type="leader_elected"}[15m])) > 4
+        labels: {severity: warning}
+        annotations:
+          summary: The leader has changed more than four times within 15 minutes.
+      - alert: KeyflowHeartbeatDatagramsBlocked
+        expr: max by (job) (keyflow_worker_heartbeat_fallback) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Heartbeats use TCP, so lost packets can interrupt leases. Permit UDP to the coordinators' node.port + 2.
       - alert: KeyflowNotServing
         expr: max by (job, state) (keyflow_cluster_state{state!~"RUNNING|SUSPENDED"}) == 1
         for: 1m

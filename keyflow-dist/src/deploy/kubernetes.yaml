@@ -9,6 +9,8 @@
 #   done
 #   kubectl -n keyflow create secret generic coordinator-configuration "${files[@]}"
 #   kubectl -n keyflow apply -f kubernetes.yaml
+# Kubernetes 1.35 and later copy a node's zone label to its pods. On earlier versions node.zone stays empty,
+# unless the feature gate PodTopologyLabelsAdmission or an admission webhook does that.
 apiVersion: v1
 kind: Service
 metadata: {name: nodes}
@@ -45,6 +47,11 @@ spec:
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: DoNotSchedule
           labelSelector: {matchLabels: {app: keyflow, role: coordinator}}
+        # Remove this constraint if the Kubernetes nodes have no zone label.
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: DoNotSchedule
+          labelSelector: {matchLabels: {app: keyflow, role: coordinator}}
       containers:
         - name: keyflow
           image: keyflow:0.2.0
@@ -54,6 +61,7 @@ spec:
             - {name: KEYFLOW_NODE_ADVERTISED_HOST, value: "$(KEYFLOW_NODE_NAME).nodes.keyflow.svc.cluster.local"}
             - {name: KEYFLOW_SECURITY_CERTIFICATE_FILE, value: "/etc/keyflow/$(KEYFLOW_NODE_NAME).pem"}
             - {name: KEYFLOW_SECURITY_PRIVATE_KEY_FILE, value: "/etc/keyflow/$(KEYFLOW_NODE_NAME)-key.pem"}
+            - {name: KEYFLOW_NODE_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
           resources: {requests: {cpu: 2, memory: 2Gi}, limits: {memory: 2Gi}}
           readinessProbe: {httpGet: {path: /readyz, port: 7001, scheme: HTTPS}}
           livenessProbe: {httpGet: {path: /healthz, port: 7001, scheme: HTTPS}, initialDelaySeconds: 30}
@@ -92,6 +100,11 @@ spec:
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: DoNotSchedule
           labelSelector: {matchLabels: {app: keyflow, role: worker}}
+        # The remaining zones may replace a lost zone's workers.
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector: {matchLabels: {app: keyflow, role: worker}}
       containers:
         - name: keyflow
           image: keyflow:0.2.0
@@ -99,6 +112,7 @@ spec:
           env:
             - {name: KEYFLOW_NODE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
             - {name: KEYFLOW_NODE_ADVERTISED_HOST, value: "$(KEYFLOW_NODE_NAME).nodes.keyflow.svc.cluster.local"}
+            - {name: KEYFLOW_NODE_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
             - {name: KEYFLOW_WORKER_MACHINE, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
             - {name: KEYFLOW_WORKER_STATE_CAPACITY, value: 3GiB}
           resources: {requests: {cpu: 2, memory: 6Gi}, limits: {memory: 6Gi}}

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.cli.admin.CheckpointsCommand;
 import io.keyflow.cli.admin.DrainCommand;
 import io.keyflow.cli.admin.StatusCommand;
+import io.keyflow.cli.admin.WaitCommand;
 import io.keyflow.cli.data.GetCommand;
 import io.keyflow.cli.data.ProduceCommand;
 import io.keyflow.cli.init.InitCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CheckpointsCommand.class,
       DrainCommand.class,
+      WaitCommand.class,
       RejectedCommand.class,
       SavepointCommand.class,
       RestoreCommand.class,

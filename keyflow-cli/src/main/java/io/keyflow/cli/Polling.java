@@ -12,13 +12,20 @@ public final class Polling {
 
   /** Returns whether {@code condition} became true within {@code timeout}. */
   public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {
+    return waitUntil(timeout, INTERVAL, condition);
+  }
+
+  /**
+   * Like {@link #waitUntil(Duration, BooleanSupplier)}, with {@code interval} between the checks.
+   */
+  public static boolean waitUntil(Duration timeout, Duration interval, BooleanSupplier condition) {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       if (System.nanoTime() - startNanos > timeout.toNanos()
           || Thread.currentThread().isInterrupted()) {
         return false;
       }
-      LockSupport.parkNanos(INTERVAL.toNanos());
+      LockSupport.parkNanos(interval.toNanos());
     }
     return true;
   }

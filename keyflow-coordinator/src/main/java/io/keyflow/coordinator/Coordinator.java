@@ -118,11 +118,17 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     stateMachine.addListener(_ -> scheduler.execute(this::requestStep));
     server.listen(config.controlPort());
     controlMonitor.startMonitoring(scheduler, leaseScheduler);
-    reachability.startProbing();
+    reachability.startProbing(group);
     group.setViewSupplier(
         () ->
             CompletableFuture.supplyAsync(
-                () -> reachability.createView().toByteArray(), scheduler));
+                () ->
+                    reachability.createView().toBuilder()
+                        .setNode(config.node())
+                        .setReady(isReady())
+                        .build()
+                        .toByteArray(),
+                scheduler));
   }
 
   /** Returns whether this coordinator has caught up (C6) and takes part in leases (L3). */
@@ -160,6 +166,11 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
   @Override
   public CompletableFuture<Void> drainWorker(String worker) {
     return callLeader(leader -> leader.getCommands().drainWorker(worker));
+  }
+
+  @Override
+  public CompletableFuture<List<String>> drainMachine(String machine) {
+    return callLeader(leader -> leader.getCommands().drainMachine(machine));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.keyflow.coordinator;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.raft.RaftMemberConfig;
 import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.health.CoordinatorLabels;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.config.CheckpointConfig;
 import io.keyflow.runtime.config.ClusterConfig;
@@ -10,6 +11,8 @@ import io.keyflow.runtime.config.LeaseConfig;
 import io.keyflow.runtime.config.NodeConfig;
 import io.keyflow.runtime.config.RecoveryConfig;
 import io.keyflow.runtime.config.SecurityConfig;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The configuration sections of a coordinator process. */
 public record CoordinatorNodeConfig(
@@ -31,7 +34,14 @@ public record CoordinatorNodeConfig(
         lease,
         checkpoint,
         recovery,
-        KeyGroups.COUNT);
+        KeyGroups.COUNT,
+        CoordinatorLabels.newBuilder().setName(node.name()).setZone(node.zone()).build(),
+        IntStream.range(0, cluster.coordinators().size())
+            .boxed()
+            .collect(
+                Collectors.toMap(
+                    ClusterConfig::getCoordinatorName,
+                    index -> cluster.coordinators().get(index).toString())));
   }
 
   RaftMemberConfig createRaftConfig() {

@@ -42,7 +42,9 @@ public record NodeContext(
     new JvmThreadMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
-    var eventLog = new FileEventLog(config.node().dataDirectory(), config.node().name());
+    var eventLog =
+        new OperatorEventLog(
+            new FileEventLog(config.node().dataDirectory(), config.node().name()), registry);
     LoadedJob job = LoadedJob.loadCopy(config.job(), defaultJar, config.node().dataDirectory());
     // Each of the node's threads inherits it. They run the job's code, and Kafka's client finds the
     // job's plug-ins through it.

@@ -47,7 +47,21 @@ public final class StatusCommand extends ReportCommand {
                     "key_count",
                     "load",
                     "records_per_second",
-                    "queries_per_second")));
+                    "queries_per_second",
+                    "machine",
+                    "zone")));
+    text.append('\n')
+        .append(
+            formatFields(
+                status.path("coordinators"),
+                List.of("name", "node_name", "address", "zone", "state")));
+    if (!status.path("zones").isEmpty()) {
+      text.append('\n')
+          .append(
+              formatFields(
+                  status.path("zones"),
+                  List.of("name", "worker_count", "key_group_count", "coordinator_count")));
+    }
     if (status.path("replicated_checkpoint_id").asLong(0) > 0) {
       text.append(
           "\nReplicated checkpoint %d is %d ms old. %d key groups have no backup.\n"
@@ -92,6 +106,9 @@ public final class StatusCommand extends ReportCommand {
               .formatted(
                   reason.path("code").asString(),
                   SafeText.escapeLine(reason.path("message").asString())));
+    }
+    for (JsonNode gap : status.path("redundancy_gaps")) {
+      text.append("\nReduced redundancy: %s\n".formatted(SafeText.escapeLine(gap.asString())));
     }
     return text.toString();
   }

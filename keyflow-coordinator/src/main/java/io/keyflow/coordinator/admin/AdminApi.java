@@ -25,6 +25,7 @@ public record AdminApi(
         routes.createGetRoute("/v1/checkpoints", _ -> getCheckpoints()),
         routes.createGetRoute("/v1/operations/{id}", this::getOperation),
         routes.createPostRoute("/v1/workers/{name}/drain", this::drainWorker),
+        routes.createPostRoute("/v1/machines/{name}/drain", this::drainMachine),
         routes.createPostRoute("/v1/savepoints", this::startSavepoint),
         routes.createPostRoute("/v1/restore", this::startRestore),
         routes.createPostRoute("/v1/resume", _ -> resumeJob()));
@@ -37,6 +38,13 @@ public record AdminApi(
   private CompletableFuture<?> drainWorker(ApiRequest request) {
     String worker = request.getPathParameter("name");
     return coordinator.drainWorker(worker).thenApply(_ -> Map.of("drained", worker));
+  }
+
+  private CompletableFuture<?> drainMachine(ApiRequest request) {
+    String machine = request.getPathParameter("name");
+    return coordinator
+        .drainMachine(machine)
+        .thenApply(workers -> Map.of("drained", machine, "workers", workers));
   }
 
   private CompletableFuture<?> resumeJob() {

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.admin;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.CoordinatorStatus;
 import io.keyflow.coordinator.status.RecoveryTimeline;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.status.WorkerStatus;
@@ -151,6 +152,25 @@ public final class ClusterMetrics {
   }
 
   private void registerConditionGauges() {
+    registerGauge(
+        "redundancy.gaps",
+        "Reasons why the loss of one machine could need the store or end the quorum",
+        sample -> sample.status().redundancyGaps().size());
+    registerGauge(
+        "zones",
+        "Zones that have a responsive worker",
+        sample -> sample.status().zones().stream().filter(zone -> zone.workerCount() > 0).count());
+    for (CoordinatorStatus.State state : CoordinatorStatus.State.values()) {
+      registerGauge(
+          "coordinators",
+          "Coordinators by state",
+          sample ->
+              sample.status().coordinators().stream()
+                  .filter(member -> member.state() == state)
+                  .count(),
+          "state",
+          state.name());
+    }
     for (ClusterStatus.State state : ClusterStatus.State.values()) {
       registerGauge(
           "state",

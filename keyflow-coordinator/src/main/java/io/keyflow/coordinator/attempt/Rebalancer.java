@@ -84,7 +84,7 @@ final class Rebalancer {
     }
     moveStartNanos = OptionalLong.of(moveStartNanos.orElse(context.getNowNanos()));
     boolean needsAttempt = needsAttempt(straggler.isPresent(), moveStartNanos.getAsLong());
-    if (handoffs.isInProgress() && !needsAttempt) {
+    if ((handoffs.isInProgress() || membership.expectsFurtherDrains()) && !needsAttempt) {
       return Decision.NONE;
     }
     List<WorkerSession> workers = listOwners();

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.attempt;
 
+import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
@@ -15,24 +16,38 @@ import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.protocol.metadata.RecoveryRecord;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Records each attempt's events and the timeline of its recovery. */
+/**
+ * Records each attempt's events and the timeline of its recovery. Timelines go to the log, so they
+ * survive a change of the leader.
+ */
 public final class RecoveryTracker implements LeaderComponent {
-  private static final int MAX_TIMELINE_COUNT = 20;
+  /** Keeps the write of an unfinished timeline out of a fast recovery. */
+  private static final Duration UNFINISHED_WRITE_DELAY = Duration.ofSeconds(2);
 
   private final LeaderContext context;
   private final Membership membership;
   private final LeaseMonitor leases;
-  private final Deque<RecoveryTimeline> timelines = new ArrayDeque<>();
+  private final CommandWriter writer;
+
+  /** The timelines that the log may lack, followed by the latest one. */
+  private final Deque<RecoveryRecord.Builder> timelines = new ArrayDeque<>();
+
   private ClusterMetadata observed;
   private @Nullable AttemptCause proposedCause;
+  private List<WorkerSession> previousMembers = List.of();
   private long originNanos;
   private boolean isServing;
 
@@ -42,11 +57,19 @@ public final class RecoveryTracker implements LeaderComponent {
     this.context = context;
     this.membership = membership;
     this.observed = context.getMetadata();
+    this.writer = new CommandWriter(context);
+    resumeTimeline();
   }
 
-  /** Returns the timelines of the recent attempts that this leader started, oldest first. */
+  /** Returns the timelines of the recent attempts, oldest first. */
   public List<RecoveryTimeline> getTimelines() {
-    return List.copyOf(timelines);
+    Map<Long, RecoveryRecord> recordsByAttempt = new TreeMap<>();
+    context
+        .getMetadata()
+        .getRecoveriesList()
+        .forEach(logged -> recordsByAttempt.put(logged.getAttempt(), logged));
+    timelines.forEach(timeline -> recordsByAttempt.put(timeline.getAttempt(), timeline.build()));
+    return recordsByAttempt.values().stream().map(RecoveryTimeline::fromRecord).toList();
   }
 
   @Override
@@ -64,14 +87,16 @@ public final class RecoveryTracker implements LeaderComponent {
     }
     if (isNewAttempt || !isServing) {
       isServing = MetadataQueries.isServing(metadata) && leases.isActivated();
-      if (!timelines.isEmpty() && timelines.getLast().attempt() == attempt.getNumber()) {
-        timelines.addLast(updateTimeline(timelines.removeLast()));
+      if (!timelines.isEmpty() && timelines.getLast().getAttempt() == attempt.getNumber()) {
+        updateTimeline(timelines.getLast());
       }
       if (isServing) {
         context.recordEvent("attempt_serving", Map.of("attempt", attempt.getNumber()));
       }
     }
     observed = metadata;
+    previousMembers = membership.getMembers();
+    writeOldestTimeline();
   }
 
   void recordProposal(AttemptCause cause) {
@@ -95,67 +120,118 @@ public final class RecoveryTracker implements LeaderComponent {
             attempt.getCause(),
             "workers",
             membership.getMembers().stream().map(WorkerSession::getName).toList()));
-    if (proposedCause == null || membership.getMembers().isEmpty()) {
+    if (membership.getMembers().isEmpty()) {
       return;
     }
-    originNanos = proposedCause.originNanos();
-    long commitMillis = context.getMillisSince(originNanos);
-    timelines.addLast(
-        new RecoveryTimeline(
-            attempt.getNumber(),
-            attempt.getCause(),
-            checkpointId.value(),
-            CheckpointKind.getRestoredKind(attempt),
-            context.getWallMillis() - commitMillis,
-            TimeUnit.NANOSECONDS.toMillis(proposedCause.detectionNanos() - originNanos),
-            null,
-            commitMillis,
-            null,
-            null,
-            null,
-            null,
-            null,
-            null));
-    if (timelines.size() > MAX_TIMELINE_COUNT) {
+    recordEvictions(attempt);
+    RecoveryRecord.Builder timeline = createTimeline();
+    originNanos = context.getNowNanos();
+    if (proposedCause != null) {
+      originNanos = proposedCause.originNanos();
+      long commitMillis = context.getMillisSince(originNanos);
+      timeline
+          .setOriginTimeMillis(context.getWallMillis() - commitMillis)
+          .setDetectionMillis(
+              TimeUnit.NANOSECONDS.toMillis(proposedCause.detectionNanos() - originNanos))
+          .setCommitMillis(commitMillis);
+    }
+    timelines.addLast(timeline);
+  }
+
+  private void recordEvictions(Attempt attempt) {
+    for (WorkerSession worker : previousMembers) {
+      if (!membership.isMember(worker)) {
+        context.recordEvent(
+            "worker_evicted",
+            Map.of(
+                "worker",
+                worker.getName(),
+                "machine",
+                worker.getDescriptor().getMachine(),
+                "attempt",
+                attempt.getNumber(),
+                "cause",
+                attempt.getCause()));
+      }
+    }
+  }
+
+  private RecoveryRecord.Builder createTimeline() {
+    Attempt attempt = context.getMetadata().getAttempt();
+    return RecoveryRecord.newBuilder()
+        .setAttempt(attempt.getNumber())
+        .setCause(attempt.getCause())
+        .setRestoredCheckpointId(
+            MetadataQueries.getRestoredCheckpointId(context.getMetadata()).value())
+        .setRestoredFromBackups(
+            CheckpointKind.getRestoredKind(attempt) == CheckpointKind.REPLICATED)
+        .setOriginTimeMillis(attempt.getStartTimeMillis());
+  }
+
+  /** Continues the timeline of the attempt that an earlier leader started, by the wall clock. */
+  private void resumeTimeline() {
+    if (context.getAssignment().getWorkersCount() == 0) {
+      return;
+    }
+    RecoveryRecord.Builder timeline = createTimeline();
+    for (RecoveryRecord logged : context.getMetadata().getRecoveriesList()) {
+      if (logged.getAttempt() == timeline.getAttempt()) {
+        timeline.mergeFrom(logged);
+      }
+    }
+    long ageMillis =
+        Math.max(
+            timeline.getCommitMillis(), context.getWallMillis() - timeline.getOriginTimeMillis());
+    originNanos = context.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
+    timelines.addLast(timeline);
+  }
+
+  private void writeOldestTimeline() {
+    if (timelines.isEmpty()
+        || (!isServing
+            && timelines.size() == 1
+            && !context.getLoop().hasElapsed(originNanos, UNFINISHED_WRITE_DELAY))) {
+      return;
+    }
+    RecoveryRecord oldest = timelines.getFirst().build();
+    if (!context.getMetadata().getRecoveriesList().contains(oldest)) {
+      writer.proposeCommand(MetadataCommand.newBuilder().setRecordRecovery(oldest));
+    } else if (timelines.size() > 1) {
       timelines.removeFirst();
     }
   }
 
-  private RecoveryTimeline updateTimeline(RecoveryTimeline timeline) {
-    Long nowMillis = context.getMillisSince(originNanos);
-    Long activationMillis =
-        timeline.activationMs() == null && leases.isActivated()
-            ? nowMillis
-            : timeline.activationMs();
-    return new RecoveryTimeline(
-        timeline.attempt(),
-        timeline.cause(),
-        timeline.restoredCheckpointId(),
-        timeline.restoredCheckpointKind(),
-        timeline.originTimeMs(),
-        timeline.detectionMs(),
-        timeline.prefetchMs(),
-        timeline.commitMs(),
-        findPhaseEndMillis(timeline, PhaseTimes::getRollbackMicros),
-        findPhaseEndMillis(timeline, PhaseTimes::getRestoreMicros),
-        findPhaseEndMillis(timeline, PhaseTimes::getSeekMicros),
-        findPhaseEndMillis(timeline, PhaseTimes::getCatchUpMicros),
-        activationMillis,
-        isServing ? nowMillis : null);
+  private void updateTimeline(RecoveryRecord.Builder timeline) {
+    long nowMillis = context.getMillisSince(originNanos);
+    if (!timeline.hasActivationMillis() && leases.isActivated()) {
+      timeline.setActivationMillis(nowMillis);
+    }
+    if (isServing) {
+      timeline.setServingMillis(nowMillis);
+    }
+    long commitMillis = timeline.getCommitMillis();
+    findPhaseEndMillis(commitMillis, PhaseTimes::getRollbackMicros)
+        .ifPresent(timeline::setRollbackMillis);
+    findPhaseEndMillis(commitMillis, PhaseTimes::getRestoreMicros)
+        .ifPresent(timeline::setRestoreMillis);
+    findPhaseEndMillis(commitMillis, PhaseTimes::getSeekMicros).ifPresent(timeline::setSeekMillis);
+    findPhaseEndMillis(commitMillis, PhaseTimes::getCatchUpMicros)
+        .ifPresent(timeline::setReplayMillis);
   }
 
-  /** Returns when the slowest member ended a phase, or null while any member may still be in it. */
-  private @Nullable Long findPhaseEndMillis(
-      RecoveryTimeline timeline, ToLongFunction<PhaseTimes> phase) {
+  /**
+   * Returns when the slowest member ended a phase, or empty while any member may still be in it.
+   */
+  private OptionalLong findPhaseEndMillis(long commitMillis, ToLongFunction<PhaseTimes> phase) {
     long maxMicros = 0;
     for (WorkerSession member : membership.getMembers()) {
       Heartbeat report = member.getAttemptReport();
       long micros = phase.applyAsLong(report.getPhaseTimes());
       if (micros == 0 && report.getPhase() != WorkerPhase.WORKER_PHASE_CAUGHT_UP) {
-        return null;
+        return OptionalLong.empty();
       }
       maxMicros = Math.max(maxMicros, micros);
     }
-    return timeline.commitMs() + TimeUnit.MICROSECONDS.toMillis(maxMicros);
+    return OptionalLong.of(commitMillis + TimeUnit.MICROSECONDS.toMillis(maxMicros));
   }
 }

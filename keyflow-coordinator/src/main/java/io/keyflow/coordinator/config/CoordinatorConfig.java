@@ -1,15 +1,18 @@
 package io.keyflow.coordinator.config;
 
+import io.keyflow.protocol.health.CoordinatorLabels;
 import io.keyflow.runtime.config.CheckpointConfig;
 import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.runtime.config.LeaseConfig;
 import io.keyflow.runtime.config.RecoveryConfig;
+import java.util.Map;
 
 /**
  * The settings of one coordinator.
  *
  * @param controlPort the port on which workers connect
  * @param keyGroupCount key groups from 0 up to this bound are assigned
+ * @param addressesByName the advertised address of each coordinator
  */
 public record CoordinatorConfig(
     String name,
@@ -17,7 +20,28 @@ public record CoordinatorConfig(
     LeaseConfig lease,
     CheckpointConfig checkpoint,
     RecoveryConfig recovery,
-    int keyGroupCount) {
+    int keyGroupCount,
+    CoordinatorLabels node,
+    Map<String, String> addressesByName) {
+  /** Creates the settings of a coordinator whose status has no labels and no addresses. */
+  public CoordinatorConfig(
+      String name,
+      int controlPort,
+      LeaseConfig lease,
+      CheckpointConfig checkpoint,
+      RecoveryConfig recovery,
+      int keyGroupCount) {
+    this(
+        name,
+        controlPort,
+        lease,
+        checkpoint,
+        recovery,
+        keyGroupCount,
+        CoordinatorLabels.getDefaultInstance(),
+        Map.of());
+  }
+
   public CoordinatorConfig {
     ConfigException.checkSetting(
         recovery.suspicionTimeout().compareTo(lease.renewalInterval()) > 0,

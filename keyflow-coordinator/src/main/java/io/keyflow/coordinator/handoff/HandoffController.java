@@ -101,6 +101,24 @@ public final class HandoffController implements LeaderComponent {
     }
   }
 
+  /** Cancels the handoff, which must be preparing, and delays the next one. */
+  public void cancelPreparation(String cause, Runnable onCancelled) {
+    events.setCancellationCause(cause);
+    writer.proposeCommand(
+        MetadataCommand.newBuilder()
+            .setCancelHandoff(context.getMetadata().getHandoff().getEpoch()),
+        () -> {
+          scheduleRetry(cause);
+          onCancelled.run();
+        });
+  }
+
+  private void scheduleRetry(String cause) {
+    lastFailure = cause;
+    failureCount++;
+    retryNanos = context.getNowNanos() + RETRY_BACKOFF.getDelay(failureCount).toNanos();
+  }
+
   /** Forgets the failures of a move that is no longer needed. */
   public void resetBackoff() {
     failedJoiners.clear();
@@ -207,9 +225,7 @@ public final class HandoffController implements LeaderComponent {
   }
 
   private void recordCancellation(Participants.PreparationFailure failure) {
-    lastFailure = failure.cause();
-    failureCount++;
-    retryNanos = context.getNowNanos() + RETRY_BACKOFF.getDelay(failureCount).toNanos();
+    scheduleRetry(failure.cause());
     // One failure can be a reset connection. A joining worker that keeps failing would block every
     // other move.
     for (WorkerSession worker : failure.failingJoiners()) {

@@ -2,6 +2,8 @@ package io.keyflow.coordinator.health;
 
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.coordinator.liveness.FailureDetector;
+import io.keyflow.coordinator.log.CoordinatorGroup;
+import io.keyflow.protocol.health.CoordinatorLabels;
 import io.keyflow.protocol.health.CoordinatorView;
 import io.keyflow.runtime.AccessMonitor;
 import io.keyflow.runtime.NodeEnvironment;
@@ -9,6 +11,7 @@ import io.keyflow.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -19,12 +22,14 @@ import java.util.Map;
  */
 public final class CoordinatorReachability {
   private static final Duration PROBE_CHECK_INTERVAL = Duration.ofMillis(250);
+  private static final Duration LABEL_POLL_INTERVAL = Duration.ofSeconds(5);
   private static final Duration TRANSFER_HISTORY_DURATION = Duration.ofMinutes(5);
 
   private final NodeEnvironment environment;
   private final Scheduler scheduler;
   private final FailureDetector detector;
   private final List<AccessMonitor> monitors;
+  private final Map<String, CoordinatorLabels> labelsByPeer = new HashMap<>();
   private final Deque<Long> transferTimesNanos = new ArrayDeque<>();
 
   /** {@code probes} is the result of {@link DependencyProbes#createProbes}. */
@@ -50,7 +55,8 @@ public final class CoordinatorReachability {
   }
 
   /** Probes the dependencies for the life of the node. Any thread may call it. */
-  public void startProbing() {
+  public void startProbing(CoordinatorGroup group) {
+    scheduler.scheduleRepeatedly(LABEL_POLL_INTERVAL, () -> fetchMissingLabels(group));
     scheduler.scheduleRepeatedly(
         PROBE_CHECK_INTERVAL, () -> monitors.forEach(monitor -> monitor.advance(true)));
   }
@@ -64,6 +70,28 @@ public final class CoordinatorReachability {
         CoordinatorView.newBuilder().putAllHeartbeatSequences(detector.findResponsiveWorkers());
     monitors.forEach(monitor -> monitor.createReport().ifPresent(view::addAccessReports));
     return view.build();
+  }
+
+  /** Returns empty labels if the peer has never answered this process. */
+  CoordinatorLabels getLabels(String peerName) {
+    return labelsByPeer.getOrDefault(peerName, CoordinatorLabels.getDefaultInstance());
+  }
+
+  void recordLabels(String peerName, CoordinatorView view) {
+    labelsByPeer.put(peerName, view.getNode());
+  }
+
+  /** Lets a later leader name the zone of a coordinator that it has never reached as the leader. */
+  private void fetchMissingLabels(CoordinatorGroup group) {
+    for (String peerName : group.getPeerNames()) {
+      if (!labelsByPeer.containsKey(peerName)) {
+        var _ =
+            group
+                .fetchView(peerName)
+                .thenApply(FollowerViews::parseView)
+                .thenAcceptAsync(view -> recordLabels(peerName, view), scheduler);
+      }
+    }
   }
 
   void recordTransfer() {

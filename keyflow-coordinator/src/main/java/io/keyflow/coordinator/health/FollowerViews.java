@@ -7,12 +7,17 @@ import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.status.CoordinatorStatus;
+import io.keyflow.protocol.health.CoordinatorLabels;
 import io.keyflow.protocol.health.CoordinatorView;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
 
 /** Polls the followers for what they can reach, and compares it with the leader's view (L7). */
 public final class FollowerViews implements LeaderComponent {
@@ -56,6 +61,35 @@ public final class FollowerViews implements LeaderComponent {
     return voteCount * 2 > followers.size() + 1;
   }
 
+  /** Returns all coordinators, in the order of their names. */
+  public List<CoordinatorStatus> listCoordinators() {
+    return Stream.concat(
+            Stream.of(
+                createStatus(
+                    context.getConfig().name(),
+                    context.getConfig().node(),
+                    CoordinatorStatus.State.LEADER)),
+            followers.stream()
+                .map(
+                    follower ->
+                        createStatus(
+                            follower.name,
+                            reachability.getLabels(follower.name),
+                            follower.getState())))
+        .sorted(Comparator.comparing(CoordinatorStatus::name))
+        .toList();
+  }
+
+  private CoordinatorStatus createStatus(
+      String name, CoordinatorLabels labels, CoordinatorStatus.State state) {
+    return new CoordinatorStatus(
+        name,
+        labels.getName(),
+        context.getConfig().addressesByName().getOrDefault(name, ""),
+        labels.getZone(),
+        state);
+  }
+
   @Override
   public StepPhase getStepPhase() {
     return StepPhase.DIAGNOSE;
@@ -65,6 +99,7 @@ public final class FollowerViews implements LeaderComponent {
   public void advance() {
     Duration interval = computePollInterval();
     followers.forEach(follower -> follower.pollIfDue(interval));
+    followers.forEach(Follower::recordStateChange);
   }
 
   private Duration computePollInterval() {
@@ -105,6 +140,9 @@ public final class FollowerViews implements LeaderComponent {
     private long lastPollNanos = -POLL_INTERVAL.toNanos();
     private boolean isPolling;
     private boolean hasPollFailed;
+    private boolean isReady;
+    private boolean hasPollEnded;
+    private CoordinatorStatus.State recordedState = CoordinatorStatus.State.FOLLOWER;
 
     private Follower(String name) {
       this.name = name;
@@ -113,6 +151,22 @@ public final class FollowerViews implements LeaderComponent {
     /** Returns how many members the leader reached when this follower last replied. */
     int getLeaderMemberCount() {
       return leaderMemberCount;
+    }
+
+    private CoordinatorStatus.State getState() {
+      if (hasPollFailed || !hasRecentView()) {
+        return CoordinatorStatus.State.UNREACHABLE;
+      }
+      return isReady ? CoordinatorStatus.State.FOLLOWER : CoordinatorStatus.State.NOT_READY;
+    }
+
+    private void recordStateChange() {
+      CoordinatorStatus.State state = getState();
+      if (hasPollEnded && state != recordedState) {
+        recordedState = state;
+        context.recordEvent(
+            "coordinator_state_changed", Map.of("coordinator", name, "state", state.name()));
+      }
     }
 
     private boolean hasRecentView() {
@@ -141,6 +195,7 @@ public final class FollowerViews implements LeaderComponent {
               .whenCompleteAsync(
                   (view, failure) -> {
                     isPolling = false;
+                    hasPollEnded = true;
                     hasPollFailed = failure != null;
                     if (view != null) {
                       recordView(view);
@@ -160,10 +215,12 @@ public final class FollowerViews implements LeaderComponent {
       incarnations = view.getHeartbeatSequencesMap().keySet();
       leaderMemberCount = countMembers(leaderView.getHeartbeatSequencesMap().keySet());
       viewRequestNanos = lastPollNanos;
+      isReady = view.getReady();
+      reachability.recordLabels(name, view);
     }
   }
 
-  private static CoordinatorView parseView(byte[] encoded) {
+  static CoordinatorView parseView(byte[] encoded) {
     try {
       return CoordinatorView.parseFrom(encoded);
     } catch (InvalidProtocolBufferException e) {

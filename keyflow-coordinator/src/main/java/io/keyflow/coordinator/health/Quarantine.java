@@ -62,23 +62,33 @@ final class Quarantine {
     Backoff backoff = new Backoff(config.joinDelay(), config.maxRestartBackoff());
     for (WorkerAssignment previous : observedAttempt.getAssignment().getWorkersList()) {
       if (!members.isEmpty() && !members.contains(previous.getWorker().getIncarnation())) {
-        extendEntry(lostByName, previous.getWorker().getName(), backoff);
+        String name = previous.getWorker().getName();
+        recordEvent(name, "lost", extendEntry(lostByName, name, backoff));
       }
     }
     observedAttempt = context.getMetadata().getAttempt();
   }
 
   void recordUnhealthy(WorkerSession worker) {
-    extendEntry(
-        unhealthyByIncarnation,
-        worker.getIncarnation(),
-        new Backoff(config.quarantineDuration(), MAX_DURATION));
+    Duration duration =
+        extendEntry(
+            unhealthyByIncarnation,
+            worker.getIncarnation(),
+            new Backoff(config.quarantineDuration(), MAX_DURATION));
+    recordEvent(worker.getName(), "unhealthy", duration);
   }
 
-  private <K> void extendEntry(Map<K, Entry> entries, K key, Backoff backoff) {
+  private void recordEvent(String workerName, String cause, Duration duration) {
+    context.recordEvent(
+        "worker_quarantined",
+        Map.of("worker", workerName, "cause", cause, "duration_ms", duration.toMillis()));
+  }
+
+  /** Returns the duration of the new quarantine. */
+  private <K> Duration extendEntry(Map<K, Entry> entries, K key, Backoff backoff) {
     int removalCount = entries.getOrDefault(key, Entry.NONE).removalCount() + 1;
-    entries.put(
-        key,
-        new Entry(removalCount, context.getNowNanos() + backoff.getDelay(removalCount).toNanos()));
+    Duration duration = backoff.getDelay(removalCount);
+    entries.put(key, new Entry(removalCount, context.getNowNanos() + duration.toNanos()));
+    return duration;
   }
 }

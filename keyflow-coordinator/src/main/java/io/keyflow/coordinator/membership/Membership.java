@@ -43,6 +43,9 @@ import java.util.stream.Stream;
 public final class Membership implements LeaderComponent {
   private static final Duration STANDBY_EXPIRY = Duration.ofSeconds(60);
 
+  /** A supervisor that stops a machine signals all its workers within this time. */
+  private static final Duration SIGNAL_SPREAD = Duration.ofMillis(300);
+
   private final LeaderContext context;
   private final FailureDetector detector;
   private final NeedlessRollbacks needlessRollbacks;
@@ -170,6 +173,24 @@ public final class Membership implements LeaderComponent {
   public boolean isDraining(WorkerSession worker) {
     return worker.getHeartbeat().getDrainRequested()
         || drainedIncarnations.contains(worker.getIncarnation());
+  }
+
+  /** Returns whether a member has just received SIGTERM, and another on its machine has not yet. */
+  public boolean expectsFurtherDrains() {
+    Set<String> machines =
+        members.stream()
+            .filter(
+                member ->
+                    member.getHeartbeat().getDrainRequested()
+                        && !context
+                            .getLoop()
+                            .hasElapsed(member.getDrainRequestNanos(), SIGNAL_SPREAD))
+            .map(member -> member.getDescriptor().getMachine())
+            .collect(Collectors.toSet());
+    return members.stream()
+        .anyMatch(
+            member ->
+                machines.contains(member.getDescriptor().getMachine()) && !isDraining(member));
   }
 
   /** Answers the connection's {@link Hello} in the next step in which the cluster has an ID. */

@@ -45,6 +45,7 @@ public final class WorkerSession {
   private WorkerRates rates = WorkerRates.ZERO;
   private long lastHeartbeatNanos;
   private long responsiveSinceNanos;
+  private long drainRequestNanos;
 
   private long statisticsReceiptNanos;
   private Optional<String> terminationEvidence = Optional.empty();
@@ -229,6 +230,10 @@ public final class WorkerSession {
     }
   }
 
+  long getDrainRequestNanos() {
+    return drainRequestNanos;
+  }
+
   void attachConnection(WorkerConnection newConnection) {
     connection = newConnection;
     liveness = detector.trackWorker(descriptor);
@@ -244,6 +249,9 @@ public final class WorkerSession {
         terminationEvidence.isPresent()
             ? context.getNowNanos()
             : Math.max(responsiveSinceNanos, liveness.getStateChangeNanos());
+    if (received.getDrainRequested() && !heartbeat.getDrainRequested()) {
+      drainRequestNanos = context.getNowNanos();
+    }
     heartbeat = received;
 
     hasHeartbeatOnConnection = true;

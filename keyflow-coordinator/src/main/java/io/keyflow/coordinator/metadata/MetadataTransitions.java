@@ -8,9 +8,11 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.DiscardCheckpoints;
 import io.keyflow.protocol.metadata.InitializeCluster;
 import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.protocol.metadata.RecoveryRecord;
 import io.keyflow.protocol.metadata.SplitChanges;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +20,7 @@ import java.util.Set;
 /** Applies commands under the conditions that metadata.proto states. Enforces C1 to C4. */
 final class MetadataTransitions {
   private static final int MAX_DRAINED_WORKER_COUNT = 4096;
+  private static final int MAX_RECOVERY_COUNT = 20;
 
   private final ClusterMetadata current;
   private final ClusterMetadata.Builder next;
@@ -55,7 +58,9 @@ final class MetadataTransitions {
       case REGISTER_WORKERS -> attempts.registerWorkers(command.getRegisterWorkers());
       case ADD_SPLITS -> addSplits(command.getAddSplits());
       case DISCARD_CHECKPOINTS -> discardCheckpoints(command.getDiscardCheckpoints());
-      case DRAIN_INCARNATION -> drainWorker(command.getDrainIncarnation());
+      case DRAIN_INCARNATION -> drainWorkers(List.of(command.getDrainIncarnation()));
+      case DRAIN_WORKERS -> drainWorkers(command.getDrainWorkers().getIncarnationsList());
+      case RECORD_RECOVERY -> recordRecovery(command.getRecordRecovery());
       case PUBLISHED_CHECKPOINT_ID -> markPublished(command.getPublishedCheckpointId());
       case SUSPENDED -> setSuspended(command.getSuspended());
       case OUTPUT -> OutputTransitions.applyCommand(current, command.getOutput(), next);
@@ -148,16 +153,28 @@ final class MetadataTransitions {
     return true;
   }
 
-  private boolean drainWorker(long incarnation) {
-    List<Long> drained = current.getDrainedIncarnationsList();
-    if (drained.contains(incarnation)) {
+  private boolean drainWorkers(List<Long> incarnations) {
+    Set<Long> drained = new LinkedHashSet<>(current.getDrainedIncarnationsList());
+    if (!drained.addAll(incarnations)) {
       return false;
     }
-    int firstKeptIndex = Math.max(0, drained.size() + 1 - MAX_DRAINED_WORKER_COUNT);
-    next.clearDrainedIncarnations()
-        .addAllDrainedIncarnations(drained.subList(firstKeptIndex, drained.size()))
-        .addDrainedIncarnations(incarnation);
+    next.clearDrainedIncarnations();
+    drained.stream()
+        .skip(Math.max(0, drained.size() - MAX_DRAINED_WORKER_COUNT))
+        .forEach(next::addDrainedIncarnations);
     return true;
+  }
+
+  private boolean recordRecovery(RecoveryRecord recovery) {
+    int lastIndex = current.getRecoveriesCount() - 1;
+    long lastAttempt = lastIndex < 0 ? -1 : current.getRecoveries(lastIndex).getAttempt();
+    if (recovery.getAttempt() == lastAttempt) {
+      next.removeRecoveries(lastIndex);
+    } else if (current.getRecoveriesCount() == MAX_RECOVERY_COUNT) {
+      next.removeRecoveries(0);
+    }
+    next.addRecoveries(recovery);
+    return recovery.getAttempt() >= lastAttempt;
   }
 
   private boolean markPublished(long checkpointId) {

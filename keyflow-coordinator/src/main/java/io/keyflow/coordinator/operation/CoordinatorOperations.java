@@ -33,6 +33,9 @@ public interface CoordinatorOperations {
    */
   CompletableFuture<Void> drainWorker(String worker);
 
+  /** Drains all workers of a machine in one handoff, and returns their names. */
+  CompletableFuture<List<String>> drainMachine(String machine);
+
   /**
    * Takes a checkpoint that is triggered after this call, and pins it. Fails if that checkpoint is
    * aborted.

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.ownership;
 
-
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
@@ -32,6 +31,7 @@ public final class WorkerNotifier implements LeaderComponent {
   private final Membership membership;
   private final LeaseMonitor leases;
   private final BooleanSupplier isDrainBlocked;
+  private final BooleanSupplier isRestartSafe;
   private final Set<WorkerSession> workersAwaitingReply = new LinkedHashSet<>();
   private final Map<WorkerSession, SentState> sentStates = new HashMap<>();
   private final AssignmentSender assignments;
@@ -47,11 +47,13 @@ public final class WorkerNotifier implements LeaderComponent {
       LeaderContext context,
       Membership membership,
       LeaseMonitor leases,
-      BooleanSupplier isDrainBlocked) {
+      BooleanSupplier isDrainBlocked,
+      BooleanSupplier isRestartSafe) {
     this.context = context;
     this.membership = membership;
     this.leases = leases;
     this.isDrainBlocked = isDrainBlocked;
+    this.isRestartSafe = isRestartSafe;
     this.notified = context.getMetadata();
     this.assignments = new AssignmentSender(context, membership);
   }
@@ -105,6 +107,7 @@ public final class WorkerNotifier implements LeaderComponent {
             .setRegistry(metadata.getRegistry())
             .setRestored(isRestored)
             .setSuspended(metadata.getSuspended())
+            .setRestartSafe(isRestartSafe.getAsBoolean())
             .setHandoffEpoch(metadata.getHandoff().getEpoch())
             .build();
     for (WorkerSession worker : recipients) {

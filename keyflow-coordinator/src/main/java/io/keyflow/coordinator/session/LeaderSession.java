@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.session;
 
 import io.keyflow.coordinator.attempt.AttemptController;
+import io.keyflow.coordinator.attempt.OptionalHandoffGuard;
 import io.keyflow.coordinator.attempt.RecoveryTracker;
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.checkpoint.CheckpointController;
@@ -115,8 +116,12 @@ public final class LeaderSession implements ControlServer.Listener {
             tracker,
             discoveries,
             commands::isImporting);
-    notifier = new WorkerNotifier(context, membership, leases, attempts::isDrainBlocked);
-    statusReporter = new StatusReporter(context, membership, load, health, tracker, checkpoints);
+    var redundancy = new RedundancyMonitor(context, membership, followerViews, backups);
+    notifier =
+        new WorkerNotifier(
+            context, membership, leases, attempts::isDrainBlocked, redundancy::isRestartSafe);
+    statusReporter =
+        new StatusReporter(context, membership, redundancy, load, health, tracker, checkpoints);
 
     components.addAll(
         List.of(
@@ -125,6 +130,7 @@ public final class LeaderSession implements ControlServer.Listener {
             tracker,
             leases,
             notifier,
+            redundancy,
             new LogKeepAlive(context),
             new LocationRegistrar(context, membership),
             checkpoints.getLifecycle(),
@@ -140,6 +146,7 @@ public final class LeaderSession implements ControlServer.Listener {
             attempts,
             retention,
             heldEvents,
+            new OptionalHandoffGuard(context, membership, handoffs),
             new RejectionRateMonitor(context, membership),
             new ClusterBootstrap(context, discoveries)));
     components.addAll(discoveries);

@@ -17,10 +17,12 @@ import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.DrainWorkers;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.rejected.OutputCommand;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -52,27 +54,50 @@ public final class OperatorCommands implements LeaderComponent {
   }
 
   public CompletableFuture<Void> drainWorker(String nameOrAddress) {
-    WorkerSession worker = findWorker(nameOrAddress);
+    return drainWorkers(Set.of(findWorker(nameOrAddress)), nameOrAddress);
+  }
+
+  /** Returns the names of the machine's workers once they are drained. */
+  public CompletableFuture<List<String>> drainMachine(String machine) {
+    List<WorkerSession> workers =
+        membership.getWorkers().stream()
+            .filter(worker -> worker.getDescriptor().getMachine().equals(machine))
+            .toList();
+    if (workers.isEmpty()) {
+      throw new OperationException(
+          OperationException.Reason.NOT_FOUND,
+          "No worker is on the machine '%s'. `keyflow status` lists the machines."
+              .formatted(machine));
+    }
+    return drainWorkers(Set.copyOf(workers), "machine " + machine)
+        .thenApply(_ -> workers.stream().map(WorkerSession::getName).toList());
+  }
+
+  private CompletableFuture<Void> drainWorkers(Set<WorkerSession> workers, String description) {
+    List<Long> incarnations = workers.stream().map(WorkerSession::getIncarnation).sorted().toList();
     List<WorkerSession> others =
         membership.getWorkers().stream()
             .filter(
                 other ->
-                    !other.equals(worker) && !other.isSuspected() && !membership.isDraining(other))
+                    !workers.contains(other)
+                        && !other.isSuspected()
+                        && !membership.isDraining(other))
             .toList();
-    if (membership.isMember(worker) && !canHoldState(others)) {
+    if (workers.stream().anyMatch(membership::isMember) && !canHoldState(others)) {
       throw new OperationException(
           OperationException.Reason.REJECTED,
           "Cannot drain %s: the %d other workers cannot hold the job's state. Add a worker first."
-              .formatted(worker.getName(), others.size()));
+              .formatted(description, others.size()));
     }
     return commitCommand(
-            MetadataCommand.newBuilder().setDrainIncarnation(worker.getIncarnation()),
-            metadata -> metadata.getDrainedIncarnationsList().contains(worker.getIncarnation()))
+            MetadataCommand.newBuilder()
+                .setDrainWorkers(DrainWorkers.newBuilder().addAllIncarnations(incarnations)),
+            metadata -> metadata.getDrainedIncarnationsList().containsAll(incarnations))
         .thenCompose(
             _ ->
                 waitUntil(
                     () ->
-                        !membership.isMember(worker)
+                        workers.stream().noneMatch(membership::isMember)
                             && (membership.getMembers().isEmpty()
                                 || MetadataQueries.isServing(context.getMetadata()))));
   }

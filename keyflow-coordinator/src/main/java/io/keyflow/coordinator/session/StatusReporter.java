@@ -8,13 +8,14 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerRates;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.CoordinatorStatus;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.status.WorkerStatus;
+import io.keyflow.coordinator.status.ZoneStatus;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerPhase;
@@ -51,6 +52,7 @@ final class StatusReporter {
 
   private final LeaderContext context;
   private final Membership membership;
+  private final RedundancyMonitor redundancy;
   private final LoadMonitor load;
   private final HealthMonitor health;
   private final RecoveryTracker tracker;
@@ -59,12 +61,14 @@ final class StatusReporter {
   StatusReporter(
       LeaderContext context,
       Membership membership,
+      RedundancyMonitor redundancy,
       LoadMonitor load,
       HealthMonitor health,
       RecoveryTracker tracker,
       CheckpointController checkpoints) {
     this.context = context;
     this.membership = membership;
+    this.redundancy = redundancy;
     this.load = load;
     this.health = health;
     this.tracker = tracker;
@@ -79,6 +83,9 @@ final class StatusReporter {
             ? MetadataQueries.getLatestCheckpoint(metadata)
             : CompletedCheckpoint.getDefaultInstance();
     ReplicatedCheckpoint replicated = metadata.getReplicatedCheckpoint();
+    List<WorkerStatus> workers =
+        membership.getWorkers().stream().map(this::createWorkerStatus).toList();
+    List<CoordinatorStatus> coordinators = redundancy.listCoordinators();
     return new ClusterStatus(
         getClusterState(waitReasons),
         context.getConfig().name(),
@@ -100,7 +107,7 @@ final class StatusReporter {
         hasCheckpoint ? Math.max(0, context.getWallMillis() - latest.getTriggerTimeMillis()) : 0,
         replicated.getCheckpointId(),
         checkpoints.getReplicatedCheckpointAgeMillis(),
-        context.getConfig().keyGroupCount() - Holdings.countProtectedKeyGroups(metadata),
+        redundancy.countUnprotectedKeyGroups(),
         checkpoints.getSkippedReplicationCount(),
         MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
             .mapToLong(checkpoint -> OutputQueries.countUnpublishedRecords(metadata, checkpoint))
@@ -119,7 +126,10 @@ final class StatusReporter {
         membership.getMachineLossTimeout().toMillis(),
         load.getStatus(),
         waitReasons,
-        membership.getWorkers().stream().map(this::createWorkerStatus).toList(),
+        redundancy.describeGaps(),
+        coordinators,
+        ZoneStatus.summarizeZones(workers, coordinators),
+        workers,
         tracker.getTimelines());
   }
 
@@ -195,6 +205,7 @@ final class StatusReporter {
         worker.formatIncarnation(),
         worker.getAddress(),
         worker.getDescriptor().getMachine(),
+        worker.getDescriptor().getZone(),
         getWorkerState(worker),
         keyGroups.cardinality(),
         KeyGroupRange.fromBitSet(keyGroups).stream()

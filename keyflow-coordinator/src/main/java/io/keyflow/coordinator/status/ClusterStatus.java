@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param machineLossTimeoutMs the silence after which a machine counts as lost at present
  * @param waitReasons everything that currently prevents serving, checkpoints, output or a planned
  *     move
- * @param recoveries the recent attempts that this leader observed, oldest first
+ * @param redundancyGaps why the loss of one machine could need the store or end the quorum
+ * @param recoveries the recent attempts, oldest first
  */
 public record ClusterStatus(
     State state,
@@ -56,6 +57,9 @@ public record ClusterStatus(
     long machineLossTimeoutMs,
     BalanceStatus balance,
     List<WaitReason> waitReasons,
+    List<String> redundancyGaps,
+    List<CoordinatorStatus> coordinators,
+    List<ZoneStatus> zones,
     List<WorkerStatus> workers,
     List<RecoveryTimeline> recoveries) {
 

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.status;
 
+import io.keyflow.protocol.metadata.RecoveryRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,4 +26,22 @@ public record RecoveryTimeline(
     @Nullable Long seekMs,
     @Nullable Long replayMs,
     @Nullable Long activationMs,
-    @Nullable Long servingMs) {}
+    @Nullable Long servingMs) {
+  public static RecoveryTimeline fromRecord(RecoveryRecord recovery) {
+    return new RecoveryTimeline(
+        recovery.getAttempt(),
+        recovery.getCause(),
+        recovery.getRestoredCheckpointId(),
+        recovery.getRestoredFromBackups() ? CheckpointKind.REPLICATED : CheckpointKind.DURABLE,
+        recovery.getOriginTimeMillis(),
+        recovery.hasDetectionMillis() ? recovery.getDetectionMillis() : null,
+        null,
+        recovery.getCommitMillis(),
+        recovery.hasRollbackMillis() ? recovery.getRollbackMillis() : null,
+        recovery.hasRestoreMillis() ? recovery.getRestoreMillis() : null,
+        recovery.hasSeekMillis() ? recovery.getSeekMillis() : null,
+        recovery.hasReplayMillis() ? recovery.getReplayMillis() : null,
+        recovery.hasActivationMillis() ? recovery.getActivationMillis() : null,
+        recovery.hasServingMillis() ? recovery.getServingMillis() : null);
+  }
+}

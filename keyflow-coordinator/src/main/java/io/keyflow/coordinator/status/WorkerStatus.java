@@ -16,6 +16,7 @@ public record WorkerStatus(
     String incarnation,
     String address,
     String machine,
+    String zone,
     State state,
     int keyGroupCount,
     List<KeyGroupRange> keyGroupRanges,

@@ -32,7 +32,7 @@ public record NodeConfig(
         Path dataDirectory,
     @Setting(
             description =
-                "Availability zone of a worker. Its backups are in another zone if there is one.")
+                "Availability zone, shown in the status. A worker's backups prefer another zone.")
         String zone) {
   public NodeConfig {
     checkSetting(port > 0 && port <= 65_532, "node.port", port, "a port in 1..65532");

@@ -78,15 +78,43 @@ class AdminApiIT {
 
   @Test
   void exampleAlertsUseExistingMetrics() throws IOException {
-    String metrics =
+    String coordinatorMetrics =
         admin.getText(
             cluster.getProcesses().getNode("coordinator-0").getAddress().getHttpEndpoint(),
             "/metrics");
+    String metrics =
+        coordinatorMetrics
+            + admin.getText(
+                cluster.getProcesses().getNode("worker-0").getAddress().getHttpEndpoint(),
+                "/metrics");
     String alerts = Files.readString(Installation.getHome().resolve("deploy/alerts.yaml"));
 
     assertThat(Pattern.compile("keyflow(_[a-z]+)+\\b").matcher(alerts).results())
         .isNotEmpty()
         .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name.group() + " "));
+  }
+
+  @Test
+  void statusListsTheCoordinatorsAndWaitNamesTheMissingBackups() throws Exception {
+    cluster.awaitStatus(status -> status.path("redundancy_gaps").size() == 1);
+
+    var wait = cluster.runCommand("wait", "--timeout", "1s");
+
+    assertThat(wait.exitCode()).isEqualTo(1);
+    assertThat(wait.output())
+        .contains("16384 key groups have no backup, because the job has only one worker");
+    assertThat(cluster.runCommand("status").output())
+        .containsPattern("coordinator-2 +coordinator-2 +\\S+:\\d+ +(LEADER|FOLLOWER)");
+  }
+
+  @Test
+  void refusesToDrainTheOnlyMachine() throws Exception {
+    String machine = admin.getStatus().path("workers").path(0).path("machine").asString();
+
+    assertThat(cluster.runCommand("drain", "--machine", machine).output())
+        .contains("Cannot drain machine " + machine);
+    assertThat(cluster.runCommand("drain", "--machine", "rack 1/a").output())
+        .contains("No worker is on the machine 'rack 1/a'");
   }
 
   @Test

@@ -269,6 +269,9 @@ public final class WorkerController {
     ownership.applyRegistry(state.getRegistry());
     serving.setJobSuspended(state.getSuspended());
     serving.recordLeaderContact();
+    if (state.getRestartSafe() && lifecycle.getProgress().workerIndex >= 0) {
+      queryBackend.recordRestartSafe();
+    }
     dataflow.updateReplays(new AttemptId(state.getAttempt()), state.getReplaysList(), store);
     checkpoints.completeCheckpoints(state);
     ownership.endHandoffOtherThan(new OwnershipEpoch(state.getHandoffEpoch()));

@@ -17,6 +17,7 @@ public final class WorkerQueryBackend implements QueryBackend {
   private final ServingState serving;
   private final @Nullable WitnessedLease witnessedLease;
   private volatile List<WaitCondition> viewConditions = List.of();
+  private volatile boolean hasBeenRestartSafe;
 
   public WorkerQueryBackend(
       JobGraph graph,
@@ -44,10 +45,16 @@ public final class WorkerQueryBackend implements QueryBackend {
     return serving.isReady();
   }
 
+  /** Records that the job has had its backups since this worker became an owner. */
+  public void recordRestartSafe() {
+    hasBeenRestartSafe = true;
+  }
+
   /** A rolling update waits for this probe, also while the job is stopped for an upgrade. */
   @Override
   public boolean passesReadinessProbe() {
-    return serving.isReady() || (serving.isJobSuspended() && serving.hasRecentLeaderContact());
+    return (serving.isReady() && hasBeenRestartSafe)
+        || (serving.isJobSuspended() && serving.hasRecentLeaderContact());
   }
 
   @Override

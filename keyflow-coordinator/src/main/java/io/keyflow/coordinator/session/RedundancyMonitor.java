@@ -1,0 +1,118 @@
+package io.keyflow.coordinator.session;
+
+import io.keyflow.coordinator.health.FollowerViews;
+import io.keyflow.coordinator.leader.LeaderComponent;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.leader.StepPhase;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.metadata.Holdings;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.replication.BackupController;
+import io.keyflow.coordinator.status.CoordinatorStatus;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Determines whether a machine can be lost, and whether a rolling restart may continue. */
+final class RedundancyMonitor implements LeaderComponent {
+  /** Backups that nothing has seeded for this long are not expected, as for lack of memory. */
+  private static final Duration SEEDING_START_TIMEOUT = Duration.ofSeconds(15);
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final FollowerViews followerViews;
+  private final BackupController backups;
+  private long lastActivityNanos;
+
+  RedundancyMonitor(
+      LeaderContext context,
+      Membership membership,
+      FollowerViews followerViews,
+      BackupController backups) {
+    this.context = context;
+    this.membership = membership;
+    this.followerViews = followerViews;
+    this.backups = backups;
+    this.lastActivityNanos = context.getNowNanos();
+  }
+
+  @Override
+  public StepPhase getStepPhase() {
+    return StepPhase.RECORD;
+  }
+
+  @Override
+  public void advance() {
+    if (!isOwnershipStable() || backups.isSeeding()) {
+      lastActivityNanos = context.getNowNanos();
+    }
+  }
+
+  /** Returns whether the job has all the protection that it can get with its present workers. */
+  boolean isRestartSafe() {
+    return isOwnershipStable()
+        && (!context.getConfig().checkpoint().backups()
+            || membership.getMembers().size() == 1
+            || context.getLoop().hasElapsed(lastActivityNanos, SEEDING_START_TIMEOUT)
+            || countUnprotectedKeyGroups() == 0);
+  }
+
+  int countUnprotectedKeyGroups() {
+    return context.getConfig().keyGroupCount()
+        - Holdings.countProtectedKeyGroups(context.getMetadata());
+  }
+
+  List<CoordinatorStatus> listCoordinators() {
+    return followerViews.listCoordinators();
+  }
+
+  /** Returns each reason why the loss of one machine could need the store or end the quorum. */
+  List<String> describeGaps() {
+    ClusterMetadata metadata = context.getMetadata();
+    List<String> gaps = new ArrayList<>();
+    int unprotectedCount = countUnprotectedKeyGroups();
+    if (!MetadataQueries.isServing(metadata)) {
+      gaps.add(metadata.getSuspended() ? "The job is suspended." : "The job is not serving.");
+    } else if (unprotectedCount > 0) {
+      gaps.add(
+          "%d key groups have no backup%s."
+              .formatted(unprotectedCount, describeMissingBackupCause()));
+    }
+    if (metadata.hasHandoff()) {
+      gaps.add("A handoff is in progress: %s.".formatted(metadata.getHandoff().getCause()));
+    } else if (membership.getMembers().stream().anyMatch(membership::isDraining)) {
+      gaps.add("A draining worker waits for its handoff.");
+    }
+    if (!membership.getSuspects().isEmpty()) {
+      gaps.add(
+          "Suspected workers: %d, including %s."
+              .formatted(
+                  membership.getSuspects().size(),
+                  membership.getSuspects().iterator().next().getName()));
+    }
+    for (CoordinatorStatus coordinator : listCoordinators()) {
+      switch (coordinator.state()) {
+        case UNREACHABLE ->
+            gaps.add(coordinator.name() + " is unreachable. Do not restart another coordinator.");
+        case NOT_READY ->
+            gaps.add(coordinator.name() + " is not ready. Do not restart another coordinator.");
+        case LEADER, FOLLOWER -> {}
+      }
+    }
+    return gaps;
+  }
+
+  private String describeMissingBackupCause() {
+    if (!context.getConfig().checkpoint().backups()) {
+      return ", because checkpoint.backups is false";
+    }
+    return membership.getMembers().size() == 1 ? ", because the job has only one worker" : "";
+  }
+
+  private boolean isOwnershipStable() {
+    return MetadataQueries.isServing(context.getMetadata())
+        && !context.getMetadata().hasHandoff()
+        && membership.getSuspects().isEmpty();
+  }
+}
