@@ -2,6 +2,8 @@ package io.keyflow.bench.check;
 
 import io.keyflow.bench.check.Violations.Promise;
 import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -42,6 +44,7 @@ public final class AnswerChecker {
   private final AttemptSpans attemptSpans = new AttemptSpans();
   private final AtomicLong maxAttempt = new AtomicLong();
   private final OwnerAnswers ownerAnswers = new OwnerAnswers();
+  private final Map<Integer, Request> nextPushRequests = new ConcurrentHashMap<>();
   private final LongAdder rolledBackReadCount = new LongAdder();
 
   // Per parcel, the greatest (attempt, value) received, with the attempt in the high bits.
@@ -78,6 +81,61 @@ public final class AnswerChecker {
   public @Nullable LocationAnswer checkReply(
       Request request, byte[] json, @Nullable String node, long nowMillis) {
     history.writeReply(request.id(), json, node, nowMillis);
+    return checkAnswer(request, json, node, nowMillis);
+  }
+
+  /**
+   * Checks a push as the answer to a query that was sent when the parcel's previous push arrived,
+   * by a client that had received nothing else. Later queries must not be older than the push.
+   */
+  public @Nullable LocationAnswer checkPush(int parcelIndex, byte[] json, long nowMillis) {
+    history.writePush(parcelIndex, json, nowMillis);
+    Request request =
+        nextPushRequests.getOrDefault(parcelIndex, createPushRequest(parcelIndex, 0, 0, 0));
+    LocationAnswer answer = checkAnswer(request, json, null, nowMillis);
+    if (answer != null) {
+      nextPushRequests.put(
+          parcelIndex,
+          createPushRequest(
+              parcelIndex, answer.attempt(), answer.version(), answer.getScanCount()));
+    }
+    return answer;
+  }
+
+  /** Returns whether the parcel's last push reflects all of its scans. */
+  public boolean hasFinalPush(int parcelIndex) {
+    Request request = nextPushRequests.get(parcelIndex);
+    return request != null
+        && (request.minScanCount() & MAX_VALUE) == oracle.getProducedCount(parcelIndex);
+  }
+
+  /** Checks that the parcel's subscription has missed no change for good. */
+  public void checkFinalPush(int parcelIndex) {
+    if (!hasFinalPush(parcelIndex)) {
+      violations.addViolation(
+          Promise.P3,
+          "The last push for %s lacks some of its %d scans"
+              .formatted(
+                  oracle.getModel().getParcelId(parcelIndex),
+                  oracle.getProducedCount(parcelIndex)));
+    }
+  }
+
+  private static Request createPushRequest(
+      int parcelIndex, long attempt, long version, long scanCount) {
+    return new Request(
+        0,
+        parcelIndex,
+        0,
+        0,
+        attempt,
+        packValue(attempt, version),
+        packValue(attempt, scanCount),
+        0);
+  }
+
+  private @Nullable LocationAnswer checkAnswer(
+      Request request, byte[] json, @Nullable String node, long nowMillis) {
     LocationAnswer answer;
     try {
       answer = LocationAnswer.parseJson(json);
@@ -95,8 +153,9 @@ public final class AnswerChecker {
     return hasValidContent && hasValidOwner && hasValidOrder ? answer : null;
   }
 
-  /** Checks that the newest answer for each parcel reflects all of its scans. */
+  /** Checks that the newest answer and push for each parcel reflect all of its scans. */
   public void checkFinalState() {
+    nextPushRequests.keySet().forEach(this::checkFinalPush);
     for (int index = 0; index < maxScanCounts.length(); index++) {
       int parcelIndex = oracle.getShard().toParcelIndex(index);
       long scanCount = maxScanCounts.get(index) & MAX_VALUE;

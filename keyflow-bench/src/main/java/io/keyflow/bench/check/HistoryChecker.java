@@ -41,6 +41,10 @@ public final class HistoryChecker {
           case HistoryEntry.Request request ->
               pendingRequests.put(
                   request.id(), checker.beginRequest(request.parcelIndex(), request.timeMillis()));
+          case HistoryEntry.Push push -> {
+            checker.checkPush(push.parcelIndex(), push.body().getBytes(UTF_8), push.timeMillis());
+            answerCount++;
+          }
           case HistoryEntry.Reply reply -> {
             AnswerChecker.Request request = pendingRequests.remove(reply.id());
             if (request == null) {

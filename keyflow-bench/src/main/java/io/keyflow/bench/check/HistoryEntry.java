@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = HistoryEntry.Header.class, name = "header"),
   @JsonSubTypes.Type(value = HistoryEntry.Produced.class, name = "produced"),
   @JsonSubTypes.Type(value = HistoryEntry.Request.class, name = "request"),
-  @JsonSubTypes.Type(value = HistoryEntry.Reply.class, name = "reply")
+  @JsonSubTypes.Type(value = HistoryEntry.Reply.class, name = "reply"),
+  @JsonSubTypes.Type(value = HistoryEntry.Push.class, name = "push")
 })
 sealed interface HistoryEntry {
   /** The first line. The workload's seed determines the content of every scan. */
@@ -30,4 +31,7 @@ sealed interface HistoryEntry {
   /** The envelope that answered request {@code id}. */
   record Reply(long id, String body, @Nullable String node, long timeMillis)
       implements HistoryEntry {}
+
+  /** An envelope that the parcel's subscription received. */
+  record Push(int parcelIndex, String body, long timeMillis) implements HistoryEntry {}
 }

@@ -16,7 +16,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** Writes every scan, request and reply of a load process as gzipped JSON Lines. Thread-safe. */
+/**
+ * Writes every scan, request, reply and push of a load process as gzipped JSON Lines. Thread-safe.
+ */
 public final class HistoryWriter implements Closeable {
   /** Writes nothing. At full load a history would grow by about 50 MB per second. */
   public static final HistoryWriter DISABLED = new HistoryWriter(null);
@@ -57,6 +59,12 @@ public final class HistoryWriter implements Closeable {
   void writeReply(long requestId, byte[] json, @Nullable String node, long nowMillis) {
     if (output != null) {
       writeEntry(new HistoryEntry.Reply(requestId, new String(json, UTF_8), node, nowMillis));
+    }
+  }
+
+  void writePush(int parcelIndex, byte[] json, long nowMillis) {
+    if (output != null) {
+      writeEntry(new HistoryEntry.Push(parcelIndex, new String(json, UTF_8), nowMillis));
     }
   }
 

@@ -10,6 +10,7 @@ import picocli.CommandLine.Option;
 /** The options that select a profile's workload and override its parts. */
 final class WorkloadOptions {
   private static final double MIN_HOT_PARTITION_SHARE = 0.1;
+  private static final int SMOKE_SUBSCRIPTION_COUNT = 300;
 
   @Option(
       names = "--profile",
@@ -28,6 +29,13 @@ final class WorkloadOptions {
       paramLabel = "FILE",
       description = "JSON Lines of scans that supply the parcel IDs, strings and coordinates.")
   private @Nullable String scanFile;
+
+  @Option(
+      names = "--subscriptions",
+      paramLabel = "N",
+      description =
+          "Parcels whose pushes are checked and timed. Default: 300 for smoke, otherwise 0.")
+  private @Nullable Integer subscriptionCount;
 
   @Option(
       names = "--parcels",
@@ -74,13 +82,17 @@ final class WorkloadOptions {
 
   Workload createWorkload(int partitionCount) {
     Profile.Load defaults = profile.load;
+    int parcels = requireNonNullElse(parcelCount, defaults.parcelCount());
     return new Workload(
         requireNonNullElse(seed, ThreadLocalRandom.current().nextLong(1_000_000_000)),
-        requireNonNullElse(parcelCount, defaults.parcelCount()),
+        parcels,
         partitionCount,
         requireNonNullElse(scansPerSecond, defaults.scansPerSecond()),
         requireNonNullElse(queriesPerSecond, defaults.queriesPerSecond()),
         requireNonNullElse(clientCount, defaults.clientCount()),
+        requireNonNullElse(
+            subscriptionCount,
+            profile == Profile.SMOKE ? Math.min(parcels, SMOKE_SUBSCRIPTION_COUNT) : 0),
         new Workload.Skew(
             hotKeyScanShare,
             hotKeyQueryShare,

@@ -34,6 +34,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final QueryClients clients;
   private final StateVerifier verifier;
   private final FreshnessProbe freshnessProbe;
+  private final SubscriptionLoad subscriptionLoad;
   private final List<ScanLoad> scanLoads = new ArrayList<>();
   private @Nullable QueryLoad queryLoad;
   private @Nullable DirectReaders directReaders;
@@ -54,6 +55,7 @@ public final class LoadGenerator implements AutoCloseable {
             history,
             new Timeline());
     clients = new QueryClients(context);
+    subscriptionLoad = new SubscriptionLoad(context);
     verifier = new StateVerifier(context, clients);
     freshnessProbe = new FreshnessProbe(workload, context.timeline());
   }
@@ -113,7 +115,12 @@ public final class LoadGenerator implements AutoCloseable {
     for (int index = 0; index < threadCount; index++) {
       scanLoads.add(
           new ScanLoad(
-              context, shard.getPart(index, threadCount), streamIndex, clients, freshnessProbe));
+              context,
+              shard.getPart(index, threadCount),
+              streamIndex,
+              clients,
+              freshnessProbe,
+              subscriptionLoad));
     }
   }
 
@@ -127,6 +134,7 @@ public final class LoadGenerator implements AutoCloseable {
   public void startQueries() {
     queryLoad = new QueryLoad(context, clients, nextStreamIndex++);
     directReaders = new DirectReaders(context);
+    subscriptionLoad.startSubscriptions(clients);
   }
 
   public void stopQueries() {
@@ -146,6 +154,7 @@ public final class LoadGenerator implements AutoCloseable {
     stopScans();
     stopQueries();
     verifier.verifyLocations(LoadClock.getMillis() + CATCH_UP_TIMEOUT.toMillis());
+    subscriptionLoad.verifyFinalPushes(CATCH_UP_TIMEOUT);
     var totals =
         new LoadRecord.Totals(
             context.oracle().getLocalParcelCount(),

@@ -26,6 +26,7 @@ final class ScanLoad implements AutoCloseable {
   private final Shard shard;
   private final QueryClients clients;
   private final FreshnessProbe freshnessProbe;
+  private final SubscriptionLoad subscriptionLoad;
   private final ParcelSampler sampler;
   private final ScanProducer producer;
   private final Queue<SentScan> scansNotYetDue = new ArrayDeque<>();
@@ -37,7 +38,9 @@ final class ScanLoad implements AutoCloseable {
       Shard shard,
       int streamIndex,
       QueryClients clients,
-      FreshnessProbe freshnessProbe) {
+      FreshnessProbe freshnessProbe,
+      SubscriptionLoad subscriptionLoad) {
+    this.subscriptionLoad = subscriptionLoad;
     this.context = context;
     this.shard = shard;
     this.clients = clients;
@@ -60,6 +63,7 @@ final class ScanLoad implements AutoCloseable {
     long nowMicros = LoadClock.getMicros();
     long nowMillis = nowMicros / 1000;
     long scheduledMillis = scheduledMicros / 1000;
+    subscriptionLoad.recordScan(parcelIndex, nowMicros);
     int scanCount = producer.sendScan(parcelIndex);
     context.timeline().recordSend(Counter.SCANS, Counter.LATE_SCANS, scheduledMillis, nowMillis);
     if (++sentCount % freshnessProbe.getEventsPerProbe() == 0) {

@@ -80,6 +80,7 @@ public final class BenchReport {
     json.put(
         "queries_per_second", Math.round(timeline.getValue(Counter.QUERIES, steady) / seconds));
     addPercentiles("query", timeline.getHistogram(Distribution.QUERY_LATENCY, steady));
+    addPercentiles("push", timeline.getHistogram(Distribution.PUSH_DELAY, steady));
     addPercentiles("freshness", timeline.getHistogram(Distribution.FRESHNESS, steady));
     json.put("not_good_second_count", analysis.countNotGoodSeconds(steady));
     json.put("state_bytes", getMaxSample(steady, ClusterRecord.Sample::stateBytes));

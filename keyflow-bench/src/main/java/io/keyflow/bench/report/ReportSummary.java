@@ -41,7 +41,9 @@ public final class ReportSummary {
             "query_p999_ms",
             "query_max_ms",
             "freshness_p50_ms",
-            "freshness_p99_ms"));
+            "freshness_p99_ms",
+            "push_p50_ms",
+            "push_p99_ms"));
     lines.add(
         formatFields(
             report,

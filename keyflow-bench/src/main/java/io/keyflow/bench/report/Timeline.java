@@ -27,7 +27,9 @@ public final class Timeline {
     /** From a query's scheduled send time to its answer or failure. */
     QUERY_LATENCY,
     /** From handing a scan to the producer to receiving an answer that reflects it. */
-    FRESHNESS
+    FRESHNESS,
+    /** From handing a scan to the producer to receiving a push that counts it. */
+    PUSH_DELAY
   }
 
   /** The stored form of one second, with compressed HdrHistograms: about 1 KB of JSON. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The input of a run. Counts and rates are totals over all load processes.
  *
+ * @param subscriptionCount the parcels that have a subscription, evenly spaced by their index
  * @param scanFile a JSON Lines file that supplies the scans' content, or null for synthetic content
  */
 public record Workload(
@@ -16,6 +17,7 @@ public record Workload(
     int scansPerSecond,
     int queriesPerSecond,
     int clientCount,
+    int subscriptionCount,
     Skew skew,
     @Nullable String scanFile) {
   /**
@@ -50,6 +52,29 @@ public record Workload(
     requireRange("--scan-rate", scansPerSecond, 0, 100_000_000);
     requireRange("--query-rate", queriesPerSecond, 0, 10_000_000);
     requireRange("--clients", clientCount, 1, 100_000);
+    requireRange("--subscriptions", subscriptionCount, 0, parcelCount);
+  }
+
+  /** A workload without subscriptions. */
+  public Workload(
+      long seed,
+      int parcelCount,
+      int partitionCount,
+      int scansPerSecond,
+      int queriesPerSecond,
+      int clientCount,
+      Skew skew,
+      @Nullable String scanFile) {
+    this(
+        seed,
+        parcelCount,
+        partitionCount,
+        scansPerSecond,
+        queriesPerSecond,
+        clientCount,
+        0,
+        skew,
+        scanFile);
   }
 
   ScanContent createContent() {

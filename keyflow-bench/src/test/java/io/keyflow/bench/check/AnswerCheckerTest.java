@@ -182,6 +182,44 @@ class AnswerCheckerTest {
     assertThat(violations.getSummary().counts()).containsOnlyKeys(Promise.P4);
   }
 
+  @Test
+  void acceptsDelayedPushesAndRollbackInNewAttempt() throws IOException {
+    receiveAnswer(formatAnswer(2, 9, 0, 1, 2));
+    receivePush(formatAnswer(1, 5, 0, 1));
+    receivePush(formatAnswer(2, 1, 0));
+    receivePush(formatAnswer(2, 10, 0, 1, 2, 3));
+
+    assertViolationsAfterCatchUp();
+  }
+
+  @Test
+  void reportsPushesThatGoBackwards() throws IOException {
+    receivePush(formatAnswer(2, 5, 0, 1, 2, 3));
+    receivePush(formatAnswer(1, 5, 0, 1, 2, 3));
+    receivePush(formatAnswer(2, 4, 0, 1, 2));
+
+    assertViolationsAfterCatchUp(Promise.P4, Promise.P5);
+  }
+
+  @Test
+  void reportsReadThatIsOlderThanEarlierPush() throws IOException {
+    receivePush(formatAnswer(1, 5, 0, 1, 2, 3));
+    receiveAnswer(formatAnswer(1, 4, 0, 1, 2));
+
+    assertViolationsAfterCatchUp(Promise.P5);
+  }
+
+  @Test
+  void reportsSubscriptionThatMissedLastChange() throws IOException {
+    receivePush(formatAnswer(1, 4, 0, 1, 2));
+
+    assertViolationsAfterCatchUp(Promise.P3);
+  }
+
+  private void receivePush(String json) {
+    checker.checkPush(0, json.getBytes(StandardCharsets.UTF_8), 0);
+  }
+
   private List<Scan> getScans(IntStream scanIndexes) {
     return scanIndexes.mapToObj(index -> oracle.getModel().getScan(0, index)).toList();
   }

@@ -32,7 +32,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 public final class ClusterFixture implements AutoCloseable {
   public static final int PARTITION_COUNT = 4;
   private static final Workload WORKLOAD =
-      new Workload(1, 2_000, PARTITION_COUNT, 1_000, 100, 2, Workload.Skew.NONE, null);
+      new Workload(1, 2_000, PARTITION_COUNT, 1_000, 100, 2, 100, Workload.Skew.NONE, null);
 
   private final TestCluster cluster;
   private LoadGenerator load;
