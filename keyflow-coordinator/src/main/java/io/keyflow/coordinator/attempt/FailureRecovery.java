@@ -4,6 +4,7 @@ import io.keyflow.coordinator.health.FollowerViews;
 import io.keyflow.coordinator.health.HealthMonitor;
 import io.keyflow.coordinator.health.WorkerFault;
 import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.status.WaitReason;
@@ -120,12 +121,17 @@ final class FailureRecovery {
     if (membership.getSuspects().isEmpty()) {
       Optional<AttemptCause> cause =
           fault.isPresent()
-              ? fault.map(
-                  unhealthy ->
-                      new AttemptCause(
-                          unhealthy.getMessage(),
-                          Math.min(unhealthy.sinceNanos(), detectionNanos),
-                          detectionNanos))
+              ? fault
+                  // Without the store, a fallback would stop the healthy members from answering
+                  // too.
+                  .filter(
+                      _ -> promotions.isPresent() || context.getStoreAccess() == StoreAccess.OWNED)
+                  .map(
+                      unhealthy ->
+                          new AttemptCause(
+                              unhealthy.getMessage(),
+                              Math.min(unhealthy.sinceNanos(), detectionNanos),
+                              detectionNanos))
               : failure
                   .filter(restartPolicy::isRestartDue)
                   .map(

@@ -9,6 +9,7 @@ import io.keyflow.coordinator.health.HealthMonitor;
 import io.keyflow.coordinator.health.SourceAccess;
 import io.keyflow.coordinator.health.WorkerFault;
 import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -105,6 +106,9 @@ final class Rebalancer {
               && !target.get().equals(context.getAssignment())
           ? new Decision.HandOver(target.get(), description)
           : Decision.NONE;
+    }
+    if (promotions.isEmpty() && context.getStoreAccess() != StoreAccess.OWNED) {
+      return Decision.NONE; // The attempt would refuse all queries until the store is back.
     }
     var cause = new AttemptCause(description, moveStartNanos.getAsLong());
     moveStartNanos = OptionalLong.empty();

@@ -28,6 +28,7 @@ final class Barrier {
   private final @Nullable Upload upload;
   private BarrierPhase phase = BarrierPhase.ALIGNING;
   private String abortCause = "";
+  private @Nullable ReplicatedCheckpoint replicatedCheckpoint;
 
   /** {@code shares} is what each participant owns up to the barrier, in assignment order. */
   Barrier(
@@ -102,7 +103,14 @@ final class Barrier {
   }
 
   /** Every worker must have acknowledged its snapshot. */
-  ReplicatedCheckpoint createReplicatedCheckpoint(ClusterMetadata metadata) {
+  ReplicatedCheckpoint getReplicatedCheckpoint(ClusterMetadata metadata) {
+    if (replicatedCheckpoint == null) {
+      replicatedCheckpoint = mergeSnapshots(metadata);
+    }
+    return replicatedCheckpoint;
+  }
+
+  private ReplicatedCheckpoint mergeSnapshots(ClusterMetadata metadata) {
     ReplicatedCheckpoint.Builder checkpoint = header.toBuilder();
     List<InputPosition> inputs = new ArrayList<>();
     for (WorkerSession worker : shares.keySet()) {

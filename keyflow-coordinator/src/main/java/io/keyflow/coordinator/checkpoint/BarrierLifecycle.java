@@ -19,7 +19,6 @@ import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
-import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import java.time.Duration;
@@ -44,12 +43,6 @@ import org.jspecify.annotations.Nullable;
  * so no checkpoint is announced as aborted and then completes (C5).
  */
 final class BarrierLifecycle implements LeaderComponent {
-  /** Receives the outcome of each upload. */
-  interface Listener {
-    void onDurable(Upload upload, CompletedCheckpoint checkpoint);
-
-    void onAborted(Upload upload, String cause);
-  }
 
   /** For an answer that should already have been sent, perhaps to the previous leader. */
   private static final Duration LATE_ANSWER_TIMEOUT = Duration.ofSeconds(5);
@@ -58,7 +51,7 @@ final class BarrierLifecycle implements LeaderComponent {
   private final Membership membership;
   private final BarrierSchedule schedule;
   private final CheckpointHistory history;
-  private final Listener listener;
+  private final UploadReporter uploads;
   private final ManifestWriter manifestWriter;
   private final CommandWriter writer;
 
@@ -75,15 +68,18 @@ final class BarrierLifecycle implements LeaderComponent {
       LeaderContext context,
       Membership membership,
       BarrierSchedule schedule,
-      CheckpointHistory history,
-      Listener listener) {
+      CheckpointHistory history) {
     this.context = context;
     this.membership = membership;
     this.schedule = schedule;
     this.history = history;
-    this.listener = listener;
+    this.uploads = new UploadReporter(context, schedule, history, this::findUpload);
     this.manifestWriter = new ManifestWriter(context);
     this.writer = new CommandWriter(context);
+  }
+
+  UploadReporter getUploadReporter() {
+    return uploads;
   }
 
   /** Returns the latest barrier if it is in its first stage. */
@@ -191,7 +187,7 @@ final class BarrierLifecycle implements LeaderComponent {
     Upload upload = barrier.getUpload();
     if (barrier.getPhase() == BarrierPhase.REPLICATING
         && metadata.getReplicatedCheckpoint().getCheckpointId() == barrier.getId()) {
-      history.recordReplicated(barrier.createReplicatedCheckpoint(metadata));
+      history.recordReplicated(barrier.getReplicatedCheckpoint(metadata));
       changePhase(barrier, upload == null ? BarrierPhase.REPLICATED : BarrierPhase.UPLOADING);
     }
     boolean hasAttemptEnded = barrier.getAttempt() != context.getAttemptNumber().value();
@@ -201,7 +197,7 @@ final class BarrierLifecycle implements LeaderComponent {
             : metadata.getPendingCheckpointId() != barrier.getId();
     if (upload != null && MetadataQueries.getLatestCheckpointId(metadata).equals(upload.getId())) {
       changePhase(barrier, BarrierPhase.DURABLE);
-      listener.onDurable(upload, MetadataQueries.getLatestCheckpoint(metadata));
+      uploads.recordDurable(upload, MetadataQueries.getLatestCheckpoint(metadata));
     } else if (cannotComplete && !barrier.getPhase().isFinal()) {
       if (!hasAttemptEnded || barrier.getPhase() == BarrierPhase.CANCELLING) {
         announceAbort(barrier.getId());
@@ -311,7 +307,7 @@ final class BarrierLifecycle implements LeaderComponent {
               command.setCompleteReplication(
                   CheckpointDifferences.createCompletion(
                       metadata.getReplicatedCheckpoint(),
-                      barrier.createReplicatedCheckpoint(metadata))));
+                      barrier.getReplicatedCheckpoint(metadata))));
       case COMMITTING -> writer.proposeCommand(command.setCompleteCheckpoint(completion));
       case CANCELLING -> writer.proposeCommand(command.setCancelCheckpoint(barrier.getId()));
       default -> {}
@@ -357,7 +353,7 @@ final class BarrierLifecycle implements LeaderComponent {
     changePhase(barrier, BarrierPhase.ABORTED);
     Upload upload = barrier.getUpload();
     if (upload != null) {
-      listener.onAborted(upload, barrier.getAbortCause());
+      uploads.recordAborted(upload, barrier.getAbortCause());
     }
   }
 

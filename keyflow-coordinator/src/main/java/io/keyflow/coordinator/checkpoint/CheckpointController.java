@@ -1,19 +1,17 @@
 package io.keyflow.coordinator.checkpoint;
 
-import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
+import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
-import io.keyflow.coordinator.operation.OperationException;
 import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.WaitReason;
-import io.keyflow.protocol.control.CheckpointAcknowledgement;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.TriggerCheckpoint;
@@ -28,23 +26,18 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Starts barriers: it allocates their IDs, selects their participants and triggers them. The {@link
- * BarrierLifecycle} continues from there. Reports the outcome to requesters and the status.
+ * BarrierLifecycle} continues from there.
  */
 public final class CheckpointController implements LeaderComponent {
-  /** An upload without progress, or a store without an owner, for this long is stalled. */
-  private static final Duration STALL_THRESHOLD = Duration.ofSeconds(10);
-
   /** How long a handoff waits for the upload in progress, before it supersedes it. */
   private static final Duration HANDOFF_WAIT = Duration.ofSeconds(3);
 
@@ -55,8 +48,7 @@ public final class CheckpointController implements LeaderComponent {
   private final CheckpointHistory history;
   private final BarrierLifecycle lifecycle;
   private final CommandWriter writer;
-  private final FailingWorkerTracker failingWorkers = new FailingWorkerTracker();
-  private @Nullable CompletableFuture<CompletedCheckpoint> request;
+  private final UploadReporter uploads;
 
   /** The latest allocation that this leader has proposed. */
   private AllocateCheckpoint allocation = AllocateCheckpoint.getDefaultInstance();
@@ -64,11 +56,8 @@ public final class CheckpointController implements LeaderComponent {
   /** The ID of the latest barrier that this leader has sent, or that another may have sent. */
   private long lastUsedId;
 
-  private String lastFailure = "";
   private boolean isFirstStep = true;
-  private CheckpointId lastAbortedId = CheckpointId.NONE;
   private Duration uploadSpread = Duration.ZERO;
-  private long lastStoreOwnershipNanos;
 
   public CheckpointController(
       LeaderContext context, Membership membership, BackupController backups) {
@@ -77,10 +66,10 @@ public final class CheckpointController implements LeaderComponent {
     activity = new JobActivity(context, membership);
     schedule = new BarrierSchedule(context, membership, backups, activity);
     history = new CheckpointHistory(context);
-    lifecycle = new BarrierLifecycle(context, membership, schedule, history, new OutcomeListener());
+    lifecycle = new BarrierLifecycle(context, membership, schedule, history);
+    uploads = lifecycle.getUploadReporter();
     writer = new CommandWriter(context);
     lastUsedId = context.getMetadata().getLastCheckpointId();
-    lastStoreOwnershipNanos = context.getNowNanos();
   }
 
   /** Returns the part that runs in an earlier phase of each step. */
@@ -88,13 +77,21 @@ public final class CheckpointController implements LeaderComponent {
     return lifecycle;
   }
 
-  /** Returns a durable checkpoint that is triggered after this call, as soon as possible. */
+  /** See {@link UploadReporter#requestCheckpoint}. */
   public CompletableFuture<CompletedCheckpoint> requestCheckpoint() {
-    if (request == null) {
-      request = new CompletableFuture<>();
-      context.getLoop().requestStep();
-    }
-    return request;
+    return uploads.requestCheckpoint();
+  }
+
+  public Optional<WorkerSession> findRepeatedlyFailingWorker() {
+    return uploads.findRepeatedlyFailingWorker();
+  }
+
+  public boolean isFailingSince(CheckpointId firstId) {
+    return uploads.isFailingSince(firstId);
+  }
+
+  public List<CheckpointStatus> getHistory() {
+    return uploads.getHistory();
   }
 
   /**
@@ -125,36 +122,10 @@ public final class CheckpointController implements LeaderComponent {
   public boolean canTrigger() {
     return !membership.getMembers().isEmpty()
         && membership.getSuspects().isEmpty()
-        && !context.hasStoreConflict()
+        && context.getStoreAccess() != StoreAccess.CONFLICT
         && membership.getMembers().stream()
             .allMatch(
                 member -> member.isConnected() && member.isProcessing() && !isAheadOfLog(member));
-  }
-
-  /**
-   * Returns the only worker that failed the last upload, if it also failed the one before or delays
-   * the next without progress.
-   */
-  public Optional<WorkerSession> findRepeatedlyFailingWorker() {
-    Upload upload = lifecycle.findUpload().orElse(null);
-    long sinceNanos = context.getNowNanos() - STALL_THRESHOLD.toNanos();
-    return failingWorkers
-        .findRepeatedlyFailingWorker(context.getAttemptNumber(), upload)
-        .filter(worker -> upload == null || !upload.isProgressingSince(worker, sinceNanos));
-  }
-
-  /** Returns whether an upload from {@code firstId} on has been aborted, or uploads are stalled. */
-  public boolean isFailingSince(CheckpointId firstId) {
-    return !firstId.isAfter(lastAbortedId)
-        || hasElapsed(lastStoreOwnershipNanos, STALL_THRESHOLD)
-        || lifecycle.findUpload().filter(this::isStalled).isPresent();
-  }
-
-  /** Returns the recent checkpoints that were uploaded, oldest first. */
-  public List<CheckpointStatus> getHistory() {
-    List<CheckpointStatus> entries = new ArrayList<>(history.getEntries());
-    lifecycle.findUpload().ifPresent(upload -> entries.add(createStatus(upload, null)));
-    return entries;
   }
 
   /** Returns the number of replicated checkpoints that this leader has skipped. */
@@ -198,9 +169,7 @@ public final class CheckpointController implements LeaderComponent {
   @Override
   public void advance() {
     ClusterMetadata metadata = context.getMetadata();
-    if (context.isStoreOwner()) {
-      lastStoreOwnershipNanos = context.getNowNanos();
-    }
+    uploads.observeStoreOwnership();
     activity.observeMembers();
     schedule.observeAttempt();
     history.recordImportIfAny();
@@ -220,21 +189,11 @@ public final class CheckpointController implements LeaderComponent {
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
-    if (schedule.getUploadFailureCount() > 0) {
-      reasons.add(
-          new WaitReason(
-              WaitReason.Code.CHECKPOINT_FAILING,
-              "%s (consecutive failures: %d)"
-                  .formatted(lastFailure, schedule.getUploadFailureCount())));
-    }
+    uploads.collectWaitReasons(reasons);
     membership.getMembers().stream()
         .filter(this::isAheadOfLog)
         .findFirst()
         .ifPresent(member -> reasons.add(describeOldLog(member)));
-    lifecycle
-        .findUpload()
-        .filter(upload -> isStalled(upload) || schedule.isOverdue(upload))
-        .ifPresent(upload -> reasons.add(describeDelay(upload)));
   }
 
   private void triggerIfDue(ClusterMetadata metadata) {
@@ -243,7 +202,7 @@ public final class CheckpointController implements LeaderComponent {
       return;
     }
     boolean isRequested =
-        request != null
+        uploads.isRequested()
             || MetadataQueries.isHandoffAwaitingCheckpoint(metadata)
             || membership.getMembers().stream()
                 .anyMatch(member -> member.getAttemptReport().getCheckpointRequested());
@@ -325,11 +284,7 @@ public final class CheckpointController implements LeaderComponent {
   private Barrier startBarrier(long checkpointId, boolean isUploaded) {
     Map<WorkerSession, WorkerAssignment> shares = indexShares();
     long nowMillis = context.getWallMillis();
-    Upload upload = null;
-    if (isUploaded) {
-      upload = createUpload(nowMillis, shares.keySet(), requestCheckpoint(), false);
-      request = null;
-    }
+    Upload upload = isUploaded ? createUpload(nowMillis, shares.keySet(), false) : null;
     var barrier = new Barrier(context, checkpointId, nowMillis, shares, upload);
     lastUsedId = checkpointId;
     schedule.recordBarrier();
@@ -348,7 +303,7 @@ public final class CheckpointController implements LeaderComponent {
             .allMatch(changeId -> changeId < pendingId)) {
       Map<WorkerSession, WorkerAssignment> shares = indexShares();
       long triggerMillis = metadata.getPendingCheckpointTimeMillis();
-      Upload upload = createUpload(triggerMillis, shares.keySet(), new CompletableFuture<>(), true);
+      Upload upload = createUpload(triggerMillis, shares.keySet(), true);
       var barrier = new Barrier(context, pendingId, triggerMillis, shares, upload);
       barrier.changePhase(BarrierPhase.UPLOADING);
       lifecycle.addBarrier(barrier);
@@ -365,16 +320,19 @@ public final class CheckpointController implements LeaderComponent {
   }
 
   private Upload createUpload(
-      long triggerMillis,
-      Set<WorkerSession> participants,
-      CompletableFuture<CompletedCheckpoint> result,
-      boolean isAdopted) {
+      long triggerMillis, Set<WorkerSession> participants, boolean isAdopted) {
     ClusterMetadata metadata = context.getMetadata();
     Manifest header =
         Manifests.createHeader(metadata, metadata.getPendingCheckpointId(), triggerMillis)
             .putAllSinkUris(context.getDeployment().sinks().getUris())
             .build();
-    var upload = new Upload(header, context.getNowNanos(), participants, result, isAdopted);
+    var upload =
+        new Upload(
+            header,
+            context.getNowNanos(),
+            participants,
+            isAdopted ? new CompletableFuture<>() : uploads.takeRequest(),
+            isAdopted);
     schedule.recordUpload(triggerMillis);
     history.recordStarted(upload, participants.size());
     return upload;
@@ -417,63 +375,7 @@ public final class CheckpointController implements LeaderComponent {
                 member.getHeartbeat().getEpoch()));
   }
 
-  private WaitReason describeDelay(Upload upload) {
-    Acknowledgements<CheckpointAcknowledgement> objects = upload.getObjects();
-    return new WaitReason(
-        WaitReason.Code.CHECKPOINT_DELAYED,
-        objects.getMissingWorkers().stream().map(WorkerSession::getName).findFirst().orElse(null),
-        "Checkpoint %d has run for %d ms, last made progress %d ms ago and waits for %s."
-            .formatted(
-                upload.getId().value(),
-                context.getMillisSince(upload.getStartNanos()),
-                context.getMillisSince(upload.getProgressNanos()),
-                objects.haveAllAnswered()
-                    ? "its manifest to be written"
-                    : objects.describeMissingWorkers()));
-  }
-
-  private boolean isStalled(Upload upload) {
-    return hasElapsed(upload.getProgressNanos(), STALL_THRESHOLD);
-  }
-
   private boolean hasElapsed(long startNanos, Duration duration) {
     return context.getLoop().hasElapsed(startNanos, duration);
-  }
-
-  private CheckpointStatus createStatus(Upload upload, @Nullable String failure) {
-    return upload.createIncompleteStatus(context.getMillisSince(upload.getStartNanos()), failure);
-  }
-
-  private final class OutcomeListener implements BarrierLifecycle.Listener {
-    @Override
-    public void onDurable(Upload upload, CompletedCheckpoint checkpoint) {
-      schedule.recordDurable(upload);
-      failingWorkers.recordCompletion();
-      history.recordDurable(upload.createDurableStatus(checkpoint));
-      upload.getResult().complete(checkpoint);
-    }
-
-    @Override
-    public void onAborted(Upload upload, String cause) {
-      lastFailure = "Checkpoint %d was aborted because %s".formatted(upload.getId().value(), cause);
-      lastAbortedId = upload.getId();
-      schedule.recordFailure(upload);
-      failingWorkers.recordFailure(upload);
-      history.recordAborted(createStatus(upload, cause));
-      CompletableFuture<CompletedCheckpoint> result = upload.getResult();
-      if (upload.getId().value() < context.getMetadata().getHandoff().getCheckpointId()) {
-        // A handoff has superseded it. A later checkpoint satisfies the same request.
-        var _ =
-            requestCheckpoint()
-                .handle(
-                    (checkpoint, failure) ->
-                        failure == null
-                            ? result.complete(requireNonNull(checkpoint))
-                            : result.completeExceptionally(failure));
-      } else {
-        result.completeExceptionally(
-            new OperationException(OperationException.Reason.REJECTED, lastFailure));
-      }
-    }
   }
 }

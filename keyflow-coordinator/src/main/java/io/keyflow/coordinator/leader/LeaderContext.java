@@ -34,8 +34,7 @@ public final class LeaderContext {
   private final ReplicatedLog log;
   private final ControlLoop loop;
   private ClusterMetadata metadata = ClusterMetadata.getDefaultInstance();
-  private boolean isStoreOwner;
-  private boolean hasStoreConflict;
+  private StoreAccess storeAccess = StoreAccess.UNVERIFIED;
 
   public LeaderContext(
       long term,
@@ -82,20 +81,15 @@ public final class LeaderContext {
 
   /** Returns whether the cluster may write to its store, its sinks and its consumer group (C8). */
   public boolean isStoreOwner() {
-    return isStoreOwner;
+    return storeAccess == StoreAccess.OWNED || storeAccess == StoreAccess.OWNED_BUT_UNREACHABLE;
   }
 
-  public void setStoreOwner(boolean isStoreOwner) {
-    this.isStoreOwner = isStoreOwner;
+  public StoreAccess getStoreAccess() {
+    return storeAccess;
   }
 
-  /** Returns whether the store has shown that it belongs to another cluster or a later log (M8). */
-  public boolean hasStoreConflict() {
-    return hasStoreConflict;
-  }
-
-  public void setStoreConflict(boolean hasStoreConflict) {
-    this.hasStoreConflict = hasStoreConflict;
+  public void setStoreAccess(StoreAccess storeAccess) {
+    this.storeAccess = storeAccess;
   }
 
   public AttemptId getAttemptNumber() {

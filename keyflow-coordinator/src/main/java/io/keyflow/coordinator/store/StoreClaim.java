@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.store;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -7,20 +9,22 @@ import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.protocol.ownership.StoreOwner;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.TreeMap;
 
 /**
  * One leader's claim to the checkpoint store. Stores need no conditional write: a cluster writes
  * its own record and then lists the records, so of two concurrent claimants at least one sees the
  * other and withdraws.
  *
+ * <p>A renewal only reads, unless the leader or the attempt has changed, or a {@link TakeoverCheck}
+ * has left a challenge.
+ *
  * <p>Thread ownership: calls block, and must not overlap.
  */
 final class StoreClaim {
-  private static final Logger LOG = LoggerFactory.getLogger(StoreClaim.class);
 
   private final CheckpointStore store;
   private final StoreOwners owners;
@@ -29,7 +33,9 @@ final class StoreClaim {
   private final long leaderId;
   private long renewalCount;
   private boolean isHeld;
-  private boolean isWritten;
+  private String recordName = "";
+  private long recordAttempt;
+  private Optional<IOException> writeFailure = Optional.empty();
   private boolean isUnconfirmed;
 
   StoreClaim(CheckpointStore store, ClusterLocation location, long term, long leaderId) {
@@ -46,9 +52,15 @@ final class StoreClaim {
    * @param isTakeover whether an operator's restore has approved replacing other owners
    */
   Optional<WaitReason> renewClaim(ClusterMetadata metadata, boolean isTakeover) throws IOException {
+    writeFailure = Optional.empty();
     Optional<WaitReason> conflict = writeClaim(metadata, isTakeover);
     isHeld = conflict.isEmpty();
     return conflict;
+  }
+
+  /** Returns why the latest renewal could not write, although it has kept the claim. */
+  Optional<IOException> getWriteFailure() {
+    return writeFailure;
   }
 
   private Optional<WaitReason> writeClaim(ClusterMetadata metadata, boolean isTakeover)
@@ -60,32 +72,49 @@ final class StoreClaim {
         && !StoreOwners.isSameLocation(metadata.getLocation(), location)) {
       return Optional.of(describeRelocation(metadata));
     }
-    List<String> otherOwners = owners.listOtherOwners(clusterId);
-    if (!isTakeover && !otherOwners.isEmpty()) {
-      return withdrawClaim(metadata, otherOwners.getFirst());
+    Map<String, List<String>> otherRecords = new TreeMap<>(owners.listRecords());
+    List<String> ownRecords = requireNonNullElse(otherRecords.remove(clusterId), List.of());
+    if (!isTakeover && !otherRecords.isEmpty()) {
+      return withdrawClaim(metadata, otherRecords.keySet().iterator().next());
     }
-    Optional<StoreOwner> stored = owners.readOwner(clusterId);
-    if (stored.isPresent() && isAhead(stored.get(), metadata)) {
-      return Optional.of(
-          describeOldLog(
-              "a leader of term %d in attempt %d"
-                  .formatted(stored.get().getTerm(), stored.get().getAttempt())));
+    boolean isRecorded = false;
+    for (String name : ownRecords) {
+      if (name.equals(recordName)) {
+        isRecorded = true;
+        continue;
+      }
+      Optional<StoreOwner> stored = owners.readRecord(name);
+      if (stored.isPresent() && isAhead(stored.get(), metadata)) {
+        return Optional.of(
+            describeOldLog(
+                "a leader of term %d in attempt %d"
+                    .formatted(stored.get().getTerm(), stored.get().getAttempt())));
+      }
+      isRecorded |= stored.isPresent();
     }
     if (!isHeld) {
-      Optional<WaitReason> conflict = checkObjects(metadata, isTakeover || stored.isPresent());
+      Optional<WaitReason> conflict = checkObjects(metadata, isTakeover || isRecorded);
       if (conflict.isPresent()) {
         return conflict;
       }
     }
-    for (String otherOwner : otherOwners) {
-      owners.deleteOwner(otherOwner);
+    for (List<String> names : otherRecords.values()) {
+      owners.deleteObjects(names);
     }
-    isUnconfirmed |= stored.isEmpty() && !isHeld;
-    writeRecord(metadata, stored.isPresent());
+    isUnconfirmed |= !isRecorded && !isHeld;
+    try {
+      updateRecord(metadata, ownRecords);
+    } catch (IOException e) {
+      // A full store must not stop its owner, which has to publish output and delete objects.
+      if (!isRecorded) {
+        throw e;
+      }
+      writeFailure = Optional.of(e);
+    }
     if (isUnconfirmed) {
-      List<String> rivals = owners.listOtherOwners(clusterId);
-      if (!rivals.isEmpty()) {
-        return withdrawClaim(metadata, rivals.getFirst());
+      List<String> otherClaimants = owners.listOtherOwners(clusterId);
+      if (!otherClaimants.isEmpty()) {
+        return withdrawClaim(metadata, otherClaimants.getFirst());
       }
       isUnconfirmed = false;
     }
@@ -116,34 +145,34 @@ final class StoreClaim {
         .map(name -> describeOtherCluster(metadata, "already contains " + name));
   }
 
-  /** A full store must not stop its owner, which has to publish output and delete objects. */
-  private void writeRecord(ClusterMetadata metadata, boolean isStored) throws IOException {
+  /** Answers a challenge by a deletion and by a write, so that one of them may fail. */
+  private void updateRecord(ClusterMetadata metadata, List<String> ownRecords) throws IOException {
+    List<String> challenges = owners.listChallenges();
+    long attempt = metadata.getAttempt().getNumber();
     try {
-      owners.writeOwner(
-          metadata.getClusterId(),
-          StoreOwner.newBuilder()
-              .setLocation(location)
-              .setTerm(term)
-              .setLeaderId(leaderId)
-              .setRenewalCount(++renewalCount)
-              .setAttempt(metadata.getAttempt().getNumber())
-              .build());
-      isWritten = true;
-    } catch (IOException e) {
-      if (!isStored) {
-        throw e;
+      if (!challenges.isEmpty() || !ownRecords.contains(recordName) || attempt != recordAttempt) {
+        recordName =
+            owners.writeRecord(
+                metadata.getClusterId(),
+                StoreOwner.newBuilder()
+                    .setLocation(location)
+                    .setTerm(term)
+                    .setLeaderId(leaderId)
+                    .setRenewalCount(++renewalCount)
+                    .setAttempt(attempt)
+                    .build());
+        recordAttempt = attempt;
       }
-      if (isWritten) {
-        LOG.warn("Cannot renew the owner record in checkpoint.uri: {}", e.toString());
-      }
-      isWritten = false;
+    } finally {
+      owners.deleteObjects(challenges);
     }
+    owners.deleteObjects(ownRecords.stream().filter(name -> !name.equals(recordName)).toList());
   }
 
   private Optional<WaitReason> withdrawClaim(ClusterMetadata metadata, String ownerId)
       throws IOException {
     if (isUnconfirmed) {
-      owners.deleteOwner(metadata.getClusterId());
+      owners.deleteObjects(owners.listRecords().getOrDefault(metadata.getClusterId(), List.of()));
       isUnconfirmed = false;
     }
     return Optional.of(describeOtherCluster(metadata, "belongs to cluster " + ownerId));

@@ -12,11 +12,23 @@ import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
 
-/** The owner records of a store, one per cluster. Thread-safe; every instance method blocks. */
+/**
+ * The owner records of a store, and the challenges to its owner. No name is written twice, because
+ * a versioned bucket keeps every version and may limit their number.
+ *
+ * <p>Thread ownership: thread-safe. Every instance method blocks.
+ */
 final class StoreOwners {
   private static final String PREFIX = "owners/";
+
+  private static final String CHALLENGE_PREFIX = "probes/takeover-";
 
   /** The magic number is "KFOW" in little-endian order. */
   private static final FileFraming FRAMING = new FileFraming(0x574F464B, 1);
@@ -38,35 +50,73 @@ final class StoreOwners {
         .formatted(String.join(",", location.getCoordinatorsList()), location.getStore());
   }
 
-  /** Returns the IDs of the clusters that have a record, except {@code clusterId}. */
-  List<String> listOtherOwners(String clusterId) throws IOException {
-    return store.listAllObjects(PREFIX).stream()
-        .map(object -> object.name().substring(PREFIX.length()))
-        .filter(id -> !id.equals(clusterId))
-        .toList();
+  /**
+   * Returns the names of the records by cluster ID. Release 0.1.0 names a record by the ID alone.
+   */
+  Map<String, List<String>> listRecords() throws IOException {
+    return listNames(PREFIX).stream()
+        .collect(
+            Collectors.groupingBy(
+                name -> name.substring(PREFIX.length()).split("\\.", 2)[0],
+                TreeMap::new,
+                Collectors.toList()));
   }
 
-  /** Returns empty if the record is absent or corrupt. */
-  Optional<StoreOwner> readOwner(String clusterId) throws IOException {
-    String name = PREFIX + clusterId;
-    // Asking for the size first could combine two versions of the record.
+  /** Returns the IDs of the clusters that have a record, except {@code clusterId}. */
+  List<String> listOtherOwners(String clusterId) throws IOException {
+    return listRecords().keySet().stream().filter(id -> !id.equals(clusterId)).toList();
+  }
+
+  /**
+   * Returns empty if the record is corrupt.
+   *
+   * @throws NoSuchFileException if a leader has replaced the record since it was listed
+   */
+  Optional<StoreOwner> readRecord(String name) throws IOException {
     try (var input = store.openRange(name, 0, Long.MAX_VALUE)) {
       ByteReader payload = FRAMING.openFile(name, input.readAllBytes());
       return Optional.of(
           StoreOwner.parser()
               .parseFrom(payload.getArray(), payload.getPosition(), payload.getRemaining()));
-    } catch (NoSuchFileException | CorruptCheckpointException | InvalidProtocolBufferException _) {
+    } catch (CorruptCheckpointException | InvalidProtocolBufferException _) {
       return Optional.empty();
     }
   }
 
-  void writeOwner(String clusterId, StoreOwner owner) throws IOException {
+  /** Returns the record's name. */
+  String writeRecord(String clusterId, StoreOwner owner) throws IOException {
+    String name =
+        PREFIX
+            + String.format(
+                Locale.ROOT,
+                "%s.%016x-%d",
+                clusterId,
+                owner.getLeaderId(),
+                owner.getRenewalCount());
     ByteWriter writer = FRAMING.startFile();
     writer.writeBytes(owner.toByteArray());
-    store.writeObject(PREFIX + clusterId, FRAMING.finishFile(writer));
+    store.writeObject(name, FRAMING.finishFile(writer));
+    return name;
   }
 
-  void deleteOwner(String clusterId) throws IOException {
-    store.deleteObject(PREFIX + clusterId);
+  /** Asks a running owner to show itself, and returns the challenge's name. */
+  String writeChallenge() throws IOException {
+    String name = CHALLENGE_PREFIX + UUID.randomUUID();
+    store.writeObject(name, new byte[0]);
+    return name;
+  }
+
+  List<String> listChallenges() throws IOException {
+    return listNames(CHALLENGE_PREFIX);
+  }
+
+  void deleteObjects(List<String> names) throws IOException {
+    for (String name : names) {
+      store.deleteObject(name);
+    }
+  }
+
+  private List<String> listNames(String prefix) throws IOException {
+    return store.listAllObjects(prefix).stream().map(CheckpointStore.ObjectInfo::name).toList();
   }
 }

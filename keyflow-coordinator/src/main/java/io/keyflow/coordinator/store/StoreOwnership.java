@@ -5,11 +5,13 @@ import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
+import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.operation.OperationException;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.ownership.ClusterLocation;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -34,6 +36,7 @@ public final class StoreOwnership implements LeaderComponent {
   private final CommandWriter writer;
   private Optional<WaitReason> conflict = Optional.empty();
   private @Nullable Request request;
+  private Optional<IOException> writeFailure = Optional.empty();
   private boolean isClaimed;
   private long nextRenewalNanos;
   private long lastStepNanos;
@@ -85,24 +88,33 @@ public final class StoreOwnership implements LeaderComponent {
         && (request != null || context.getLoop().hasReached(nextRenewalNanos))) {
       startRenewal(metadata);
     }
-    context.setStoreConflict(conflict.isPresent());
-    context.setStoreOwner(isClaimed && metadata.getLocation().equals(location));
+    context.setStoreAccess(computeAccess(metadata));
+  }
+
+  private StoreAccess computeAccess(ClusterMetadata metadata) {
+    if (!isClaimed || !metadata.getLocation().equals(location)) {
+      return conflict.isPresent() ? StoreAccess.CONFLICT : StoreAccess.UNVERIFIED;
+    }
+    boolean isRenewalLate = context.getMillisSince(nextRenewalNanos) > RENEWAL_INTERVAL.toMillis();
+    return isRenewalLate ? StoreAccess.OWNED_BUT_UNREACHABLE : StoreAccess.OWNED;
   }
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
     conflict.ifPresent(reasons::add);
-    if (!isClaimed) {
-      caller
-          .getFailure()
-          .ifPresent(
-              failure ->
-                  reasons.add(
-                      new WaitReason(
-                          WaitReason.Code.STORE_UNAVAILABLE,
-                          "Cannot check the owner of checkpoint.uri %s: %s"
-                              .formatted(location.getStore(), failure))));
-    }
+    caller
+        .getFailure()
+        .or(() -> writeFailure)
+        .ifPresent(
+            failure ->
+                reasons.add(
+                    new WaitReason(
+                        WaitReason.Code.STORE_UNAVAILABLE,
+                        "Cannot %s of checkpoint.uri %s: %s"
+                            .formatted(
+                                isClaimed ? "renew the ownership" : "check the owner",
+                                location.getStore(),
+                                failure))));
   }
 
   private void startRenewal(ClusterMetadata metadata) {
@@ -119,6 +131,7 @@ public final class StoreOwnership implements LeaderComponent {
 
   private void finishRenewal(Optional<WaitReason> result, @Nullable Request served) {
     conflict = result;
+    writeFailure = claim.getWriteFailure();
     isClaimed = result.isEmpty();
     RandomGenerator random = context.getEnvironment().getRandom();
     // Two claimants that have both withdrawn must not collide again.

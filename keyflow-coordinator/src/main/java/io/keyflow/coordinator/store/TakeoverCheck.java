@@ -8,14 +8,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides, by reading only, whether a restore may take the checkpoint store over from another
- * cluster (C8). Without the operator's word, that cluster must be the only candidate and must have
- * run in this location. In no case may it still run.
+ * Decides whether a restore may take the checkpoint store over from another cluster (C8). Without
+ * the operator's word, that cluster must be the only candidate and must have run in this location.
+ * In no case may it still run.
  *
  * <p>Thread ownership: thread-safe. Every method blocks.
  */
@@ -30,7 +33,8 @@ public final class TakeoverCheck {
     void sleep(Duration duration) throws IOException;
   }
 
-  private record Activity(List<Optional<StoreOwner>> records, StoredCheckpoints checkpoints) {}
+  private record Activity(
+      Map<String, List<StoreOwner>> recordsByCluster, StoredCheckpoints checkpoints) {}
 
   private final CheckpointStore store;
   private final StoreOwners owners;
@@ -94,18 +98,30 @@ public final class TakeoverCheck {
     return candidates.stream().findFirst();
   }
 
-  /** Watches the store for some seconds, and throws if another cluster writes to it. */
+  /**
+   * Challenges the store's owner and watches the store for some seconds. Throws if another cluster
+   * answers or writes to the store.
+   */
   public void checkStopped(String clusterId, String predecessorId) throws IOException {
     List<String> watchedIds = new ArrayList<>(owners.listOtherOwners(clusterId));
     watchedIds.add(predecessorId);
     Activity before = readActivity(watchedIds);
-    // A cluster of release 0.1.0 has no record, and shows itself only by its checkpoints.
-    sleeper.sleep(
-        before.records().getLast().isPresent()
-            ? OBSERVATION_PERIOD
-            : OBSERVATION_PERIOD.plus(
-                Collections.min(List.of(checkpointInterval, MAX_AWAITED_CHECKPOINT_INTERVAL))));
-    if (!readActivity(watchedIds).equals(before)) {
+    boolean hasRecord = !before.recordsByCluster().getOrDefault(predecessorId, List.of()).isEmpty();
+    String challenge = owners.writeChallenge();
+    boolean isAnswered;
+    try {
+      // A cluster of commit 4909ef5 has no record, and shows itself only by its checkpoints.
+      sleeper.sleep(
+          hasRecord
+              ? OBSERVATION_PERIOD
+              : OBSERVATION_PERIOD.plus(
+                  Collections.min(List.of(checkpointInterval, MAX_AWAITED_CHECKPOINT_INTERVAL))));
+      // If the predecessor has no record, only this cluster can be the owner that has answered.
+      isAnswered = hasRecord && !owners.listChallenges().contains(challenge);
+    } finally {
+      store.deleteObject(challenge);
+    }
+    if (isAnswered || !readActivity(watchedIds).equals(before)) {
       throw new IOException(
           "A cluster is still running on %s, so cluster %s cannot be replaced. Stop it first, or give this cluster its own checkpoint.uri and a savepoint."
               .formatted(store, predecessorId));
@@ -114,7 +130,10 @@ public final class TakeoverCheck {
 
   private void checkLocation(String ownerId) throws IOException {
     ClusterLocation ownerLocation =
-        owners.readOwner(ownerId).orElse(StoreOwner.getDefaultInstance()).getLocation();
+        readRecords(ownerId).stream()
+            .max(Comparator.comparingLong(StoreOwner::getTerm))
+            .orElse(StoreOwner.getDefaultInstance())
+            .getLocation();
     if (!StoreOwners.isSameLocation(ownerLocation, location)) {
       throw new IOException(
           ("The checkpoints belong to cluster %s, with %s; this cluster has %s. To run beside that cluster, use an empty checkpoint.uri and a savepoint."
@@ -127,10 +146,18 @@ public final class TakeoverCheck {
   }
 
   private Activity readActivity(List<String> clusterIds) throws IOException {
-    List<Optional<StoreOwner>> records = new ArrayList<>();
+    Map<String, List<StoreOwner>> recordsByCluster = new HashMap<>();
     for (String id : clusterIds) {
-      records.add(owners.readOwner(id));
+      recordsByCluster.put(id, readRecords(id));
     }
-    return new Activity(records, StoredCheckpoints.listStore(store));
+    return new Activity(recordsByCluster, StoredCheckpoints.listStore(store));
+  }
+
+  private List<StoreOwner> readRecords(String clusterId) throws IOException {
+    List<StoreOwner> records = new ArrayList<>();
+    for (String name : owners.listRecords().getOrDefault(clusterId, List.of())) {
+      owners.readRecord(name).ifPresent(records::add);
+    }
+    return records;
   }
 }

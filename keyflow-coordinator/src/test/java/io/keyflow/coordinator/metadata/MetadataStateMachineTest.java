@@ -189,6 +189,16 @@ class MetadataStateMachineTest {
         .hasMessageContaining("format version 99, expected 1 to 3");
   }
 
+  @Test
+  void countsEveryIdOfAVersion2SnapshotAsAllocatedByTheStoresOwner() throws IOException {
+    ClusterMetadata.Builder snapshot = ClusterMetadata.newBuilder().setLastCheckpointId(9);
+
+    stateMachine.restoreSnapshot(snapshot.setFormatVersion(2).build().toByteArray());
+    assertThat(stateMachine.getMetadata().getLastUploadCheckpointId()).isEqualTo(9);
+    stateMachine.restoreSnapshot(snapshot.setFormatVersion(3).build().toByteArray());
+    assertThat(stateMachine.getMetadata().getLastUploadCheckpointId()).isZero();
+  }
+
   private List<Long> getCheckpointIds() {
     return stateMachine.getMetadata().getCheckpointsList().stream()
         .map(CompletedCheckpoint::getCheckpointId)

@@ -2,6 +2,7 @@ package io.keyflow.coordinator.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.TriggerCheckpoint;
@@ -13,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BarrierLifecycleTest {
   @Test
@@ -259,5 +261,82 @@ class BarrierLifecycleTest {
     leader.waitUntil(leader.coordinator.drainWorker("worker-0")::isDone);
 
     assertThat(leader.getDurableId()).isPositive();
+  }
+
+  @Test
+  void makesACheckpointDurableOnlyAfterItsReplication() {
+    var leader = new LeaderFixture(3, Map.of("checkpoint.interval", "1h"));
+    leader.waitUntil(() -> leader.getStatus().unprotectedKeyGroupCount() == 0);
+    leader.workers.getFirst().backupTime = Duration.ofSeconds(3);
+
+    leader.waitUntil(leader.coordinator.takeCheckpoint()::isDone);
+
+    assertThat(leader.getReplicatedId()).isEqualTo(leader.getDurableId());
+    assertThat(leader.getStatus().unprotectedKeyGroupCount()).isZero();
+  }
+
+  /** M6. */
+  @Test
+  void completesAnUploadWhoseBackupsNeverConfirm() {
+    var leader = new LeaderFixture(3, Map.of("checkpoint.interval", "1h"));
+    leader.workers.getFirst().backupTime = Duration.ofHours(1);
+
+    leader.waitUntil(leader.coordinator.takeCheckpoint()::isDone);
+
+    assertThat(leader.getDurableId()).isGreaterThan(leader.getReplicatedId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesTheBarriersOfAnIdleJobAfterAnEventOrATimer(boolean isTimer) {
+    var leader = new LeaderFixture(3, Map.of("checkpoint.interval", "1h"));
+    reportStatistics(leader, 5);
+    long idleId = leader.getReplicatedId();
+    reportStatistics(leader, 8);
+    assertThat(leader.getReplicatedId()).isEqualTo(idleId);
+
+    leader
+        .workers
+        .getLast()
+        .heartbeat
+        .getStatisticsBuilder()
+        .setStateChanged(isTimer)
+        .setSourceRecordCount(isTimer ? 0 : 1);
+    reportStatistics(leader, 1);
+
+    assertThat(leader.getReplicatedId()).isEqualTo(idleId + 4);
+  }
+
+  /** M8. */
+  @ParameterizedTest
+  @ValueSource(strings = {"conflict", "checkpoint", "epoch"})
+  void stopsReplicatingIfTheLogMayBeOld(String evidence) throws Exception {
+    var leader = new LeaderFixture(3, Map.of());
+    leader.waitUntil(() -> leader.getReplicatedId() > 0);
+    switch (evidence) {
+      case "conflict" -> leader.store.writeObject("owners/successor", new byte[1]);
+      case "checkpoint" -> leader.workers.getLast().heartbeat.setEarlierCheckpointId(20);
+      default -> leader.workers.getLast().heartbeat.setEpoch(20);
+    }
+    leader.events.runFor(Duration.ofSeconds(3));
+    long lastId = leader.getMetadata().getLastCheckpointId();
+    leader.store.getOutage().activate();
+
+    leader.events.runFor(Duration.ofSeconds(30));
+
+    assertThat(leader.getMetadata().getLastCheckpointId()).isEqualTo(lastId);
+    assertThat(leader.getStatus().waitReasons())
+        .map(WaitReason::message)
+        .anyMatch(
+            message -> message.contains(evidence.equals("conflict") ? "successor" : "log is old"));
+  }
+
+  private static void reportStatistics(LeaderFixture leader, int secondCount) {
+    for (int second = 0; second < secondCount; second++) {
+      for (ScriptedWorker worker : leader.workers) {
+        worker.heartbeat.getStatisticsBuilder().setSampleTimeNanos(leader.events.getNowNanos());
+      }
+      leader.events.runFor(Duration.ofSeconds(1));
+    }
   }
 }

@@ -48,6 +48,7 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
 
   final EventQueue events = new EventQueue();
   final List<ScriptedWorker> workers = new ArrayList<>();
+  final SimulatedStore store = new SimulatedStore();
   final Coordinator coordinator;
   Duration commitDelay = Duration.ZERO;
 
@@ -88,7 +89,7 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
                 FINGERPRINT,
                 Map.of("input", source.createNodeView(new FaultPeriod(events))),
                 SinkBindings.bindConnectors(Map.of()),
-                new SimulatedStore(),
+                store,
                 ClusterLocation.getDefaultInstance()),
             stateMachine,
             this,

@@ -51,6 +51,7 @@ final class ScriptedWorker implements ConnectionHandler {
   Duration alignmentTime = Duration.ofMillis(10);
 
   Duration uploadTime = Duration.ofMillis(100);
+  Duration backupTime = Duration.ZERO;
   boolean declinesUploads;
   boolean hasOutput;
   boolean hasSeededBackups = true;
@@ -182,7 +183,9 @@ final class ScriptedWorker implements ConnectionHandler {
           .setKeyGroups(target.getKeyGroups())
           .setHoldsOutput(target.getHoldsOutput());
     }
-    sendAfter(alignmentTime, WorkerMessage.newBuilder().setReplicationAcknowledgement(replicated));
+    sendAfter(
+        alignmentTime.plus(backupTime),
+        WorkerMessage.newBuilder().setReplicationAcknowledgement(replicated));
     if (trigger.getHandoffEpoch() != 0) {
       heartbeat.getHandoffBuilder().setStep(HandoffStep.HANDOFF_STEP_TRANSFERRED);
     }

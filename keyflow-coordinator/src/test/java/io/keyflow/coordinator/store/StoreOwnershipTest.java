@@ -14,6 +14,8 @@ import io.keyflow.testsupport.connector.SimulatedStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
@@ -34,6 +36,10 @@ class StoreOwnershipTest {
           .setLastUploadCheckpointId(7)
           .addCheckpoints(CompletedCheckpoint.newBuilder().setCheckpointId(7))
           .build();
+
+  private static final String RELEASED_RECORD_OF_TERM_5 =
+      "4b464f57010000000a1e0a0f70726f64756374696f6e3a37303030120b73"
+          + "333a2f2f73746f72652f100519010000000000000020c0d1022a0c6e9f";
 
   private final SimulatedStore store = new SimulatedStore();
   private final StoreClaim productionClaim = new StoreClaim(store, PRODUCTION, 5, 1);
@@ -127,8 +133,11 @@ class StoreOwnershipTest {
               throw new IOException("No space left for " + name);
             });
 
-    assertThat(new StoreClaim(fullStore, PRODUCTION, 6, 2).renewClaim(RUNNING_CLUSTER, false))
-        .isEmpty();
+    var claim = new StoreClaim(fullStore, PRODUCTION, 6, 2);
+
+    assertThat(claim.renewClaim(RUNNING_CLUSTER, false)).isEmpty();
+    assertThat(claim.getWriteFailure().orElseThrow()).hasMessageContaining("No space left");
+    assertStillRunning(_ -> assertThat(claim.renewClaim(RUNNING_CLUSTER, false)).isEmpty());
   }
 
   @Test
@@ -168,6 +177,50 @@ class StoreOwnershipTest {
         _ -> assertThat(productionClaim.renewClaim(RUNNING_CLUSTER, false)).isEmpty());
 
     createCheck(PRODUCTION).checkStopped("new", "old");
+  }
+
+  /** M8. */
+  @Test
+  void oldLogIsRefusedAfterItsReplicatedCheckpointsHavePassedTheStores() throws IOException {
+    writeManifest("old", 8);
+
+    assertConflict(
+        productionClaim.renewClaim(
+            RUNNING_CLUSTER.toBuilder().setLastCheckpointId(500).build(), false),
+        WaitReason.Code.STORE_NOT_OWNED,
+        "checkpoint 8");
+  }
+
+  @Test
+  void writesOneRecordUnderANewNameForEachLeaderAndAttempt() throws IOException {
+    List<String> writtenNames = new ArrayList<>();
+    var versionedStore = new InterceptingStore(store, writtenNames::add);
+    ClusterMetadata.Builder metadata = RUNNING_CLUSTER.toBuilder();
+
+    for (int term = 1; term <= 3; term++) {
+      var claim = new StoreClaim(versionedStore, PRODUCTION, term, term);
+      for (int renewalIndex = 0; renewalIndex < 100; renewalIndex++) {
+        metadata.getAttemptBuilder().setNumber(2L * term + renewalIndex / 50);
+        assertThat(claim.renewClaim(metadata.build(), false)).isEmpty();
+      }
+    }
+
+    assertThat(writtenNames).hasSize(6).doesNotHaveDuplicates();
+    assertThat(store.getObjectNames()).containsExactly(writtenNames.getLast());
+  }
+
+  @Test
+  void readsAndReplacesARecordOfCommitC92d8e4() throws IOException {
+    store.writeObject("owners/old", HexFormat.of().parseHex(RELEASED_RECORD_OF_TERM_5));
+
+    assertThat(createCheck(PRODUCTION).selectPredecessor(NEW_CLUSTER, null)).contains("old");
+    assertConflict(
+        new StoreClaim(store, PRODUCTION, 4, 2).renewClaim(RUNNING_CLUSTER, false),
+        WaitReason.Code.STORE_NOT_OWNED,
+        "term 5");
+    assertThat(new StoreClaim(store, PRODUCTION, 6, 2).renewClaim(RUNNING_CLUSTER, false))
+        .isEmpty();
+    assertThat(store.getObjectNames()).singleElement().asString().startsWith("owners/old.");
   }
 
   private void assertStillRunning(TakeoverCheck.Sleeper activity) {

@@ -43,7 +43,11 @@ class StoreOwnershipIT {
           .contains("still running");
       for (String prefix : new String[] {"owners", "checkpoints"}) {
         try (Stream<Path> entries = Files.list(first.getStoreDirectory().resolve(prefix))) {
-          assertThat(entries).map(entry -> entry.getFileName().toString()).containsExactly(firstId);
+          assertThat(entries)
+              .map(entry -> entry.getFileName().toString())
+              .singleElement()
+              .asString()
+              .startsWith(firstId);
         }
       }
 

@@ -74,6 +74,16 @@ class WaitReasonScenarioTest extends SimulationScenario {
     assertThat(waitForReason(WaitReason.Code.PLANNED_MOVE).message()).contains("join worker-3");
   }
 
+  @Test
+  void reportsAFailedRenewalOfTheStoresOwnership() {
+    startCluster(3);
+
+    cluster.getStore().getOutage().activateFor(PERMANENT);
+
+    assertThat(waitForReason(WaitReason.Code.STORE_UNAVAILABLE).message())
+        .contains("Cannot renew the ownership");
+  }
+
   private void collectReportedCodes() {
     pollStatus(
         Duration.ofMillis(2),
