@@ -253,9 +253,8 @@ final class ChaosInjector {
     cluster.getAdmin().waitForNewCheckpoint();
   }
 
-  void waitUntilProtected() {
-    String setting = cluster.getProcesses().getClusterFile().settings().get("checkpoint.backups");
-    cluster.getAdmin().waitUntilStable(workers, !"false".equals(setting) && workers.size() > 1);
+  private void waitUntilProtected() {
+    cluster.getAdmin().waitUntilStable(workers, true);
   }
 
   private void killUntilReplaced(String worker) {

@@ -123,10 +123,6 @@ public final class ChaosRun {
   private void executeStep(ChaosStep step, CommandLoad commands, AvailabilityRecord availability)
       throws IOException, InterruptedException {
     var injector = new ChaosInjector(cluster, environment, commands, new Random(step.seed()));
-    if (step.losesWorkerWithoutKafka()) {
-      // Without a backup, a recovery must first regain the replicated checkpoint from Kafka (R2).
-      injector.waitUntilProtected();
-    }
     try {
       for (ChaosStep.TimedFault timedFault : step.faults()) {
         injector.injectFault(timedFault.fault());

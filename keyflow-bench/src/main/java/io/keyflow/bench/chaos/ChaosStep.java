@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 
 /**
  * Faults that are injected one after the other and then undone together.
@@ -51,15 +50,5 @@ public record ChaosStep(List<TimedFault> faults, long seed) {
       steps.add(new ChaosStep(faults, random.nextLong()));
     }
     return steps;
-  }
-
-  boolean losesWorkerWithoutKafka() {
-    return switch (faults.getFirst().fault()) {
-      case KILL_WORKER_WITHOUT_KAFKA -> true;
-      case KILL_KAFKA, PAUSE_KAFKA ->
-          Set.of(ChaosFault.KILL_WORKER, ChaosFault.PAUSE_WORKER)
-              .contains(faults.getLast().fault());
-      default -> false;
-    };
   }
 }

@@ -100,18 +100,6 @@ class ReplicationScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void fallbackServesNothingOlderThanTheDiscardedCheckpoint() {
-    startCluster(6, 1, Map.of("source.replay-buffer-size", "0B"));
-    waitUntilProtected();
-    cluster.getSource().getOutage().activateFor(Duration.ofSeconds(8));
-    getFirstBackup(getWorker(0)).getProcess().killProcess();
-    getWorker(0).getProcess().killProcess();
-
-    assertThat(driver.waitUntilServing(2)).isGreaterThanOrEqualTo(Duration.ofSeconds(8));
-    driver.verifyFinalState();
-  }
-
-  @Test
   void fallsBackIfAPromotedBackupIsLostBeforeItHasABackup() {
     startProtectedCluster(6);
     long durableId = getLatestCheckpointId();
@@ -309,6 +297,59 @@ class ReplicationScenarioTest extends SimulationScenario {
 
     assertRestored(CheckpointKind.REPLICATED, replicatedId);
     cluster.getStore().getOutage().deactivate();
+    driver.verifyFinalState();
+  }
+
+  /** M8. */
+  @Test
+  void newLeaderReplicatesSeedsAndMovesKeyGroupsWithoutTheStore() {
+    startProtectedCluster(4);
+    cluster.getStore().getOutage().activateFor(PERMANENT);
+    cluster.getLeader().getProcess().loseMachine();
+    runForSeconds(5);
+    long lastUploadId = cluster.getMetadata().getLastUploadCheckpointId();
+    long declineCount = cluster.getEventCount("checkpoint_declined");
+
+    cluster.startWorker(4);
+    driver.waitUntilServing(2);
+    driver.waitUntil(() -> "the end of the handoff", () -> !cluster.getMetadata().hasHandoff());
+    for (int index = 0; index < 2; index++) {
+      waitUntilProtected();
+      long replicatedId = getReplicatedCheckpointId();
+      getWorker(index).getProcess().loseMachine();
+      driver.waitUntilServing(3 + index);
+      assertRestored(CheckpointKind.REPLICATED, replicatedId);
+    }
+
+    assertThat(cluster.getMetadata().getLastUploadCheckpointId()).isEqualTo(lastUploadId);
+    assertThat(cluster.getEventCount("checkpoint_declined"))
+        .as("attempted uploads")
+        .isEqualTo(declineCount);
+    cluster.getStore().getOutage().deactivate();
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void idleJobTakesOnlyDurableCheckpointsAndRecoversFromItsBackups() {
+    startProtectedCluster(4);
+    driver.verifyFinalState();
+    runForSeconds(20);
+    long replicationCount = cluster.getEventCount("checkpoint_replicated");
+
+    for (int second = 0; second < 30; second++) {
+      runForSeconds(1);
+      assertThat(driver.getStatus().unprotectedKeyGroupCount()).isZero();
+      assertThat(driver.getStatus().replicatedCheckpointAgeMs()).isLessThan(2000);
+    }
+
+    assertThat(cluster.getEventCount("checkpoint_replicated") - replicationCount).isBetween(3L, 4L);
+    long replicatedId = getReplicatedCheckpointId();
+    cluster.getStore().getOutage().activateFor(Duration.ofSeconds(5));
+    getWorker(0).getProcess().loseMachine();
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(1));
+    assertRestored(CheckpointKind.REPLICATED, replicatedId);
+    runForSeconds(3);
+    assertThat(driver.getStatus().unprotectedKeyGroupCount()).isZero();
     driver.verifyFinalState();
   }
 

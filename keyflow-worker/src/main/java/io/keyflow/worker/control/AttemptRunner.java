@@ -55,13 +55,7 @@ final class AttemptRunner {
     this.loader = loader;
     this.warmUp = warmUp;
     this.deathMonitor = deathMonitor;
-    catchUpGate =
-        new CatchUpGate(
-            clock,
-            context.scheduler(),
-            settings.source(),
-            dataflow::getLagMillis,
-            this::finishCatchUp);
+    catchUpGate = new CatchUpGate(context, this::finishCatchUp);
     loader.setStatusListener(heartbeats::requestHeartbeat);
   }
 
@@ -101,7 +95,7 @@ final class AttemptRunner {
   /** Applies what the leader knows about the other members' progress in the current attempt. */
   void applyClusterState(ClusterState state) {
     if (state.getRestored()) {
-      catchUpGate.onJobRestored();
+      catchUpGate.onJobRestored(state.getRegainEnded());
     }
     if (state.getActivated()) {
       deathMonitor.onAttemptActivated();
@@ -142,6 +136,7 @@ final class AttemptRunner {
     heartbeat
         .setAttempt(progress.attempt.value())
         .setEpoch(progress.epoch.value())
+        .setRegainProgress(catchUpGate.getProgress())
         .setWarmUpPending(warmUp.isPending())
         .setPhase(progress.phase)
         .setPhaseTimes(progress.phaseTimes)

@@ -105,6 +105,8 @@ public interface Dataflow extends AutoCloseable {
    */
   long getLagMillis();
 
+  CatchUpSample sampleCatchUp();
+
   /**
    * Returns a time such that one keyed task's state reflects all input that existed then. Any
    * thread may call this once the attempt has caught up.

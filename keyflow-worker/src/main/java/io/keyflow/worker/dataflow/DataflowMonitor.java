@@ -66,6 +66,16 @@ final class DataflowMonitor {
     return Progress.computeLagMillis(readUpToNanos, clock.getElapsedNanos());
   }
 
+  CatchUpSample sampleCatchUp() {
+    return new CatchUpSample(
+        tasks.listSourceTasks().stream()
+            .mapToLong(task -> task.getStatus().getLag().regainDistance())
+            .sum(),
+        tasks.listKeyedTasks().stream()
+            .mapToLong(task -> task.getStatistics().getRecordCount())
+            .sum());
+  }
+
   List<WaitCondition> getWaitConditions(
       @Nullable DataflowAttempt current, @Nullable DataflowEpoch epoch, boolean isCatchingUp) {
     List<WaitCondition> conditions = new ArrayList<>();

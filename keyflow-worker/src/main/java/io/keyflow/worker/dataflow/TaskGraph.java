@@ -256,6 +256,11 @@ public final class TaskGraph implements Dataflow {
   }
 
   @Override
+  public CatchUpSample sampleCatchUp() {
+    return monitor.sampleCatchUp();
+  }
+
+  @Override
   public long getReadUpToNanos(int stageIndex, int taskIndex) {
     return tasks.stages().get(stageIndex).get(taskIndex).getStatistics().getReadUpToNanos();
   }

@@ -20,6 +20,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.Replay;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.Backups;
+import io.keyflow.worker.dataflow.CatchUpSample;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowPlan;
 import io.keyflow.worker.dataflow.Handoff;
@@ -157,6 +158,11 @@ final class FakeDataflow implements Dataflow {
   @Override
   public long getLagMillis() {
     return lagMillis;
+  }
+
+  @Override
+  public CatchUpSample sampleCatchUp() {
+    return new CatchUpSample(0, 0);
   }
 
   @Override

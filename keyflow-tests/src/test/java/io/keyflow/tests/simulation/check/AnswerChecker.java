@@ -39,6 +39,7 @@ public final class AnswerChecker {
   public record ReadStart(@Nullable Answer previous, CheckpointContent checkpoint) {}
 
   private static final long LAG_RESOLUTION_MILLIS = 500;
+  private static final long CATCH_UP_TIMEOUT_MILLIS = 1000;
 
   /** Covers the simulated clocks' rate errors. */
   private static final double MAX_CLOCK_RATE_RATIO = 1.05;
@@ -91,6 +92,18 @@ public final class AnswerChecker {
     attempts.values().forEach(attempt -> attempt.addFailedCall(stage, event));
   }
 
+  /** A worker has stopped waiting for the positions of earlier attempts (R2). */
+  public void recordCatchUpStall(long attemptNumber) {
+    AttemptHistory attempt = attempts.get(attemptNumber);
+    if (attempt != null) {
+      long ageMillis = events.getWallMillis() - attempt.getStartMillis();
+      events.checkInvariant(
+          config.serveWhileBehind() && ageMillis * MAX_CLOCK_RATE_RATIO >= CATCH_UP_TIMEOUT_MILLIS,
+          () -> "R2: attempt %d ended its wait after %d ms".formatted(attemptNumber, ageMillis));
+      attempt.recordStall();
+    }
+  }
+
   public void checkHeldKey(String stage, String key) {
     events.checkInvariant(
         getActivatedAttempt().mayHoldKey(stage, key),
@@ -110,7 +123,9 @@ public final class AnswerChecker {
           AttemptHistory.parseSplit(position.getId()), position.getNextOffset(), Math::max);
     }
     if (!attempts.containsKey(attempt.getNumber())) {
-      var history = new AttemptHistory(metadata, latestCheckpoint, computeRequiredOffsets());
+      var history =
+          new AttemptHistory(
+              metadata, latestCheckpoint, computeRequiredOffsets(), events.getWallMillis());
       if (attempt.getReplicatedCheckpointId() > 0) {
         history.inheritFailures(attempts.lastEntry().getValue());
       }

@@ -120,17 +120,20 @@ final class CatchUpTracker {
 
   SourceLag measureLag() {
     long readUpToNanos = Progress.NO_INPUT;
+    long regainDistance = 0;
     BlockingSplit blockingSplit = null;
     for (TrackedSplit split : splits) {
       long offset = split.state.getNextOffset();
       long targetOffset = split.hasRegainedPosition() ? split.endOffset : split.regainOffset;
+      regainDistance += split.hasRegainedPosition() ? 0 : targetOffset - offset;
       if (offset < targetOffset
           && (blockingSplit == null || split.lag.getReadUpToNanos() < readUpToNanos)) {
         blockingSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
       }
       readUpToNanos = Math.min(readUpToNanos, split.lag.getReadUpToNanos());
     }
-    return new SourceLag(lagRecordCount, lagRecordCountNanos, readUpToNanos, blockingSplit);
+    return new SourceLag(
+        lagRecordCount, lagRecordCountNanos, readUpToNanos, regainDistance, blockingSplit);
   }
 
   /** Returns the splits' positions, with what a later attempt needs to know of their lag. */

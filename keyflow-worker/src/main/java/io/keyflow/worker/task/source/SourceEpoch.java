@@ -258,6 +258,7 @@ final class SourceEpoch<T> {
             stageIndex -> requireNonNull(channelsByStage.get(stageIndex)))) {
       requireNonNull(splitsById.get(end.getId())).advanceTo(end);
     }
+    status.setLag(catchUp.measureLag());
     return Tasklet.RUN_AGAIN;
   }
 

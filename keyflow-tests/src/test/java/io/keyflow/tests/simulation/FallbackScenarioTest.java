@@ -1,0 +1,88 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.coordinator.status.CheckpointKind;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How long a recovery from the durable checkpoint waits for the input that it has lost (R2). */
+class FallbackScenarioTest extends SimulationScenario {
+  private static final Duration OUTAGE = Duration.ofSeconds(20);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"source", "partition", "function"})
+  void servesOneSecondAfterTheReplayHasStalled(String failingPart) {
+    startAheadOfDurableCheckpoint(Map.of("source.replay-buffer-size", "0B"));
+    var outage =
+        switch (failingPart) {
+          case "source" -> cluster.getSource().getOutage();
+          case "partition" -> cluster.getSource().getFirstSplitOutage();
+          default -> cluster.getProducer().getSourceFaults().getOutage();
+        };
+    outage.activateFor(OUTAGE);
+
+    assertThat(measureFallback()).isBetween(TIMEOUT, Duration.ofMillis(1800));
+
+    assertThat(cluster.getEventCount("catch_up_stalled")).isPositive();
+    assertThat(driver.getStatus().lagMs()).isGreaterThan(5000);
+    driver.verifyFinalState();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1KiB", "8MiB"})
+  void waitsForASlowReplayThatAdvances(String bufferSize) {
+    startAheadOfDurableCheckpoint(Map.of("shuffle.buffer-size", bufferSize));
+    cluster.getWorkers().forEach(worker -> worker.setRecordCost(Duration.ofMillis(15)));
+
+    assertThat(measureFallback()).isGreaterThan(TIMEOUT.multipliedBy(2));
+
+    assertThat(cluster.getEventCount("catch_up_stalled")).isZero();
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void servesNothingOlderThanTheDiscardedCheckpointIfConfigured() {
+    startAheadOfDurableCheckpoint(
+        Map.of("source.replay-buffer-size", "0B", "source.serve-while-behind", "false"));
+    cluster.getSource().getOutage().activateFor(OUTAGE);
+
+    assertThat(measureFallback()).isGreaterThanOrEqualTo(OUTAGE);
+
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void keepsAnUnreachableWorkerUntilTheStoreCanReplaceIt() {
+    startCluster(3, 1, NO_BACKUPS);
+    cluster.getStore().getOutage().activateFor(PERMANENT);
+    runForSeconds(5);
+    cluster.getNetwork().isolateHost("worker-0", host -> host.startsWith("worker-"), PERMANENT);
+    runForSeconds(20);
+
+    assertThat(cluster.getEventCount("worker_unhealthy")).isPositive();
+    assertThat(getWorker(1).isServing()).isTrue();
+    assertNoRollback();
+
+    cluster.getStore().getOutage().deactivate();
+    driver.waitUntilServing(2);
+    assertThat(cluster.getMembers()).doesNotContain(getWorker(0));
+  }
+
+  private void startAheadOfDurableCheckpoint(Map<String, String> settings) {
+    startCluster(6, 1, settings);
+    runForSeconds(6);
+  }
+
+  private Duration measureFallback() {
+    cluster.getBackups(getWorker(0)).getFirst().getProcess().killProcess();
+    getWorker(0).getProcess().killProcess();
+    Duration duration = driver.waitUntilServing(2);
+    assertThat(driver.getStatus().restoredCheckpointKind()).isEqualTo(CheckpointKind.DURABLE);
+    return duration;
+  }
+}
