@@ -32,9 +32,12 @@ Only the last was built.
 | Before the slow period | Further evidence | Duration |
 |---|---|---|
 | The job kept up, and the worker was not slow, for 5 s | Its throughput is at most 1.5 times what it was; at most 0.9 times if the job now lags | 5 s |
+| The same | The job now lags, and its throughput has not risen | 10 s |
 | Anything | The job keeps up | 30 s |
 | Anything | The workers on its machine get under a quarter of its processors | 30 s |
 | Anything | It uses over 4 times the median CPU time per record | 30 s |
+
+The second row came later. In the simulation, a worker that was 180 times slower per record kept 92% of its throughput, and so stayed for 30 s. A first fix asked that the slowdown precede the backlog by 2 s, which depended on the seed.
 
 ## Results
 

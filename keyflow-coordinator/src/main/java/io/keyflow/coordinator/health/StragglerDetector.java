@@ -58,7 +58,6 @@ final class StragglerDetector {
   private static final class SlowPeriod {
     private final long startNanos;
     private final boolean followsSteadyState;
-    private boolean precedesBacklog;
     private long endNanos;
     private double seconds;
     private double recordCount;
@@ -158,9 +157,9 @@ final class StragglerDetector {
   private boolean isConclusive(
       SlowPeriod period, History history, boolean isCaughtUp, long nowNanos) {
     long durationNanos = nowNanos - period.startNanos;
-    // A slowdown that came first explains a backlog, even if it costs little throughput.
-    period.precedesBacklog |= isCaughtUp && durationNanos >= MAX_SAMPLE_DELAY.toNanos();
-    double maxBacklogThroughput = period.precedesBacklog ? 1 : MIN_BACKLOG_THROUGHPUT;
+    // A small loss of throughput is told from noise by a longer average.
+    boolean isAverageReliable = durationNanos >= 2 * timeoutNanos;
+    double maxBacklogThroughput = isAverageReliable ? 1 : MIN_BACKLOG_THROUGHPUT;
     double maxRecordCount =
         (isCaughtUp ? MAX_STEADY_THROUGHPUT : maxBacklogThroughput)
             * history.steadyRecordsPerSecond

@@ -65,6 +65,14 @@ class StragglerDetectorTest {
     assertThat(runUntilVerdict(600, createSlowLoad(STEADY_RATE, 1, 0.95), true)).hasValue(30);
   }
 
+  @Test
+  void findsWorkerWhoseThroughputFallsSlightlyAfterTwiceTheUnhealthyTimeout() {
+    runSteadyState();
+
+    assertThat(runUntilVerdict(600, createSlowLoad(0.95 * STEADY_RATE, 1, 0.95), false))
+        .hasValue(10);
+  }
+
   private void runSteadyState() {
     assertThat(runUntilVerdict(20, createNormalLoad(0), true)).isEmpty();
   }
