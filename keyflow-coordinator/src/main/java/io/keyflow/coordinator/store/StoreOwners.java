@@ -6,6 +6,7 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CorruptCheckpointException;
 import io.keyflow.checkpoint.FileFraming;
+import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.protocol.ownership.StoreOwner;
 import java.io.IOException;
@@ -28,7 +29,7 @@ import java.util.stream.Collectors;
 final class StoreOwners {
   private static final String PREFIX = "owners/";
 
-  private static final String CHALLENGE_PREFIX = "probes/takeover-";
+  private static final String CHALLENGE_PREFIX = ObjectNames.PROBE_PREFIX + "takeover-";
 
   /** The magic number is "KFOW" in little-endian order. */
   private static final FileFraming FRAMING = new FileFraming(0x574F464B, 1);

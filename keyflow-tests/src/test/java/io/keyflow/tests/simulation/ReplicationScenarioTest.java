@@ -304,13 +304,14 @@ class ReplicationScenarioTest extends SimulationScenario {
   @Test
   void newLeaderReplicatesSeedsAndMovesKeyGroupsWithoutTheStore() {
     startProtectedCluster(4);
+    cluster.startWorker(4);
+    runForSeconds(1);
     cluster.getStore().getOutage().activateFor(PERMANENT);
     cluster.getLeader().getProcess().loseMachine();
-    runForSeconds(5);
+    assertThat(getAssignmentCount()).isOne();
     long lastUploadId = cluster.getMetadata().getLastUploadCheckpointId();
     long declineCount = cluster.getEventCount("checkpoint_declined");
 
-    cluster.startWorker(4);
     driver.waitUntilServing(2);
     driver.waitUntil(() -> "the end of the handoff", () -> !cluster.getMetadata().hasHandoff());
     for (int index = 0; index < 2; index++) {
