@@ -72,8 +72,8 @@ public interface KeyedOperator extends AutoCloseable {
 
   /**
    * Captures the state at a barrier. A stored snapshot implies {@link #commit} of its base, and
-   * that no stored checkpoint between the two will become durable, so an abort needs no call of its
-   * own.
+   * that no uploaded checkpoint between the two will become durable, so an abort needs no call of
+   * its own.
    *
    * @param receiver gets the snapshot on the task's thread: from {@link #runMaintenance}, which
    *     encodes it in steps, or from an earlier call that needs it finished. It gets nothing if a

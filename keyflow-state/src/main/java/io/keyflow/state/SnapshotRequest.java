@@ -23,7 +23,7 @@ public record SnapshotRequest(
     return new SnapshotRequest(checkpointId, baseCheckpointId, mode, false, new BitSet());
   }
 
-  public boolean isStored() {
+  public boolean isUploaded() {
     return mode != SnapshotMode.NONE;
   }
 }

@@ -126,7 +126,7 @@ final class AttemptLauncher {
     }
     PlanInput input = createPlanInput(workers, metadata.getJob());
     long replicatedId = metadata.getReplicatedCheckpoint().getCheckpointId();
-    CheckpointId durableId = MetadataQueries.getLatestCheckpointId(metadata);
+    CheckpointId durableId = MetadataQueries.getDurableCheckpointId(metadata);
     if (promotionPlan == null
         || !promotionPlan.input().equals(input)
         || promotionPlan.replicatedId() != replicatedId
@@ -220,6 +220,6 @@ final class AttemptLauncher {
   }
 
   private CompletedCheckpoint getLatestCheckpoint() {
-    return MetadataQueries.getLatestCheckpoint(context.getMetadata());
+    return MetadataQueries.getDurableCheckpoint(context.getMetadata());
   }
 }

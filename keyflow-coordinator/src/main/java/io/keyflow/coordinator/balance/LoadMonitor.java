@@ -254,7 +254,7 @@ public final class LoadMonitor implements LeaderComponent {
   }
 
   private AssignmentPlanner createPlanner(List<WorkerSession> workers, LoadProfile measurements) {
-    var checkpoint = MetadataQueries.getLatestCheckpoint(context.getMetadata());
+    var checkpoint = MetadataQueries.getDurableCheckpoint(context.getMetadata());
     Map<Long, Long> stateBytesByOwner = new HashMap<>();
     // Only a sample from after a checkpoint of this attempt is certain to follow the restore.
     if (checkpoint.getAttempt() == context.getAttemptNumber().value()

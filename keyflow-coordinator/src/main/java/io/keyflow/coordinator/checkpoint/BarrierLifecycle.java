@@ -195,9 +195,9 @@ final class BarrierLifecycle implements LeaderComponent {
         (upload == null || barrier.getPhase() == BarrierPhase.REPLICATING)
             ? hasAttemptEnded
             : metadata.getPendingCheckpointId() != barrier.getId();
-    if (upload != null && MetadataQueries.getLatestCheckpointId(metadata).equals(upload.getId())) {
+    if (upload != null && MetadataQueries.getDurableCheckpointId(metadata).equals(upload.getId())) {
       changePhase(barrier, BarrierPhase.DURABLE);
-      uploads.recordDurable(upload, MetadataQueries.getLatestCheckpoint(metadata));
+      uploads.recordDurable(upload, MetadataQueries.getDurableCheckpoint(metadata));
     } else if (cannotComplete && !barrier.getPhase().isFinal()) {
       if (!hasAttemptEnded || barrier.getPhase() == BarrierPhase.CANCELLING) {
         announceAbort(barrier.getId());

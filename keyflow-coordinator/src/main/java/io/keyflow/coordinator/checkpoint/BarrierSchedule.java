@@ -87,7 +87,7 @@ final class BarrierSchedule {
     recordUpload(
         metadata.getCheckpointsCount() == 0
             ? context.getWallMillis()
-            : MetadataQueries.getLatestCheckpoint(metadata).getTriggerTimeMillis());
+            : MetadataQueries.getDurableCheckpoint(metadata).getTriggerTimeMillis());
     lastDurableNanos = lastUploadNanos;
   }
 

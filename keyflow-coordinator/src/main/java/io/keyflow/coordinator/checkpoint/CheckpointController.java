@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.checkpoint;
 
-
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -234,7 +233,7 @@ public final class CheckpointController implements LeaderComponent {
         && allocation.getAttempt() == context.getAttemptNumber().value()) {
       sendTriggers(
           createTrigger(metadata, checkpointId)
-              .setBaseCheckpointId(MetadataQueries.getLatestCheckpointId(metadata).value())
+              .setBaseCheckpointId(MetadataQueries.getDurableCheckpointId(metadata).value())
               .setUploadSpreadMillis((int) uploadSpread.toMillis())
               .build());
     } else {

@@ -29,7 +29,7 @@ final class CheckpointHistory {
 
   CheckpointHistory(LeaderContext context) {
     this.context = context;
-    this.latestDurableId = MetadataQueries.getLatestCheckpointId(context.getMetadata()).value();
+    this.latestDurableId = MetadataQueries.getDurableCheckpointId(context.getMetadata()).value();
     context
         .getMetadata()
         .getCheckpointsList()
@@ -140,8 +140,8 @@ final class CheckpointHistory {
    * restore.
    */
   void recordImportIfAny() {
-    if (MetadataQueries.getLatestCheckpointId(context.getMetadata()).value() > latestDurableId) {
-      CompletedCheckpoint imported = MetadataQueries.getLatestCheckpoint(context.getMetadata());
+    if (MetadataQueries.getDurableCheckpointId(context.getMetadata()).value() > latestDurableId) {
+      CompletedCheckpoint imported = MetadataQueries.getDurableCheckpoint(context.getMetadata());
       latestDurableId = imported.getCheckpointId();
       addEntry(createStatus(imported, null));
       context.recordEvent(

@@ -96,7 +96,7 @@ public final class CheckpointImport {
 
   private void commitCheckpoint(CompleteCheckpoint completion) {
     long checkpointId = completion.getCheckpoint().getCheckpointId();
-    if (MetadataQueries.getLatestCheckpointId(context.getMetadata()).value() == checkpointId) {
+    if (MetadataQueries.getDurableCheckpointId(context.getMetadata()).value() == checkpointId) {
       result.complete(completion.getCheckpoint());
     } else if (context.getMetadata().getPendingCheckpointId() == checkpointId) {
       writer.proposeCommand(MetadataCommand.newBuilder().setCompleteCheckpoint(completion));

@@ -29,7 +29,7 @@ final class ManifestWriter {
   }
 
   void writeManifest(Upload upload, Consumer<Manifest> onWritten, Consumer<Exception> onFailure) {
-    CompletedCheckpoint base = MetadataQueries.getLatestCheckpoint(context.getMetadata());
+    CompletedCheckpoint base = MetadataQueries.getDurableCheckpoint(context.getMetadata());
     Manifest cached = lastWrittenManifest;
     Manifest header = upload.getHeader();
     List<CheckpointAcknowledgement> acknowledgements = upload.getObjects().listReceived();

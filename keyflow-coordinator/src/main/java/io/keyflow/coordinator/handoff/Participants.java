@@ -181,7 +181,7 @@ final class Participants {
         .setEpoch(epoch.value())
         .setUnknownFields(encodedTarget)
         .setInput(input)
-        .setCompletedCheckpointId(MetadataQueries.getLatestCheckpointId(metadata).value())
+        .setDurableCheckpointId(MetadataQueries.getDurableCheckpointId(metadata).value())
         .setReadUpToMillis(computeReadUpToMillis());
   }
 

@@ -42,7 +42,7 @@ public final class DependencyProbes {
     boolean hasManifest = metadata.getCheckpointsCount() > 0;
     String objectName =
         hasManifest
-            ? MetadataQueries.getLatestCheckpoint(metadata).getManifestName()
+            ? MetadataQueries.getDurableCheckpoint(metadata).getManifestName()
             : ABSENT_OBJECT_NAME;
     try {
       var _ = store.getObjectSize(objectName);

@@ -101,7 +101,7 @@ public final class HealthMonitor implements LeaderComponent {
                 leaseLoss.findFault(nowNanos).filter(this::isLeaseLossLasting),
                 connectivity
                     .findFault(
-                        MetadataQueries.getLatestCheckpointId(context.getMetadata()), nowNanos)
+                        MetadataQueries.getDurableCheckpointId(context.getMetadata()), nowNanos)
                     .filter(this::isSustained),
                 storeAccess.findFault(nowNanos).filter(this::isSustained),
                 findStraggler(nowNanos))

@@ -99,7 +99,7 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
                 "The job rolled back during the command. Repeat it."));
       }
     }
-    long checkpointId = MetadataQueries.getLatestCheckpointId(operations.getMetadata()).value();
+    long checkpointId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
     return MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, checkpointId)
         ? outcome
         : new Outcome(ids.size(), outcome.failedCount(), ids.size() - outcome.failedCount());

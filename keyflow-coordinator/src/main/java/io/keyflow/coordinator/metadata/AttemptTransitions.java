@@ -66,7 +66,7 @@ record AttemptTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
                 .setEpoch(epoch)
                 .setNumber(command.getAttempt())
                 .setAssignment(assignment)
-                .setRestoreCheckpoint(MetadataQueries.getLatestCheckpointReference(current))
+                .setRestoreCheckpoint(MetadataQueries.getDurableCheckpointReference(current))
                 .setCause(command.getCause())
                 .setStartTimeMillis(command.getStartTimeMillis()));
     new ReplicationTransitions(current, next).selectRestoredCheckpoint(command);

@@ -52,7 +52,7 @@ record HandoffTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
         .setPhase(Handoff.Phase.PHASE_COMMITTED)
         .setCheckpointId(command.getCheckpointId())
         .setOnlyReplicated(command.getOnlyReplicated())
-        .setBaseCheckpointId(MetadataQueries.getLatestCheckpointId(current).value());
+        .setBaseCheckpointId(MetadataQueries.getDurableCheckpointId(current).value());
     return true;
   }
 

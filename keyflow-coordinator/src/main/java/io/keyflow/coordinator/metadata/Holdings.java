@@ -71,7 +71,7 @@ public final class Holdings {
   public static boolean isHandoffReplicated(ClusterMetadata metadata) {
     Handoff handoff = metadata.getHandoff();
     ReplicatedCheckpoint checkpoint = metadata.getReplicatedCheckpoint();
-    long durableId = MetadataQueries.getLatestCheckpointId(metadata).value();
+    long durableId = MetadataQueries.getDurableCheckpointId(metadata).value();
     Set<Long> leaving =
         handoff.getLeavingWorkersList().stream()
             .map(WorkerDescriptor::getIncarnation)
@@ -154,7 +154,7 @@ public final class Holdings {
   /** Returns whether these members hold all output that no durable checkpoint has (M3). */
   public boolean holdOutput(Set<Long> members) {
     for (Holding holding : checkpoint.getHoldingsList()) {
-      if (hasUnsavedOutput(holding)
+      if (hasNonDurableOutput(holding)
           && !members.contains(holding.getIncarnation())
           && findAdopter(holding, members) == 0) {
         return false;
@@ -192,7 +192,7 @@ public final class Holdings {
       WorkerAssignment share = members.get(holding.getIncarnation());
       if (share != null) {
         restored.addHoldings(retainBackups(holding, share.getKeyGroups(), members.keySet()));
-      } else if (hasUnsavedOutput(holding)) {
+      } else if (hasNonDurableOutput(holding)) {
         restored.addHoldings(
             Holding.newBuilder()
                 .setIncarnation(holding.getIncarnation())
@@ -239,9 +239,9 @@ public final class Holdings {
     return KeyGroupSets.encode(keyGroups);
   }
 
-  private boolean hasUnsavedOutput(Holding holding) {
+  private boolean hasNonDurableOutput(Holding holding) {
     return holding.getLastOutputCheckpointId()
-        > MetadataQueries.getLatestCheckpointId(metadata).value();
+        > MetadataQueries.getDurableCheckpointId(metadata).value();
   }
 
   private static long findAdopter(Holding holding, Set<Long> members) {

@@ -27,18 +27,18 @@ public final class MetadataQueries {
   private MetadataQueries() {}
 
   /** Returns the latest durable checkpoint. Checkpoint 0 must have committed. */
-  public static CompletedCheckpoint getLatestCheckpoint(ClusterMetadata metadata) {
+  public static CompletedCheckpoint getDurableCheckpoint(ClusterMetadata metadata) {
     return metadata.getCheckpoints(metadata.getCheckpointsCount() - 1);
   }
 
-  public static CheckpointId getLatestCheckpointId(ClusterMetadata metadata) {
+  public static CheckpointId getDurableCheckpointId(ClusterMetadata metadata) {
     return metadata.getCheckpointsCount() == 0
         ? CheckpointId.NONE
-        : new CheckpointId(getLatestCheckpoint(metadata).getCheckpointId());
+        : new CheckpointId(getDurableCheckpoint(metadata).getCheckpointId());
   }
 
-  public static CheckpointReference getLatestCheckpointReference(ClusterMetadata metadata) {
-    CompletedCheckpoint latest = getLatestCheckpoint(metadata);
+  public static CheckpointReference getDurableCheckpointReference(ClusterMetadata metadata) {
+    CompletedCheckpoint latest = getDurableCheckpoint(metadata);
     return CheckpointReference.newBuilder()
         .setCheckpointId(latest.getCheckpointId())
         .setManifestName(latest.getManifestName())
@@ -49,7 +49,7 @@ public final class MetadataQueries {
   public static boolean isReplicatedCheckpointLatest(ClusterMetadata metadata) {
     return metadata.hasReplicatedCheckpoint()
         && metadata.getReplicatedCheckpoint().getCheckpointId()
-            >= getLatestCheckpointId(metadata).value();
+            >= getDurableCheckpointId(metadata).value();
   }
 
   /** Returns the checkpoint of either kind that the current attempt has restored. */
@@ -80,7 +80,7 @@ public final class MetadataQueries {
   public static long getRestorableTimeMillis(ClusterMetadata metadata) {
     return isReplicatedCheckpointLatest(metadata)
         ? metadata.getReplicatedCheckpoint().getTriggerTimeMillis()
-        : getLatestCheckpoint(metadata).getTriggerTimeMillis();
+        : getDurableCheckpoint(metadata).getTriggerTimeMillis();
   }
 
   /**
@@ -128,7 +128,7 @@ public final class MetadataQueries {
   /** Returns whether a handoff has had its barrier, and no checkpoint has completed since (H4). */
   public static boolean isHandoffAwaitingCheckpoint(ClusterMetadata metadata) {
     long barrierId = metadata.getHandoff().getCheckpointId();
-    return barrierId > 0 && getLatestCheckpointId(metadata).value() < barrierId;
+    return barrierId > 0 && getDurableCheckpointId(metadata).value() < barrierId;
   }
 
   /** Returns the indexes, in the current assignment, of the workers that have not registered. */

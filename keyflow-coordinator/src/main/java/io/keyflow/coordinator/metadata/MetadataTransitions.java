@@ -142,7 +142,7 @@ final class MetadataTransitions {
 
   private boolean discardCheckpoints(DiscardCheckpoints command) {
     Set<Long> discardedIds = new HashSet<>(command.getCheckpointIdsList());
-    discardedIds.remove(MetadataQueries.getLatestCheckpointId(current).value());
+    discardedIds.remove(MetadataQueries.getDurableCheckpointId(current).value());
     next.clearCheckpoints();
     for (CompletedCheckpoint checkpoint : current.getCheckpointsList()) {
       if (!discardedIds.contains(checkpoint.getCheckpointId())
@@ -179,7 +179,7 @@ final class MetadataTransitions {
 
   private boolean markPublished(long checkpointId) {
     if (checkpointId <= current.getPublishedCheckpointId()
-        || checkpointId > MetadataQueries.getLatestCheckpointId(current).value()) {
+        || checkpointId > MetadataQueries.getDurableCheckpointId(current).value()) {
       return false;
     }
     next.setPublishedCheckpointId(checkpointId);

@@ -93,7 +93,7 @@ public final class OutputQueries {
             ? restored.getInput().getReplay().toBuilder()
             : ReplayPosition.newBuilder().setSequence(metadata.getOutput().getCatalogVersion() + 1);
     long restoredId = isOwn ? restored.getCheckpointId() : 0;
-    if (restoredId < MetadataQueries.getLatestCheckpointId(metadata).value()) {
+    if (restoredId < MetadataQueries.getDurableCheckpointId(metadata).value()) {
       position
           .addSupersededBuilder()
           .setAfterCheckpointId(restoredId)

@@ -42,14 +42,14 @@ final class OutputTransitions {
 
   /** Keeps replayed output that its sink still refuses from blocking that sink again. */
   static void setAsideReplayedOutput(
-      ClusterMetadata current, long completedCheckpointId, ClusterMetadata.Builder next) {
+      ClusterMetadata current, long durableCheckpointId, ClusterMetadata.Builder next) {
     for (Replay replay : OutputQueries.listPendingReplays(current)) {
       for (String sink : replay.getSinksList()) {
         next.getOutputBuilder()
             .putSinks(
                 sink,
                 OutputQueries.getSinkState(current, sink).toBuilder()
-                    .setSetAsideCheckpointId(completedCheckpointId)
+                    .setSetAsideCheckpointId(durableCheckpointId)
                     .build());
       }
     }

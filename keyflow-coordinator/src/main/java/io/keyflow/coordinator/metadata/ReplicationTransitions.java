@@ -16,7 +16,7 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
         || command.getBaseCheckpointId() != base.getCheckpointId()
         || command.getCheckpointId() <= base.getCheckpointId()
         || command.getCheckpointId() > current.getLastCheckpointId()
-        || command.getCheckpointId() < MetadataQueries.getLatestCheckpointId(current).value()) {
+        || command.getCheckpointId() < MetadataQueries.getDurableCheckpointId(current).value()) {
       return false;
     }
     next.setReplicatedCheckpoint(CheckpointDifferences.applyCompletion(base, command));

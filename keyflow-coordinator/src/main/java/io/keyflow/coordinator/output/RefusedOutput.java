@@ -36,7 +36,7 @@ public final class RefusedOutput {
 
   /** Sets aside all that {@code sink} refuses in the checkpoints that have completed so far. */
   public CompletableFuture<Long> setAsideOutput(CoordinatorOperations operations, String sink) {
-    long checkpointId = MetadataQueries.getLatestCheckpointId(operations.getMetadata()).value();
+    long checkpointId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
     return operations
         .updateOutput(
             OutputCommand.newBuilder().setSink(sink).setSetAsideCheckpointId(checkpointId).build(),

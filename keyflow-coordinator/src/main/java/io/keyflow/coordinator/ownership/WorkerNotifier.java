@@ -82,8 +82,8 @@ public final class WorkerNotifier implements LeaderComponent {
         (isRestored && !wasRestored)
             || metadata.getHandoff().getEpoch() != notified.getHandoff().getEpoch()
             || (MetadataQueries.isServing(metadata) && !MetadataQueries.isServing(notified))
-            || !MetadataQueries.getLatestCheckpointId(metadata)
-                .equals(MetadataQueries.getLatestCheckpointId(notified));
+            || !MetadataQueries.getDurableCheckpointId(metadata)
+                .equals(MetadataQueries.getDurableCheckpointId(notified));
     notified = metadata;
     if (context.getNowNanos() >= repetitionNanos) {
       repetitionNanos = context.getNowNanos() + REPETITION_INTERVAL.toNanos();
@@ -103,8 +103,8 @@ public final class WorkerNotifier implements LeaderComponent {
         ClusterState.newBuilder()
             .setAttempt(context.getAttemptNumber().value())
             .setActivated(leases.isActivated())
-            .setCompletedCheckpointId(
-                Math.max(0, MetadataQueries.getLatestCheckpointId(metadata).value()))
+            .setDurableCheckpointId(
+                Math.max(0, MetadataQueries.getDurableCheckpointId(metadata).value()))
             .setReplicatedCheckpointId(metadata.getReplicatedCheckpoint().getCheckpointId())
             .setRegistry(metadata.getRegistry())
             .setRestored(isRestored)

@@ -126,7 +126,7 @@ public final class ControlObjects {
         MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
             .mapToLong(CompletedCheckpoint::getCheckpointId)
             .min()
-            .orElse(MetadataQueries.getLatestCheckpointId(metadata).value() + 1);
+            .orElse(MetadataQueries.getDurableCheckpointId(metadata).value() + 1);
     String prefix = getPrefix(metadata.getClusterId());
     for (CheckpointStore.ObjectInfo object : store.listAllObjects(prefix)) {
       Matcher matcher = FILE_NAME.matcher(object.name().substring(prefix.length()));

@@ -170,7 +170,7 @@ public final class RejectedRecordService {
     MetadataWaiter.waitUntil(
         operations, REPLAY_TIMEOUT, isApplied.or(ClusterMetadata::getSuspended));
     ClusterMetadata metadata = operations.getMetadata();
-    long checkpointId = MetadataQueries.getLatestCheckpointId(metadata).value();
+    long checkpointId = MetadataQueries.getDurableCheckpointId(metadata).value();
     boolean isPublished =
         isApplied.test(metadata)
             && MetadataWaiter.waitUntilPublished(

@@ -354,7 +354,7 @@ public final class RestoreProcedure {
 
   private Manifest readLatestManifest() throws IOException {
     return manifests.readManifest(
-        MetadataQueries.getLatestCheckpoint(operations.getMetadata()).getManifestName());
+        MetadataQueries.getDurableCheckpoint(operations.getMetadata()).getManifestName());
   }
 
   private static void sleep(Duration duration) throws IOException {

@@ -161,7 +161,7 @@ public final class LeaderSession implements ControlServer.Listener {
             "replicated_checkpoint_id",
             context.getMetadata().getReplicatedCheckpoint().getCheckpointId(),
             "completed_checkpoint_id",
-            MetadataQueries.getLatestCheckpointId(context.getMetadata()).value()));
+            MetadataQueries.getDurableCheckpointId(context.getMetadata()).value()));
   }
 
   public LeaderContext getContext() {

@@ -148,7 +148,7 @@ public final class OperatorCommands implements LeaderComponent {
   }
 
   public CompletableFuture<Void> markPublished(long checkpointId) {
-    if (checkpointId > MetadataQueries.getLatestCheckpointId(context.getMetadata()).value()) {
+    if (checkpointId > MetadataQueries.getDurableCheckpointId(context.getMetadata()).value()) {
       throw new OperationException(
           OperationException.Reason.NOT_FOUND,
           "Checkpoint %d has not completed".formatted(checkpointId));
@@ -219,7 +219,7 @@ public final class OperatorCommands implements LeaderComponent {
         .thenCompose(
             _ ->
                 pinCheckpoint(
-                    MetadataQueries.getLatestCheckpointId(context.getMetadata()).value()));
+                    MetadataQueries.getDurableCheckpointId(context.getMetadata()).value()));
   }
 
   private CompletableFuture<Void> setSuspended(boolean suspended) {

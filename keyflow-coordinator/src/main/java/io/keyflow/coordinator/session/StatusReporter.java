@@ -80,7 +80,7 @@ final class StatusReporter {
     boolean hasCheckpoint = metadata.getCheckpointsCount() > 0;
     CompletedCheckpoint latest =
         hasCheckpoint
-            ? MetadataQueries.getLatestCheckpoint(metadata)
+            ? MetadataQueries.getDurableCheckpoint(metadata)
             : CompletedCheckpoint.getDefaultInstance();
     ReplicatedCheckpoint replicated = metadata.getReplicatedCheckpoint();
     List<WorkerStatus> workers =
@@ -138,7 +138,7 @@ final class StatusReporter {
     return latest.getRejectedRecordCount()
         + sumStatistic(
             sample ->
-                sample.getCompletedCheckpointId() == latest.getCheckpointId()
+                sample.getDurableCheckpointId() == latest.getCheckpointId()
                     ? sample.getUncommittedRejectedRecordCount()
                     : 0);
   }

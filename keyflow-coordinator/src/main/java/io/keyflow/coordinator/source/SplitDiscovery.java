@@ -90,7 +90,7 @@ public final class SplitDiscovery implements LeaderComponent {
   @Override
   public void advance() {
     ClusterMetadata metadata = context.getMetadata();
-    CheckpointId checkpointId = MetadataQueries.getLatestCheckpointId(metadata);
+    CheckpointId checkpointId = MetadataQueries.getDurableCheckpointId(metadata);
     if (!checkpointId.equals(reportedCheckpointId)
         || context.getLoop().hasReached(nextDiscoveryNanos)) {
       boolean isStoreOwner = context.isStoreOwner();

@@ -55,7 +55,7 @@ class ReplicationTransitionsTest {
     assertThat(metadata.getReplicatedCheckpoint()).isEqualTo(checkpoint);
     assertThat(metadata.getReservedCheckpointId()).isEqualTo(2);
     assertThat(metadata.getLastCheckpointId()).isEqualTo(2);
-    assertThat(MetadataQueries.getLatestCheckpointId(metadata).value()).isZero();
+    assertThat(MetadataQueries.getDurableCheckpointId(metadata).value()).isZero();
     assertThat(metadata.getInput().getSplits(0).getNextOffset()).isZero();
   }
 
@@ -157,37 +157,37 @@ class ReplicationTransitionsTest {
 
   @Test
   void keepsAStoredCheckpointPendingBesideLaterIdsAndAttempts() {
-    long storedId = allocateId(false);
+    long uploadedId = allocateId(false);
     long replicatedId = replicate();
     startAttempt(assignKeyGroups(2, 2, 3));
     startAttempt(assignKeyGroups(2, 2, 3));
 
-    assertThat(completeStored(3, storedId)).isFalse();
-    assertThat(completeStored(1, storedId)).isTrue();
+    assertThat(completeStored(3, uploadedId)).isFalse();
+    assertThat(completeStored(1, uploadedId)).isTrue();
 
     assertThat(getRestoredId()).isEqualTo(replicatedId);
-    assertThat(metadata.getInput().getSplits(0).getNextOffset()).isEqualTo(100 * storedId);
+    assertThat(metadata.getInput().getSplits(0).getNextOffset()).isEqualTo(100 * uploadedId);
     assertThat(completeStored(3, allocateId(false))).isTrue();
   }
 
   @Test
   void cancelsAStoredCheckpointAboveTheRestoredOne() {
     replicate();
-    long storedId = allocateId(false);
+    long uploadedId = allocateId(false);
 
     startAttempt(INITIAL);
 
-    assertThat(completeStored(1, storedId)).isFalse();
+    assertThat(completeStored(1, uploadedId)).isFalse();
   }
 
   @Test
   void cancelsAStoredCheckpointInAFallback() {
-    long storedId = allocateId(false);
+    long uploadedId = allocateId(false);
     replicate();
 
     startAttempt(assignKeyGroups(3, 3, 3));
 
-    assertThat(completeStored(1, storedId)).isFalse();
+    assertThat(completeStored(1, uploadedId)).isFalse();
   }
 
   @Test

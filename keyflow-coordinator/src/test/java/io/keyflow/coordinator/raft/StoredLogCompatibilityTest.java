@@ -46,8 +46,8 @@ class StoredLogCompatibilityTest {
     assertThat(Duration.ofNanos(metadata.getMaxLeaseDurationNanos())).hasSeconds(2);
     assertThat(metadata.getDrainedIncarnationsCount()).isOne();
     assertThat(metadata.getLastCheckpointId()).isEqualTo(30);
-    assertThat(MetadataQueries.getLatestCheckpoint(metadata).getRejectedRecordCount()).isOne();
-    assertThat(MetadataQueries.getLatestCheckpoint(metadata).getManifestName())
+    assertThat(MetadataQueries.getDurableCheckpoint(metadata).getRejectedRecordCount()).isOne();
+    assertThat(MetadataQueries.getDurableCheckpoint(metadata).getManifestName())
         .isEqualTo("checkpoints/6be13ae8dd067b75/000000000030-2.manifest");
     assertThat(metadata.getInput().getSplitsList())
         .map(split -> split.getId().getSplit() + "@" + split.getNextOffset())

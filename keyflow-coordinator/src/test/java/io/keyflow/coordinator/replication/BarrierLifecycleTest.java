@@ -39,7 +39,7 @@ class BarrierLifecycleTest {
 
   @ParameterizedTest
   @CsvSource({"1, true", "3, false"})
-  void sendsOnlyStoredBarriersWithoutBackups(int workerCount, String backups) {
+  void sendsOnlyUploadedBarriersWithoutBackups(int workerCount, String backups) {
     var leader = new LeaderFixture(workerCount, Map.of("checkpoint.backups", backups));
 
     leader.waitUntil(() -> leader.getDurableId() > 0);
@@ -123,7 +123,7 @@ class BarrierLifecycleTest {
   }
 
   @Test
-  void neitherSkipsNorOvertakesAStoredBarrier() {
+  void neitherSkipsNorOvertakesAnUploadedBarrier() {
     var leader = new LeaderFixture(3, Map.of("checkpoint.interval", "1h"));
     ScriptedWorker worker = leader.workers.getFirst();
     leader.waitUntil(() -> leader.getReplicatedId() > 0);
@@ -139,7 +139,7 @@ class BarrierLifecycleTest {
   }
 
   @Test
-  void triggersNoStoredIdThatALaterBarrierHasPassed() {
+  void triggersNoUploadedIdThatALaterBarrierHasPassed() {
     var leader = new LeaderFixture(3, Map.of());
     ScriptedWorker worker = leader.workers.getFirst();
     leader.waitUntil(() -> leader.getReplicatedId() > 0);
@@ -196,13 +196,13 @@ class BarrierLifecycleTest {
     var leader = new LeaderFixture(3, Map.of());
     leader.workers.getFirst().uploadTime = Duration.ofSeconds(3);
     leader.waitUntil(() -> leader.listEvents("checkpoint_acknowledged").size() == 2);
-    long storedId = leader.getMetadata().getPendingCheckpointId();
+    long uploadedId = leader.getMetadata().getPendingCheckpointId();
 
     leader.changeLeader();
     leader.waitUntil(() -> leader.getDurableId() > 0);
     leader.events.runFor(Duration.ofSeconds(3));
 
-    assertThat(leader.getDurableId()).isEqualTo(storedId);
+    assertThat(leader.getDurableId()).isEqualTo(uploadedId);
     assertThat(leader.listEvents("checkpoint_triggered")).hasSize(1);
   }
 

@@ -117,7 +117,7 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
   }
 
   long getDurableId() {
-    return MetadataQueries.getLatestCheckpointId(getMetadata()).value();
+    return MetadataQueries.getDurableCheckpointId(getMetadata()).value();
   }
 
   ClusterStatus getStatus() {

@@ -95,30 +95,30 @@ class ReplicatedRecoveryTest {
 
   @Test
   void completesAnUploadAfterTheLossOfAWorkerThatHadFinishedIt() {
-    long storedId = startUpload(survivors.getFirst());
+    long uploadedId = startUpload(survivors.getFirst());
 
     lost.process.loseMachine();
     leader.waitUntil(() -> leader.getDurableId() > 0);
 
     assertThat(leader.getMetadata().getAttempt().getNumber()).isEqualTo(2);
-    assertThat(leader.getDurableId()).isEqualTo(storedId);
+    assertThat(leader.getDurableId()).isEqualTo(uploadedId);
   }
 
   @Test
   void repeatsAnUploadThatTheLostWorkerHadNotFinished() {
-    long storedId = startUpload(lost);
+    long uploadedId = startUpload(lost);
 
     lost.process.loseMachine();
     waitUntilPlanned(2);
     leader.events.runFor(Duration.ofMillis(1500));
 
-    assertThat(survivors.getFirst().listAbortedIds()).contains(storedId);
-    assertThat(leader.getDurableId()).isGreaterThan(storedId);
+    assertThat(survivors.getFirst().listAbortedIds()).contains(uploadedId);
+    assertThat(leader.getDurableId()).isGreaterThan(uploadedId);
   }
 
   @Test
   void newLeaderCompletesNoUploadWithoutTheLostWorkersObject() {
-    long storedId = startUpload(survivors.getFirst());
+    long uploadedId = startUpload(survivors.getFirst());
     lost.process.loseMachine();
     waitUntilPlanned(2);
 
@@ -126,7 +126,7 @@ class ReplicatedRecoveryTest {
     leader.waitUntil(() -> leader.getDurableId() > 0);
 
     assertThat(leader.listEvents("checkpoint_adopted")).isEmpty();
-    assertThat(leader.getDurableId()).isGreaterThan(storedId);
+    assertThat(leader.getDurableId()).isGreaterThan(uploadedId);
   }
 
   @Test
@@ -175,7 +175,9 @@ class ReplicatedRecoveryTest {
                     .build()));
   }
 
-  /** Returns the ID of a stored checkpoint that waits only for the upload of {@code slowWorker}. */
+  /**
+   * Returns the ID of an uploaded checkpoint that waits only for the upload of {@code slowWorker}.
+   */
   private long startUpload(ScriptedWorker slowWorker) {
     slowWorker.uploadTime = Duration.ofSeconds(3);
     leader.waitUntil(() -> leader.listEvents("checkpoint_acknowledged").size() == 3);

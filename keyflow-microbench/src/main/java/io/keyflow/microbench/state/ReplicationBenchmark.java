@@ -25,8 +25,8 @@ import net.jpountz.lz4.LZ4Factory;
  * which here share a thread.
  *
  * <p>Arguments: a {@link Workload}, the item count, the key group count, the events per barrier,
- * the barriers per stored checkpoint and the stored checkpoint count. With one barrier per stored
- * checkpoint, there are no backups.
+ * the barriers per uploaded checkpoint and the uploaded checkpoint count. With one barrier per
+ * uploaded checkpoint, there are no backups.
  */
 public final class ReplicationBenchmark {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -127,10 +127,10 @@ public final class ReplicationBenchmark {
             ++checkpointId, durableCheckpointId, mode, barriersPerCheckpoint > 1, seeds);
     var received = new ArrayList<BarrierSnapshot>();
     measurePhase(
-        request.isStored() ? Phase.STORED_MARK : Phase.MARK,
+        request.isUploaded() ? Phase.STORED_MARK : Phase.MARK,
         () -> operator.startSnapshot(request, received::add));
     measurePhase(
-        request.isStored() ? Phase.STORED_ENCODE : Phase.ENCODE,
+        request.isUploaded() ? Phase.STORED_ENCODE : Phase.ENCODE,
         () -> {
           while (received.isEmpty()) {
             operator.runMaintenance();
@@ -147,7 +147,7 @@ public final class ReplicationBenchmark {
       for (int start = 0; start < blocks.size(); start += 256) {
         applyBlocks(blocks.subList(start, Math.min(blocks.size(), start + 256)));
       }
-      return request.isStored() ? storeBlocks(stored.getBlocks()) : "";
+      return request.isUploaded() ? storeBlocks(stored.getBlocks()) : "";
     }
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The checkpoint history of one key group in one store: since when the store has it, its durable
- * blocks, its block in the stored checkpoint that has no known outcome yet, and the changes since
+ * blocks, its block in the uploaded checkpoint that has no known outcome yet, and the changes since
  * the last barrier that its entries no longer show.
  *
  * <p>Thread ownership: the store's writer.

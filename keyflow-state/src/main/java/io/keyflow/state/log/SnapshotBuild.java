@@ -48,7 +48,7 @@ final class SnapshotBuild {
     this.request = request;
     this.earlierRuns = earlierRuns;
     deltas = new BlockRun.Builder(maxKeyGroupCount);
-    boolean mayHaveBases = request.isStored() || !request.seedKeyGroups().isEmpty();
+    boolean mayHaveBases = request.isUploaded() || !request.seedKeyGroups().isEmpty();
     bases = new BlockRun.Builder(mayHaveBases ? maxKeyGroupCount : 0);
   }
 
@@ -119,7 +119,7 @@ final class SnapshotBuild {
         changedBlocks.add(createBlock(part, true, baseRuns, baseRun.getKeyGroupBytes(keyGroup)));
       }
       long intervalBytes = part.earlierBytes + deltaBytes;
-      if (part.isStoredBase || (request.isStored() && intervalBytes > 0)) {
+      if (part.isStoredBase || (request.isUploaded() && intervalBytes > 0)) {
         SnapshotBlock block =
             part.isStoredBase
                 ? createBlock(part, true, baseRuns, baseRun.getKeyGroupBytes(keyGroup))

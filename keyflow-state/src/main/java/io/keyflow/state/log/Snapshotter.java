@@ -97,23 +97,23 @@ public final class Snapshotter {
   }
 
   /**
-   * Starts a snapshot. A stored one is full, whatever the mode, unless its base is the latest
+   * Starts a snapshot. An uploaded one is full, whatever the mode, unless its base is the latest
    * durable checkpoint.
    */
   public void startSnapshot(SnapshotRequest request, Consumer<BarrierSnapshot> receiver) {
     List<CheckpointChain> chains = listChains();
-    if (request.isStored()) {
+    if (request.isUploaded()) {
       chains.forEach(CheckpointChain::discardPendingBlock);
       pendingCheckpointId = request.checkpointId();
     }
     chains.removeIf(CheckpointChain::isRetired);
     SnapshotBuild build;
-    if (!request.isStored()
+    if (!request.isUploaded()
         || request.mode() == SnapshotMode.FULL
         || request.baseCheckpointId() != durableCheckpoints.getLatestId()) {
       build = new SnapshotBuild(request, List.of(), chains.size());
       for (CheckpointChain chain : chains) {
-        build.addKeyGroup(chain, 0, request.isStored());
+        build.addKeyGroup(chain, 0, request.isUploaded());
       }
     } else {
       build = new SnapshotBuild(request, history.retainRuns(), chains.size());

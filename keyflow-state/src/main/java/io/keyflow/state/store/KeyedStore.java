@@ -209,8 +209,8 @@ public final class KeyedStore implements AutoCloseable {
 
   /**
    * Starts a snapshot of the present state, which {@link #runMaintenance} continues and passes to
-   * {@code receiver}. A stored one implies that its base is durable, and that no stored checkpoint
-   * between the two will be.
+   * {@code receiver}. An uploaded one implies that its base is durable, and that no uploaded
+   * checkpoint between the two will be.
    *
    * <p>A rollback to an earlier checkpoint discards an unfinished snapshot, without a call of
    * {@code receiver}.
@@ -218,7 +218,7 @@ public final class KeyedStore implements AutoCloseable {
   public void startSnapshot(SnapshotRequest request, Consumer<BarrierSnapshot> receiver) {
     timerWriter.applyWrites();
     finishSnapshot();
-    if (request.isStored()) {
+    if (request.isUploaded()) {
       completeCheckpoint(request.baseCheckpointId());
     }
     startInterval(request.checkpointId());

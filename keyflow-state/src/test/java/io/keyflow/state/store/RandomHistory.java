@@ -121,7 +121,7 @@ final class RandomHistory implements AutoCloseable {
     var request =
         new SnapshotRequest(
             lastCheckpointId, barriers.firstKey(), mode, random.nextInt(12) > 0, seeds);
-    if (request.isStored()) {
+    if (request.isUploaded()) {
       pendingCheckpointId = lastCheckpointId;
       pendingBlocks.clear();
     }
@@ -144,7 +144,7 @@ final class RandomHistory implements AutoCloseable {
       SnapshotRequest request, List<Integer> expectedSeeds, BarrierSnapshot snapshot) {
     List<Block> stored = TestStore.takeBlocks(request.checkpointId(), snapshot.stored());
     List<Block> changes = TestStore.takeBlocks(request.checkpointId(), snapshot.changes());
-    assertThat(stored.isEmpty() || request.isStored()).isTrue();
+    assertThat(stored.isEmpty() || request.isUploaded()).isTrue();
     assertThat(changes.isEmpty() || request.needsChanges()).isTrue();
     assertThat(changes.stream().filter(Block::isSelfContained).map(Block::keyGroup).toList())
         .isEqualTo(expectedSeeds);
@@ -156,7 +156,7 @@ final class RandomHistory implements AutoCloseable {
     barriers.put(lastCheckpointId, new Barrier(events.copyModel(), listVersionFloors()));
   }
 
-  /** A store that is not told learns of it from the next stored barrier or rollback. */
+  /** A store that is not told learns of it from the next uploaded barrier or rollback. */
   private void completeCheckpoint() {
     if (pendingCheckpointId == NONE) {
       return;

@@ -316,7 +316,7 @@ class HandoffScenarioTest extends SimulationScenario {
     driver.callLeader(leader -> leader.drainWorker("worker-0"));
 
     assertThat(cluster.getEventCount("checkpoint_aborted")).isZero();
-    assertThat(MetadataQueries.getLatestCheckpoint(cluster.getMetadata()).getDurationMillis())
+    assertThat(MetadataQueries.getDurableCheckpoint(cluster.getMetadata()).getDurationMillis())
         .isGreaterThan(1000);
     assertUnnoticed();
   }

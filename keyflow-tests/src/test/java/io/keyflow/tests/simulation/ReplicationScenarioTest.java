@@ -174,7 +174,7 @@ class ReplicationScenarioTest extends SimulationScenario {
     startProtectedCluster(4);
     long durableId = getLatestCheckpointId();
     driver.waitUntil(
-        () -> "the replication of a stored checkpoint",
+        () -> "the replication of an uploaded checkpoint",
         () ->
             cluster.getMetadata().getPendingCheckpointId() > 0
                 && getReplicatedCheckpointId() >= cluster.getMetadata().getPendingCheckpointId());

@@ -70,7 +70,7 @@ abstract class SimulationScenario {
   }
 
   long getLatestCheckpointId() {
-    return MetadataQueries.getLatestCheckpointId(cluster.getMetadata()).value();
+    return MetadataQueries.getDurableCheckpointId(cluster.getMetadata()).value();
   }
 
   SimulatedWorker getWorker(int index) {

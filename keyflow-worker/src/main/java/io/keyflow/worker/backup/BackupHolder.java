@@ -59,7 +59,7 @@ final class BackupHolder {
   private int checkCountSinceDrop;
   private AttemptId attempt = AttemptId.NONE;
   private CheckpointId restoreCheckpointId = CheckpointId.NONE;
-  private CheckpointId completedCheckpointId = CheckpointId.NONE;
+  private CheckpointId replicatedCheckpointId = CheckpointId.NONE;
 
   BackupHolder(List<CopyLoader> loaders, BackupMemory memory) {
 
@@ -93,7 +93,7 @@ final class BackupHolder {
     attempt = newAttempt;
     droppedBytesByOwner.clear();
     restoreCheckpointId = checkpointId;
-    completedCheckpointId = checkpointId;
+    replicatedCheckpointId = checkpointId;
     connectionsByOwner.values().forEach(OwnerConnection::detachSession);
     inheritances.moveCopiesBefore(checkpointId);
     inheritances.clear();
@@ -165,7 +165,7 @@ final class BackupHolder {
   }
 
   void returnCopies(CheckpointId checkpointId, PromotedCopies copies) {
-    if (checkpointId.equals(completedCheckpointId)) {
+    if (checkpointId.equals(replicatedCheckpointId)) {
       restoredCopies.addCopies(copies.keyGroupsByStage());
     } else {
       copies.close();
@@ -178,10 +178,10 @@ final class BackupHolder {
       return;
     }
     sessions.forEach(session -> session.releaseOutput(durableId));
-    if (!completedId.isAfter(completedCheckpointId)) {
+    if (!completedId.isAfter(replicatedCheckpointId)) {
       return;
     }
-    completedCheckpointId = completedId;
+    replicatedCheckpointId = completedId;
     freeRestoredCopies();
     inheritances.moveCopiesBefore(completedId);
     sessions.forEach(session -> session.advanceTo(completedId));

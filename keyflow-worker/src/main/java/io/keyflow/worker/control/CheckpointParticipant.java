@@ -72,7 +72,7 @@ final class CheckpointParticipant {
   }
 
   void completeCheckpoints(ClusterState state) {
-    var durableCheckpointId = new CheckpointId(state.getCompletedCheckpointId());
+    var durableCheckpointId = new CheckpointId(state.getDurableCheckpointId());
     context.dataflow().completeCheckpoint(durableCheckpointId);
     context
         .dataflow()
@@ -86,7 +86,7 @@ final class CheckpointParticipant {
   /** Takes ownership of {@code snapshot}. */
   void processSnapshot(WorkerSnapshot snapshot) {
     replicateSnapshot(snapshot);
-    if (snapshot.isStored()) {
+    if (snapshot.isUploaded()) {
       uploadSnapshot(snapshot);
     } else {
       snapshot.close();

@@ -97,7 +97,7 @@ final class HandoffLifecycle implements Handoff.Listener {
                 progress.attempt,
                 epoch,
                 target,
-                new CheckpointId(plan.getCompletedCheckpointId()),
+                new CheckpointId(plan.getDurableCheckpointId()),
                 plan.getInput()),
             this);
   }

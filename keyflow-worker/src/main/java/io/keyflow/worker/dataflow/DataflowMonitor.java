@@ -120,7 +120,7 @@ final class DataflowMonitor {
             current == null || epoch == null
                 ? 0
                 : epoch.channels().sumQueuedBytes() + current.outputQuota().getUsedBytes())
-        .setCompletedCheckpointId(
+        .setDurableCheckpointId(
             current == null ? 0 : current.snapshots().getReleasedCheckpointId().value())
         .setUncommittedRejectedRecordCount(
             current == null ? 0 : current.outputQuota().getRejectedRecordCount())

@@ -33,7 +33,7 @@ public record WorkerSnapshot(
     long snapshotNanos)
     implements AutoCloseable {
 
-  public boolean isStored() {
+  public boolean isUploaded() {
     return !baseCheckpointId.equals(CheckpointId.NONE);
   }
 

@@ -17,7 +17,7 @@ public record Barrier(
   public static final long NO_INPUT = Long.MAX_VALUE;
 
   /** Returns whether the checkpoint is uploaded, and not only replicated. */
-  public boolean isStored() {
+  public boolean isUploaded() {
     return !baseCheckpointId.equals(CheckpointId.NONE);
   }
 

@@ -61,7 +61,7 @@ final class AttemptHistory {
     addSplits(metadata, wallMillis);
     latestCheckpoint = checkpoint;
     if (metadata.getHandoff().getPhase() != Handoff.Phase.PHASE_SWITCHED
-        || MetadataQueries.getLatestCheckpointId(metadata).value()
+        || MetadataQueries.getDurableCheckpointId(metadata).value()
             <= metadata.getHandoff().getCheckpointId()) {
       latestCheckpointOfOldOwners = checkpoint;
     }

@@ -115,10 +115,10 @@ public final class CheckpointChecker {
       // The ID may have been allocated before the handoff's end, and triggered after it.
       participants.get(next.getPendingCheckpointId()).retainAll(listParticipants(next));
     }
-    long previousId = MetadataQueries.getLatestCheckpointId(committed).value();
-    if (MetadataQueries.getLatestCheckpointId(next).value() != previousId
+    long previousId = MetadataQueries.getDurableCheckpointId(committed).value();
+    if (MetadataQueries.getDurableCheckpointId(next).value() != previousId
         || next.getCheckpointsCount() > committed.getCheckpointsCount()) {
-      checkCompletion(MetadataQueries.getLatestCheckpoint(next), previousId);
+      checkCompletion(MetadataQueries.getDurableCheckpoint(next), previousId);
       checkWatermarks(next.getInput().getWatermarksList());
     }
     if (next.getAttempt().getNumber() != committed.getAttempt().getNumber()) {
@@ -149,7 +149,7 @@ public final class CheckpointChecker {
   private static Set<String> listParticipants(ClusterMetadata metadata) {
     Handoff handoff = metadata.getHandoff();
     boolean hasOutputOfLeavingWorkers =
-        MetadataQueries.getLatestCheckpointId(metadata).value() >= handoff.getCheckpointId();
+        MetadataQueries.getDurableCheckpointId(metadata).value() >= handoff.getCheckpointId();
     return Stream.concat(
             metadata.getAttempt().getAssignment().getWorkersList().stream()
                 .map(WorkerAssignment::getWorker),
@@ -169,7 +169,7 @@ public final class CheckpointChecker {
         () -> "H3: the barrier of handoff " + handoff.getEpoch() + " was superseded");
     events.checkInvariant(
         next.hasHandoff()
-            || MetadataQueries.getLatestCheckpointId(next).value() >= handoff.getCheckpointId()
+            || MetadataQueries.getDurableCheckpointId(next).value() >= handoff.getCheckpointId()
             || handoff.getCheckpointId() == 0
             || isReplicatedWithoutLeavingWorkers(handoff),
         () -> "H4: handoff " + handoff.getEpoch() + " ended without a checkpoint");
@@ -186,7 +186,7 @@ public final class CheckpointChecker {
             .allMatch(
                 holding ->
                     holding.getLastOutputCheckpointId()
-                        <= MetadataQueries.getLatestCheckpointId(committed).value());
+                        <= MetadataQueries.getDurableCheckpointId(committed).value());
   }
 
   private void checkWatermarks(List<StageWatermark> watermarks) {

@@ -132,10 +132,10 @@ public final class ReplicationChecker {
       checkCompletion(next.getReplicatedCheckpoint());
     } else if (getDurableId(next) != getDurableId(committed)) {
       countIf(
-          MetadataQueries.getLatestCheckpoint(next).getAttempt() < next.getAttempt().getNumber(),
+          MetadataQueries.getDurableCheckpoint(next).getAttempt() < next.getAttempt().getNumber(),
           ReplicationCase.DURABLE_IN_LATER_ATTEMPT);
       countIf(
-          MetadataQueries.getLatestCheckpoint(next).getOutputRecordCount() > 0
+          MetadataQueries.getDurableCheckpoint(next).getOutputRecordCount() > 0
               && committed.getOwnershipChangeCheckpointIdsList().stream()
                   .anyMatch(id -> id < getDurableId(next))
               && committed.getAttempt().getReplicatedCheckpointId() > getDurableId(committed),
@@ -296,6 +296,6 @@ public final class ReplicationChecker {
   }
 
   private static long getDurableId(ClusterMetadata metadata) {
-    return MetadataQueries.getLatestCheckpointId(metadata).value();
+    return MetadataQueries.getDurableCheckpointId(metadata).value();
   }
 }

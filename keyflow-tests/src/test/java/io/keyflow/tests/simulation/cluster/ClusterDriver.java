@@ -55,7 +55,7 @@ public record ClusterDriver(SimulatedCluster cluster) {
     long allocatedId = cluster.getMetadata().getLastCheckpointId();
     return waitUntil(
         () -> "a checkpoint after " + allocatedId,
-        () -> MetadataQueries.getLatestCheckpointId(cluster.getMetadata()).value() > allocatedId);
+        () -> MetadataQueries.getDurableCheckpointId(cluster.getMetadata()).value() > allocatedId);
   }
 
   /** Runs an operation on the leader and returns its result. */

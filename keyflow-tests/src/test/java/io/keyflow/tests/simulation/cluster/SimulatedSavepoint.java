@@ -55,7 +55,7 @@ public final class SimulatedSavepoint {
         .importCheckpoint(
             manifest.getCheckpointId() + 1,
             (clusterId, attempt, checkpointId) -> {
-              if (MetadataQueries.getLatestCheckpointId(cluster.getMetadata()).value()
+              if (MetadataQueries.getDurableCheckpointId(cluster.getMetadata()).value()
                   != manifest.getCheckpointId()) {
                 throw new IOException(
                     "Checkpoint %d is no longer the latest".formatted(manifest.getCheckpointId()));

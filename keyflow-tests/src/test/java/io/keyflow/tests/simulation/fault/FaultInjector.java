@@ -343,7 +343,7 @@ public record FaultInjector(SimulatedCluster cluster) {
    * allow.
    */
   private Manifest readIfLatest(CompletedCheckpoint checkpoint) throws IOException {
-    if (MetadataQueries.getLatestCheckpointId(cluster.getMetadata()).value()
+    if (MetadataQueries.getDurableCheckpointId(cluster.getMetadata()).value()
         != checkpoint.getCheckpointId()) {
       throw new IOException(
           "Checkpoint %d is no longer the latest".formatted(checkpoint.getCheckpointId()));

@@ -61,7 +61,7 @@ final class BackupCapture {
         new SnapshotRequest(
             barrier.checkpointId().value(),
             barrier.baseCheckpointId().value(),
-            barrier.isStored() ? SnapshotMode.INCREMENTAL : SnapshotMode.NONE,
+            barrier.isUploaded() ? SnapshotMode.INCREMENTAL : SnapshotMode.NONE,
             needsChanges,
             selectSeeds(
                 feed.getUnseededKeyGroups(stageIndex),
