@@ -1,13 +1,18 @@
 // Drives the dashboard in Chromium. DashboardIT starts the secured cluster and sets the environment variables.
+// The last tests stop a worker and the leader.
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
+import { execFileSync, execSync } from "node:child_process";
 import { readFileSync } from "node:fs";
 import { after, afterEach, beforeEach, test } from "node:test";
 import { chromium } from "playwright-core";
 
-const { COORDINATOR_URLS, TOKEN_FILE, MARKUP_KEY, CHROMIUM } = process.env;
-const token = readFileSync(TOKEN_FILE, "utf8").trim();
-const coordinatorUrls = COORDINATOR_URLS.split(",");
+const { CLUSTER_DIRECTORY, KEYFLOW, MARKUP_KEY, CHROMIUM } = process.env;
+const PHONE_VIEWPORT = { width: 390, height: 844 };
+const readFile = (name) => readFileSync(`${CLUSTER_DIRECTORY}/${name}`, "utf8").trim();
+const token = readFile("security/read.token");
+const { nodes } = JSON.parse(readFile("cluster.json"));
+const coordinatorUrls = nodes.filter((node) => node.role === "coordinator").map((node) => `https://${node.http_address}/`);
+const sendSignal = (name, signal) => process.kill(nodes.find((node) => node.name === name).pid, signal);
 const browser = await chromium.launch({ executablePath: CHROMIUM ?? execSync("command -v chromium").toString().trim() });
 let page;
 let problems;
@@ -20,7 +25,7 @@ beforeEach(async () => {
   problems = [];
   page.on("pageerror", (error) => problems.push(error.stack));
   page.on("request", (request) => {
-    if (new URL(request.url()).hostname !== "127.0.0.1") problems.push(`Outside request: ${request.url()}`);
+    if (!["127.0.0.1", "localhost"].includes(new URL(request.url()).hostname)) problems.push(`Outside request: ${request.url()}`);
   });
 });
 
@@ -38,11 +43,27 @@ async function fetchJson(url) {
 
 const fetchLeaderUrl = async () => `https://${(await fetchJson(`${coordinatorUrls[0]}v1/leader`)).http_address}/`;
 
-/** Opens the dashboard as a user who has signed in to every coordinator. */
-async function openDashboard(url = coordinatorUrls[0]) {
-  await page.addInitScript((value) => sessionStorage.setItem("keyflow-token", value), token);
+/** Opens the dashboard as a user who has signed in. */
+async function openDashboard(url = coordinatorUrls[0], userToken = token) {
+  await page.addInitScript((value) => sessionStorage.setItem("keyflow-token", value), userToken);
   await page.goto(url, { waitUntil: "commit" });
   await waitForText("#state", "RUNNING");
+}
+
+function produceScan(parcelId) {
+  const scan = { parcel_id: parcelId, scan_id: 1, event_time: 1, facility: "YYC", status: "ARRIVED", lat: 1, lon: 2 };
+  execFileSync(KEYFLOW, ["produce", "--dir", CLUSTER_DIRECTORY], { input: JSON.stringify(scan) });
+}
+
+/** Opens the dashboard on a status with `workerCount` workers, and returns that status, which the test may change. */
+async function openWithWorkers(workerCount) {
+  const status = await fetchJson(`${await fetchLeaderUrl()}v1/status`);
+  const worker = { ...status.workers[0], state: "SERVING", state_bytes: 1000, nanos_per_record: 1000, statistics_age_ms: 0, hot_keys: [] };
+  status.workers = Array.from({ length: workerCount }, (_, index) => ({ ...worker, name: `worker-${index}` }));
+  Object.assign(status, { state: "RUNNING", wait_reasons: [], source_lag_outdated: false, lag_ms: 0 });
+  await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
+  await openDashboard(await fetchLeaderUrl());
+  return status;
 }
 
 async function lookUpKey(key, view) {
@@ -53,6 +74,10 @@ async function lookUpKey(key, view) {
 
 test("shows no data until a valid token is entered", async () => {
   await page.goto(await fetchLeaderUrl());
+  await page.fill("#token", `“${token}”`);
+  await page.press("#token", "Enter");
+  await page.reload();
+  await waitForText("#notices", "Enter a read or admin token");
   await page.fill("#token", "invalid");
   await page.press("#token", "Enter");
   await waitForText("#notices", "refused the token");
@@ -70,10 +95,13 @@ test("reads each view of a key from its owner, with numbers unchanged", async ()
   await lookUpKey("1Z001", "location");
   await waitForText("#answer", '"scan_count": 1');
   await waitForText("#answer", '"lat": 51.10');
-  await lookUpKey("1Z001", "history");
+  await page.selectOption("#view", "history");
   await waitForText("#answer", '"value": [');
   await lookUpKey("absent", "location");
   await waitForText("#answer", '"value": null');
+  await waitForText("#answer .warning", "Not found");
+  await lookUpKey("..", "location");
+  await waitForText("#answer", '"parcel_id": ".."');
 });
 
 test("shows a key that contains markup and URL syntax as text", async () => {
@@ -87,33 +115,105 @@ test("shows a key that contains markup and URL syntax as text", async () => {
 });
 
 test("lists a rejected record with its partition", async () => {
-  await openDashboard();
+  await openDashboard(coordinatorUrls[0], readFile("security/admin.token"));
   await waitForText("#rejected td", "scans-");
 });
 
-test("moves from a follower to the leader and keeps the linked key", async () => {
+test("works on a follower under the name localhost, with a linked key", async () => {
   const leaderUrl = await fetchLeaderUrl();
-  await openDashboard(`${coordinatorUrls.find((url) => url !== leaderUrl)}#key=1Z001`);
+  await openDashboard(`${coordinatorUrls.find((url) => url !== leaderUrl).replace("127.0.0.1", "localhost")}#key=1Z001`);
   await waitForText("#answer", '"scan_count": 1');
-  assert.equal(`${new URL(page.url()).origin}/`, await fetchLeaderUrl());
+  await waitForText("#checkpoints", "COMPLETED");
+});
+
+test("dims only the panel whose request fails", async () => {
+  await page.route("**/v1/rejected", (route) => route.fulfill({ status: 500, json: { error: "The store is down" } }));
+  await openWithWorkers(3);
+  await waitForText("#rejected-problem", "The store is down");
+  assert.equal(await page.textContent("#state"), "RUNNING");
+  assert.equal(await page.locator("#rejected.outdated").count(), 1);
 });
 
 test("lists the unhealthy one of 1,000 workers first and finds any other", async () => {
-  const status = await fetchJson(`${await fetchLeaderUrl()}v1/status`);
-  status.workers = Array.from({ length: 1000 }, (_, index) => ({
-    ...status.workers[0],
-    name: index === 700 ? MARKUP_KEY : `worker-${index}`,
-    state: index === 700 ? "SUSPECTED" : "SERVING",
-    hot_keys: [{ stage: "parcels", key: MARKUP_KEY, record_fraction: 0.5 }],
-  }));
-  await page.route("**/v1/status", (route) => route.fulfill({ json: { ...status, state: "RUNNING" } }));
-  await openDashboard(await fetchLeaderUrl());
+  const status = await openWithWorkers(1000);
+  const hotKeys = [{ stage: "parcels", key: MARKUP_KEY, record_fraction: 0.5 }];
+  Object.assign(status.workers[700], { name: MARKUP_KEY, state: "SUSPECTED", hot_keys: hotKeys });
 
-  await waitForText("#workers caption", "100 of 1000");
-  assert.equal(await page.locator("#workers td").first().textContent(), MARKUP_KEY);
+  await waitForText("#workers tbody tr:first-child", MARKUP_KEY);
+  assert.equal(await page.locator("#workers tbody tr").count(), 1000);
   assert.equal(await page.locator("img").count(), 0);
   await page.fill("#worker-filter", "worker-999");
   assert.deepEqual(await page.locator("#workers td:first-child").allTextContents(), ["worker-999"]);
   await page.locator("#hot-keys a").first().click();
   await waitForText("#answer", '"scan_count": 1');
+});
+
+test("shows the largest and the slowest of 200 workers on a phone", async () => {
+  await page.setViewportSize(PHONE_VIEWPORT);
+  const status = await openWithWorkers(200);
+  status.workers[150].state_bytes = 2e9;
+  status.workers[170].nanos_per_record = 90_000;
+  Object.assign(status, { unprotected_key_group_count: 82, held_key_count: 7, handoff: { epoch: 9, phase: "PREPARING", cause: "a drain" } });
+
+  await waitForText("#extremes", /Largest: worker-150, 2 GB.*Slowest: worker-170, 90 µs/);
+  await waitForText("#facts", /82 key groups have none.*PREPARING: a drain.*Held keys7/);
+  await page.click("#workers th:has-text('Size')");
+  for (const text of ["worker-150", "2 GB"]) {
+    const box = await page.locator("#workers tbody tr:first-child td", { hasText: text }).boundingBox();
+    assert.ok(box.x >= 0 && box.x + box.width <= PHONE_VIEWPORT.width, `${text} is at ${JSON.stringify(box)}`);
+  }
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), PHONE_VIEWPORT.width);
+});
+
+test("keeps the selection and the focus while rows change and move", async () => {
+  const status = await openWithWorkers(3);
+  await page.focus("#workers th button");
+  await page.locator("#workers td", { hasText: "worker-2" }).evaluate((cell) => getSelection().selectAllChildren(cell));
+  status.workers[2].state = "SUSPECTED";
+
+  await waitForText("#workers tbody tr:first-child", "SUSPECTED");
+  assert.deepEqual(await page.evaluate(() => [String(getSelection()), document.activeElement.textContent]), ["worker-2", "Name"]);
+});
+
+test("shows a degraded state while Kafka is paused", async () => {
+  await openDashboard();
+  await page.waitForSelector("#state .healthy");
+  sendSignal("kafka", "SIGSTOP");
+  await waitForText("#state .warning", "DEGRADED").finally(() => sendSignal("kafka", "SIGCONT"));
+  await page.waitForSelector("#state .healthy");
+});
+
+test("follows a key's changes across the silent loss of its owner", async () => {
+  await openDashboard();
+  await lookUpKey("live", "location");
+  await waitForText("#answer", "Not found");
+  produceScan("live");
+  await waitForText("#answer", '"scan_count": 1');
+
+  const owner = (await fetchJson(`${coordinatorUrls[0]}v1/locations/live`)).worker;
+  const warning = page.waitForFunction(() => document.querySelector("#answer:has(.outdated)")?.textContent);
+  sendSignal(owner, "SIGSTOP");
+  assert.doesNotMatch(await (await warning).jsonValue(), /certificate/);
+  await waitForText("#envelope:not(.outdated)", '"scan_count": 1');
+  produceScan("live");
+  await waitForText("#envelope:not(.outdated)", '"scan_count": 2');
+  sendSignal(owner, "SIGKILL");
+});
+
+test("follows the leader after its own coordinator is killed, and dates its figures without one", async () => {
+  const leaderUrl = await fetchLeaderUrl();
+  const { leader, attempt } = await fetchJson(`${leaderUrl}v1/status`);
+  await openDashboard(leaderUrl);
+  sendSignal(leader, "SIGKILL");
+
+  await waitForText("#summary:not(.outdated)", new RegExp(`leader (?!${leader})`));
+  await waitForText("#coordinators", "UNREACHABLE");
+  await waitForText("#recoveries td:first-child", new RegExp(`^${attempt}$`));
+  await lookUpKey("1Z001", "location");
+  await waitForText("#answer", '"scan_count": 1');
+
+  sendSignal(/leader (\S+)/.exec(await page.textContent("#summary"))[1], "SIGKILL");
+  await waitForText("#notices", "Not updated since");
+  assert.equal(await page.textContent("#state"), "UNKNOWN");
+  assert.equal(await page.locator("#workers.outdated, #summary.outdated").count(), 2);
 });

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Serves the dashboard's files. They hold no data, so they need no token. */
 public final class Dashboard {
-  /** Connections may go to any host because a key lookup reads from the owning worker. */
+  /** Connections may go to any host because the page reads from the leader and from workers. */
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; img-src data:; connect-src *; frame-ancestors 'none'";
 
@@ -25,7 +25,17 @@ public final class Dashboard {
     routes.add(createFileRoute("/", "index.html", "text/html"));
     routes.add(createFileRoute("/dashboard/style.css", "style.css", "text/css"));
     for (String script :
-        List.of("main.js", "api.js", "chart.js", "format.js", "lookup.js", "panels.js")) {
+        List.of(
+            "main.js",
+            "api.js",
+            "chart.js",
+            "format.js",
+            "lookup.js",
+            "overview.js",
+            "panels.js",
+            "subscribe.js",
+            "table.js",
+            "workers.js")) {
       routes.add(createFileRoute("/dashboard/" + script, script, "text/javascript"));
     }
     return routes;

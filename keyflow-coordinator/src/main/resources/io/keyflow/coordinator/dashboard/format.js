@@ -4,7 +4,11 @@ const compactFormat = new Intl.NumberFormat("en", { notation: "compact", maximum
 const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 
 export const formatCount = (count) => compactFormat.format(Math.round(count));
-export const formatTime = (epochMillis) => new Date(epochMillis).toLocaleTimeString();
+
+export function formatTime(epochMillis) {
+  const time = new Date(epochMillis);
+  return time.toDateString() === new Date().toDateString() ? time.toLocaleTimeString() : time.toLocaleString();
+}
 
 export function formatMillis(millis) {
   if (millis == null) return "–";
@@ -22,4 +26,16 @@ export function createElement(tagName, properties, ...children) {
   return element;
 }
 
-export const setContent = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+/** Keeps the nodes that are unchanged, so that a refresh takes neither the focus, the selection nor a click from them. */
+export function updateChildren(parent, ...children) {
+  const nodes = [...createElement("div", {}, ...children).childNodes];
+  const oldNodes = [...parent.childNodes];
+  nodes.forEach((node, index) => {
+    if (index >= oldNodes.length) parent.append(node);
+    else if (!node.isEqualNode(oldNodes[index])) oldNodes[index].replaceWith(node);
+  });
+  oldNodes.slice(nodes.length).forEach((node) => node.remove());
+}
+
+export const setContent = (id, ...children) => updateChildren(document.getElementById(id), ...children);
+export const setOutdated = (id, isOutdated) => document.getElementById(id).classList.toggle("outdated", isOutdated);

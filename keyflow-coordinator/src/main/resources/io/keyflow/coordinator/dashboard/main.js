@@ -1,68 +1,72 @@
-// Polls the admin API and updates the page.
-import { fetchJson, storeToken } from "./api.js";
-import { createChart } from "./chart.js";
-import { createElement, formatBytes, formatCount, formatMillis, setContent } from "./format.js";
+// Polls the admin API. Each path has its own loop, so a failure dates and dims only the panels that it concerns.
+import { coordinatorHosts, fetchJson, fetchStatus, hasToken, storeToken } from "./api.js";
+import { createElement, formatTime, setContent, setOutdated } from "./format.js";
 import { startLookup } from "./lookup.js";
-import * as panels from "./panels.js";
+import { renderOverview, renderUnknownState } from "./overview.js";
+import { renderCheckpoints, renderCoordinators, renderRecoveries, renderRejectedRecords } from "./panels.js";
+import { renderWorkers } from "./workers.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
-const MAX_NOTICE_COUNT = 5;
-const chartsByField = {
-  records_per_second: createChart("Records/s", formatCount),
-  queries_per_second: createChart("Queries/s", formatCount),
-  source_lag_records: createChart("Lag in records", formatCount),
-  lag_ms: createChart("Lag in time", formatMillis),
-};
-let workers = [];
+const STATUS_ELEMENT_IDS = ["summary", "facts", "charts", "extremes", "workers", "hot-keys", "coordinators", "recoveries"];
+const signInForm = document.getElementById("sign-in");
+const tokenInput = document.getElementById("token");
+/** Undefined while the latest request has failed. */
+let currentStatus;
 let job;
 
-function renderNotices(messages) {
-  setContent("notices", ...messages.slice(0, MAX_NOTICE_COUNT).map((text) => createElement("p", { className: "notice" }, text)));
-}
+const isWorkerServing = (name) => currentStatus?.workers.some((worker) => worker.name === name && worker.state === "SERVING");
 
-function renderStatus(status) {
-  workers = status.workers;
-  setContent("state", panels.createStateLabel(status.state));
-  const facts = [
-    `leader ${status.leader}`,
-    `attempt ${status.attempt}`,
-    `checkpoint ${status.completed_checkpoint_id}`,
-    `${workers.length} workers`,
-    `${formatCount(status.key_count)} keys`,
-    formatBytes(status.state_bytes),
-  ];
-  setContent("summary", facts.join(" · "));
-  setContent("rejected-count", formatCount(status.rejected_record_count));
-  renderNotices(status.wait_reasons.map((reason) => reason.message));
-  const values = status.source_lag_outdated ? { ...status, source_lag_records: null } : status;
-  Object.entries(chartsByField).forEach(([field, addSample]) => addSample(values[field]));
-  panels.renderWorkers(workers);
-  panels.renderHotKeys(workers);
-  panels.renderRecoveries(status.recoveries);
-}
-
-async function pollCluster() {
-  let isStatusCurrent = false;
-  try {
-    renderStatus(await fetchJson("/v1/status"));
-    isStatusCurrent = true;
-    panels.renderCheckpoints((await fetchJson("/v1/checkpoints")).checkpoints);
-    if (!job) {
-      job = await fetchJson("/v1/job");
-      startLookup(job.views);
+/** After a failure, calls `onFailure` with the error and a sentence that dates what the elements show. */
+async function pollForever(elementIds, refresh, onFailure) {
+  for (let refreshMillis; ; await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS))) {
+    try {
+      await refresh();
+      refreshMillis = Date.now();
+      elementIds.forEach((id) => setOutdated(id, false));
+    } catch (error) {
+      elementIds.forEach((id) => setOutdated(id, true));
+      onFailure(error, refreshMillis ? `Not updated since ${formatTime(refreshMillis)}. ` : "");
     }
-    panels.renderRejectedRecords((await fetchJson("/v1/rejected")).records);
-  } catch (error) {
-    setContent("state", panels.createStateLabel("UNKNOWN"));
-    if (!isStatusCurrent) Object.values(chartsByField).forEach((addSample) => addSample(null));
-    renderNotices([`Cannot refresh: ${error.message}`]);
   }
-  setTimeout(pollCluster, POLL_INTERVAL_MILLIS);
 }
 
-document.getElementById("worker-filter").oninput = () => panels.renderWorkers(workers);
-document.getElementById("sign-in").onsubmit = (event) => {
+async function refreshStatus() {
+  currentStatus = await fetchStatus();
+  signInForm.hidden = true;
+  renderOverview(currentStatus);
+  renderWorkers(currentStatus.workers);
+  renderCoordinators(currentStatus.coordinators);
+  renderRecoveries(currentStatus.recoveries.toReversed());
+  if (!job) {
+    job = await fetchJson("/v1/job");
+    startLookup(job.views, isWorkerServing);
+  }
+}
+
+function renderStatusFailure(error, dateText) {
+  currentStatus = undefined;
+  if (error.status === 401) {
+    signInForm.hidden = false;
+    renderUnknownState(dateText, hasToken() ? "The cluster refused the token." : "Enter a read or admin token.");
+    return;
+  }
+  const links = [...coordinatorHosts].flatMap((host) => [" ", createElement("a", { href: `//${host}/${location.hash}` }, host)]);
+  renderUnknownState(dateText, `${error.message} Looking for the leader among:`, ...links);
+}
+
+function pollTable(id, path, render) {
+  async function refreshTable() {
+    render(await fetchJson(path));
+    setContent(`${id}-problem`);
+  }
+  pollForever([id], refreshTable, (error, dateText) => setContent(`${id}-problem`, dateText, currentStatus ? error.message : ""));
+}
+
+// The input's pattern refuses what a header cannot carry.
+signInForm.onsubmit = (event) => {
   event.preventDefault();
-  storeToken(document.getElementById("token").value);
+  storeToken(tokenInput.value);
 };
-pollCluster();
+pollForever(STATUS_ELEMENT_IDS, refreshStatus, renderStatusFailure);
+pollTable("checkpoints", "/v1/checkpoints", ({ checkpoints }) => renderCheckpoints(checkpoints.toReversed()));
+pollTable("rejected", "/v1/rejected", ({ records }) => renderRejectedRecords(records));

@@ -1,11 +1,9 @@
 package io.keyflow.tests.operations;
 
 import static io.keyflow.tests.process.KeyflowProgram.runKeyflow;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.cli.local.LocalCluster;
-import io.keyflow.cli.local.NodeRole;
 import io.keyflow.tests.process.KeyflowProgram;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +15,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs {@code dashboard.test.js} against a secured cluster. */
+/** Runs {@code dashboard.test.js} against a secured cluster, whose nodes it also stops. */
 @Tag("external")
 class DashboardIT {
   private static final String MARKUP_KEY = "\"><img src=x onerror=alert(1)> a/b?c#d+%41&e";
@@ -30,19 +28,15 @@ class DashboardIT {
     Path scans =
         Files.write(
             directory.resolve("scans.jsonl"),
-            List.of(formatScan("1Z001"), formatScan(MARKUP_KEY), MARKUP_KEY));
-    runKeyflow("local", "start", "--dir", directory, "--workers=2", "--secure").assertSuccess();
+            List.of(formatScan("1Z001"), formatScan(".."), formatScan(MARKUP_KEY), MARKUP_KEY));
+    runKeyflow("local", "start", "--dir", directory, "--workers=3", "--secure").assertSuccess();
     try (LocalCluster cluster = LocalCluster.open(directory)) {
       runKeyflow("produce", "--dir", directory, scans).assertSuccess();
       var builder =
           new ProcessBuilder("node", "--test-reporter=tap", "src/test/node/dashboard.test.js");
-      String coordinatorUrls =
-          cluster.getNodes(NodeRole.COORDINATOR).stream()
-              .map(node -> "https://" + node.httpAddress() + "/")
-              .collect(joining(","));
       Map<String, String> environment = builder.environment();
-      environment.put("COORDINATOR_URLS", coordinatorUrls);
-      environment.put("TOKEN_FILE", directory.resolve("security/read.token").toString());
+      environment.put("CLUSTER_DIRECTORY", cluster.getDirectory().toString());
+      environment.put("KEYFLOW", KeyflowProgram.createProcessBuilder().command().getFirst());
       environment.put("MARKUP_KEY", MARKUP_KEY);
 
       assertThat(KeyflowProgram.runProcess(builder.redirectErrorStream(true)).assertSuccess())
