@@ -12,6 +12,7 @@ import org.apache.kafka.common.Uuid;
 /** The broker of a local cluster, started alone for connector tests. */
 public final class KafkaBroker implements AutoCloseable {
   private final Map<String, String> properties;
+  private final List<String> jvmOptions;
   private LocalNode node;
 
   public KafkaBroker(Path directory) {
@@ -20,6 +21,14 @@ public final class KafkaBroker implements AutoCloseable {
 
   /** {@code propertiesFactory} maps the broker's port block to additional broker properties. */
   public KafkaBroker(Path directory, Function<NodeAddress, Map<String, String>> propertiesFactory) {
+    this(directory, propertiesFactory, List.of());
+  }
+
+  public KafkaBroker(
+      Path directory,
+      Function<NodeAddress, Map<String, String>> propertiesFactory,
+      List<String> jvmOptions) {
+    this.jvmOptions = jvmOptions;
     NodeAddress address = FreePorts.findNodeAddress();
     properties = propertiesFactory.apply(address);
     node = LocalNode.create("kafka", NodeRole.KAFKA, address, directory);
@@ -29,7 +38,17 @@ public final class KafkaBroker implements AutoCloseable {
   /** Starts the broker, also after {@link #close}, and waits until it answers. */
   public void startBroker() {
     LocalKafka.prepareBroker(node, List.of(node), properties);
-    node = node.withPid(NodeProcesses.startProcess(node, 0, new NodeCustomizer() {}));
+    node =
+        node.withPid(
+            NodeProcesses.startProcess(
+                node,
+                0,
+                new NodeCustomizer() {
+                  @Override
+                  public List<String> getJvmOptions(LocalNode broker) {
+                    return jvmOptions;
+                  }
+                }));
     LocalKafka.createTopics(List.of(node), List.of(), 1);
   }
 
