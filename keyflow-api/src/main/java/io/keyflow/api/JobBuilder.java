@@ -9,6 +9,10 @@ import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.SinkNode;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.TableNode;
+import io.keyflow.api.metrics.JobCounter;
+import io.keyflow.api.metrics.JobGauge;
+import io.keyflow.api.metrics.JobMetric;
 import io.keyflow.api.state.StateDescriptor;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,6 +38,8 @@ public final class JobBuilder {
   private final List<Stage<?>> stages = new ArrayList<>();
   private final List<SinkNode> sinks = new ArrayList<>();
 
+  private final List<TableNode<?>> tables = new ArrayList<>();
+  private final List<JobMetric> metrics = new ArrayList<>();
   private final Map<String, String> parameters;
   private final Set<String> requestedParameters = new TreeSet<>();
 
@@ -66,7 +72,9 @@ public final class JobBuilder {
         new JobGraph(
             builder.sources.stream().<SourceNode<?>>map(SourceStream::buildNode).toList(),
             builder.stages.stream().<StageNode<?>>map(Stage::buildNode).toList(),
-            builder.sinks);
+            builder.sinks,
+            builder.tables,
+            builder.metrics);
     validateGraph(graph);
     return graph;
   }
@@ -136,6 +144,36 @@ public final class JobBuilder {
         codec);
   }
 
+  /**
+   * Keeps a copy of a compacted topic with text keys and JSON values on every worker. Unless
+   * configured otherwise, {@code name} is the Kafka topic.
+   */
+  public <V> ReferenceTable<V> readTable(String name, Class<V> valueType) {
+    return readTable(name, Formats.text(), Formats.json(Codecs.of(valueType)));
+  }
+
+  /** Like {@link #readTable(String, Class)}, for keys and values in any format. */
+  public <V> ReferenceTable<V> readTable(
+      String name, SourceFormat<String> keyFormat, SourceFormat<V> valueFormat) {
+    var table = new TableNode<>(name, keyFormat, valueFormat);
+    tables.add(table);
+    return table;
+  }
+
+  /** Adds the metric {@code keyflow_job_counter_total} with the label {@code name}. */
+  public JobCounter createCounter(String name) {
+    var counter = new JobCounter(name);
+    metrics.add(counter);
+    return counter;
+  }
+
+  /** Adds the metric {@code keyflow_job_gauge} with the label {@code name}. */
+  public JobGauge createGauge(String name) {
+    var gauge = new JobGauge(name);
+    metrics.add(gauge);
+    return gauge;
+  }
+
   /** Returns the index of the new stage. Its inputs exist already, so the order is topological. */
   int addStage(Stage<?> stage) {
     stages.add(stage);
@@ -168,6 +206,13 @@ public final class JobBuilder {
                 graph.stages().stream().map(StageNode::name))
             .toList());
     validateNames("sink", graph.sinks().stream().map(SinkNode::name).toList());
+    validateNames(
+        "source or table",
+        Stream.concat(
+                graph.sources().stream().map(SourceNode::name),
+                graph.tables().stream().map(TableNode::getName))
+            .toList());
+    validateNames("metric", graph.metrics().stream().map(JobMetric::getName).toList());
     validateNames("view", graph.getViewNames());
     for (StageNode<?> stage : graph.stages()) {
       validateNames(

@@ -3,6 +3,7 @@ package io.keyflow.server;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.SinkNode;
 import io.keyflow.api.graph.SourceNode;
+import io.keyflow.api.graph.TableNode;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.server.config.KeyflowConfig;
@@ -11,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The connector URI of each source and sink for which the job supplies no connector. */
+/**
+ * The connector URI of each source, reference table and sink for which the job supplies no
+ * connector.
+ */
 public record ConnectorBindings(Map<String, String> sourceUris, Map<String, String> sinkUris) {
   /** The optional entry of the {@code sinks} section that receives rejected records. */
   static final String DEAD_LETTER_KEY = "rejected-records";
@@ -26,9 +30,11 @@ public record ConnectorBindings(Map<String, String> sourceUris, Map<String, Stri
             resolveUris(
                 "sources",
                 config.sources(),
-                graph.sources().stream()
-                    .filter(source -> source.connector() == null)
-                    .map(SourceNode::name)
+                Stream.concat(
+                        graph.sources().stream()
+                            .filter(source -> source.connector() == null)
+                            .map(SourceNode::name),
+                        graph.tables().stream().map(TableNode::getName))
                     .toList()),
             resolveUris(
                 "sinks",

@@ -1,6 +1,7 @@
 package io.keyflow.server;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.Source;
 import io.keyflow.coordinator.CoordinatorNode;
 import io.keyflow.coordinator.CoordinatorNodeConfig;
 import io.keyflow.coordinator.config.JobDeployment;
@@ -14,6 +15,7 @@ import io.keyflow.server.config.KeyflowConfig;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Wires a coordinator, and the query server for its admin API, dashboard and location table. */
@@ -30,6 +32,8 @@ public final class CoordinatorServer {
                 config.cluster().coordinators().stream().map(Object::toString).toList())
             .setStore(store.toString())
             .build();
+    Map<String, Source> sources = context.createSources();
+    context.job().graph().tables().forEach(table -> sources.remove(table.getName()));
     CoordinatorNode node =
         CoordinatorNode.start(
             new CoordinatorNodeConfig(
@@ -43,7 +47,7 @@ public final class CoordinatorServer {
             new JobDeployment(
                 context.job().graph(),
                 context.computeFingerprint(),
-                context.createSources(),
+                sources,
                 context.createSinks(),
                 store,
                 location),

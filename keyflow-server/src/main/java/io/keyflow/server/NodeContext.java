@@ -76,6 +76,7 @@ public record NodeContext(
     return Connectors.createCheckpointStore(uri, config.s3());
   }
 
+  /** Returns the connectors of the sources and of the reference tables. */
   Map<String, Source> createSources() {
     var sources = new TreeMap<String, Source>();
     bindings

@@ -19,10 +19,13 @@ import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.SinkNode;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.graph.TableNode;
+import io.keyflow.api.metrics.JobMetric;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.operators.KeyedFunctionException;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.operators.SourceRecordProcessor;
+import io.keyflow.operators.TableRows;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a job on the calling thread, without a cluster or connectors. Each method returns after all
- * of its effects on every stage. Each source has one split, which is never idle.
+ * of its effects on every stage. Each source has one split.
  *
  * <p>Thread ownership: confined to one thread. It holds off-heap memory until it is closed.
  */
@@ -50,6 +53,7 @@ public final class JobHarness implements AutoCloseable {
   private final RecordRouter router;
   private final List<StageRunner<?>> stages = new ArrayList<>();
   private final Map<String, Long> sourceWatermarks = new HashMap<>();
+  private final Map<String, TableRows<?>> tables = new HashMap<>();
   private long timeMillis = START_TIME.toEpochMilli();
   private long nextOffset;
   private int maxRecordBytes = SourceRecordProcessor.DEFAULT_MAX_RECORD_BYTES;
@@ -62,6 +66,7 @@ public final class JobHarness implements AutoCloseable {
   public JobHarness(Job job, Map<String, String> parameters) {
     graph = JobBuilder.buildGraph(job, parameters);
     router = new RecordRouter(graph);
+    graph.tables().forEach(this::loadEmptyTable);
     for (StageNode<?> stage : graph.stages()) {
       stages.add(new StageRunner<>(stage, stages.size(), router));
     }
@@ -97,7 +102,10 @@ public final class JobHarness implements AutoCloseable {
     sendBinaryRecord(sourceName, TopicRecord.<byte[], byte[]>of(null, record));
   }
 
-  /** Sends a whole record whose key and value are text. Without a timestamp, it has the clock's. */
+  /**
+   * Sends a whole record whose key and value are text, to a source or a reference table. Without a
+   * timestamp, it has the clock's.
+   */
   public void sendTextRecord(String sourceName, TopicRecord<String, String> record) {
     String key = record.key();
     String value = record.value();
@@ -112,6 +120,18 @@ public final class JobHarness implements AutoCloseable {
 
   /** Like {@link #sendTextRecord}, for any bytes. */
   public void sendBinaryRecord(String sourceName, TopicRecord<byte[], byte[]> record) {
+    TableRows<?> table = tables.get(sourceName);
+    if (table != null) {
+      var _ =
+          table.applyRecord(
+              sourceName,
+              nextOffset++,
+              record.timestamp(),
+              record.value(),
+              RecordAttributes.of(record.key(), record.headers()),
+              null);
+      return;
+    }
     List<String> sourceNames = graph.sources().stream().map(SourceNode::name).toList();
     decodeAndRoute(graph.sources().get(requireName("source", sourceName, sourceNames)), record);
     runStages();
@@ -126,12 +146,29 @@ public final class JobHarness implements AutoCloseable {
     runStages();
   }
 
-  /** Advances processing time, and the source time on which TTL runs. */
+  /**
+   * Advances processing time, and the source time on which TTL runs. If {@code duration} is at
+   * least its idle timeout, a source {@linkplain EventTime#withIdleAdvance advances its event time}
+   * too.
+   */
   public void advanceTime(Duration duration) {
     if (duration.isNegative()) {
       throw new IllegalArgumentException("duration is " + duration + ", expected at least zero");
     }
     timeMillis += duration.toMillis();
+    for (SourceNode<?> source : graph.sources()) {
+      EventTime<?> eventTime = source.eventTime();
+      if (eventTime != null
+          && eventTime.advancesWhileIdle()
+          && duration.compareTo(eventTime.idleTimeout()) >= 0) {
+        sourceWatermarks.computeIfPresent(
+            source.name(),
+            (_, watermark) ->
+                watermark == Long.MIN_VALUE
+                    ? watermark
+                    : eventTime.advanceWatermark(watermark, timeMillis, timeMillis));
+      }
+    }
     runStages();
   }
 
@@ -167,6 +204,14 @@ public final class JobHarness implements AutoCloseable {
         .filter(record -> record.sinkName().equals(sinkName))
         .map(RecordRouter.SinkRecord::record)
         .toList();
+  }
+
+  /** Returns the value of one of the job's counters or gauges. */
+  public double getMetric(String name) {
+    return graph
+        .metrics()
+        .get(requireName("metric", name, graph.metrics().stream().map(JobMetric::getName).toList()))
+        .getValue();
   }
 
   public List<RejectedRecord> getRejectedRecords() {
@@ -231,6 +276,12 @@ public final class JobHarness implements AutoCloseable {
   @Override
   public void close() {
     stages.forEach(StageRunner::close);
+  }
+
+  private <V> void loadEmptyTable(TableNode<V> table) {
+    var rows = new TableRows<>(table);
+    table.publishRows(rows);
+    tables.put(table.getName(), rows);
   }
 
   private <T> void decodeAndRoute(SourceNode<T> source, TopicRecord<byte[], byte[]> record) {

@@ -1,5 +1,6 @@
 package io.keyflow.api.graph;
 
+import io.keyflow.api.metrics.JobMetric;
 import java.util.List;
 
 /**
@@ -10,11 +11,22 @@ import java.util.List;
  * sinks and among views.
  */
 public record JobGraph(
-    List<SourceNode<?>> sources, List<StageNode<?>> stages, List<SinkNode> sinks) {
+    List<SourceNode<?>> sources,
+    List<StageNode<?>> stages,
+    List<SinkNode> sinks,
+    List<TableNode<?>> tables,
+    List<JobMetric> metrics) {
   public JobGraph {
     sources = List.copyOf(sources);
     stages = List.copyOf(stages);
     sinks = List.copyOf(sinks);
+    tables = List.copyOf(tables);
+    metrics = List.copyOf(metrics);
+  }
+
+  /** Creates a graph without reference tables and metrics. */
+  public JobGraph(List<SourceNode<?>> sources, List<StageNode<?>> stages, List<SinkNode> sinks) {
+    this(sources, stages, sinks, List.of(), List.of());
   }
 
   /** Returns the names of all views in stage order. The first is the default view. */

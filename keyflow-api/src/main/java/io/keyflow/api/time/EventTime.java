@@ -15,12 +15,14 @@ import java.util.function.ToLongFunction;
  * @param maxClockSkew an event that is further than this ahead of the wall clock or of its record's
  *     timestamp is processed, but does not advance the watermark beyond them, so that one wrong
  *     clock cannot make other events late
+ * @param advancesWhileIdle see {@link #withIdleAdvance}
  */
 public record EventTime<T>(
     ToLongFunction<T> timestampExtractor,
     Duration maxDisorder,
     Duration idleTimeout,
-    Duration maxClockSkew) {
+    Duration maxClockSkew,
+    boolean advancesWhileIdle) {
   private static final Duration DEFAULT_IDLE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration DEFAULT_MAX_CLOCK_SKEW = Duration.ofSeconds(1);
 
@@ -32,6 +34,15 @@ public record EventTime<T>(
     }
   }
 
+  /** Creates settings with which event time advances only with input. */
+  public EventTime(
+      ToLongFunction<T> timestampExtractor,
+      Duration maxDisorder,
+      Duration idleTimeout,
+      Duration maxClockSkew) {
+    this(timestampExtractor, maxDisorder, idleTimeout, maxClockSkew, false);
+  }
+
   /** Returns settings with an idle timeout of 10 seconds and a clock skew limit of one second. */
   public static <T> EventTime<T> of(ToLongFunction<T> timestampExtractor, Duration maxDisorder) {
     return new EventTime<>(
@@ -39,11 +50,22 @@ public record EventTime<T>(
   }
 
   public EventTime<T> withIdleTimeout(Duration timeout) {
-    return new EventTime<>(timestampExtractor, maxDisorder, timeout, maxClockSkew);
+    return new EventTime<>(
+        timestampExtractor, maxDisorder, timeout, maxClockSkew, advancesWhileIdle);
   }
 
   public EventTime<T> withMaxClockSkew(Duration skew) {
-    return new EventTime<>(timestampExtractor, maxDisorder, idleTimeout, skew);
+    return new EventTime<>(timestampExtractor, maxDisorder, idleTimeout, skew, advancesWhileIdle);
+  }
+
+  /**
+   * Lets the watermark follow the wall clock, less {@code maxDisorder}, while all input of a stage
+   * is confirmed idle. Timers then fire without further input, and older events that arrive after
+   * such a pause are late. So use it only if events are sent within {@code maxDisorder} of their
+   * time.
+   */
+  public EventTime<T> withIdleAdvance() {
+    return new EventTime<>(timestampExtractor, maxDisorder, idleTimeout, maxClockSkew, true);
   }
 
   /**

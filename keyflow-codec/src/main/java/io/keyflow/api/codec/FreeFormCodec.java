@@ -80,7 +80,10 @@ record FreeFormCodec(boolean acceptsNull) implements Codec<Object> {
     };
   }
 
-  @Override
+  /** Its lists and maps can be modified. */
+@Override public boolean hasImmutableValues() { return false; }
+
+@Override
   public Schema getSchema() {
     return Schema.of(Schema.Kind.JSON);
   }

@@ -3,6 +3,7 @@ package io.keyflow.testsupport.connector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.Source;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedSource {
   private static final int MAX_RECORDS_PER_SPLIT_POLL = 16;
 
-  private record StoredRecord(long timestampMillis, @Nullable ByteString content) {}
+  private record StoredRecord(
+      long timestampMillis, @Nullable ByteString content, RecordAttributes attributes) {}
 
   /** The end that readers of a stalled split still see, and when they observed it. */
   private record StaleEnd(int offset, long observedNanos) {}
@@ -94,7 +96,20 @@ public final class SimulatedSource {
         .get(split)
         .add(
             new StoredRecord(
-                timestampMillis, content == null ? null : ByteString.copyFrom(content)));
+                timestampMillis,
+                content == null ? null : ByteString.copyFrom(content),
+                RecordAttributes.NONE));
+  }
+
+  /** Appends a record with a key. A null {@code value} makes it a tombstone. */
+  public void appendKeyedRecord(int split, String key, @Nullable String value) {
+    splits
+        .get(split)
+        .add(
+            new StoredRecord(
+                events.getWallMillis(),
+                value == null ? null : ByteString.copyFromUtf8(value),
+                RecordAttributes.of(key.getBytes(UTF_8), List.of())));
   }
 
   /** Makes every read fail, or succeed again if {@code failure} is null. */
@@ -266,7 +281,8 @@ public final class SimulatedSource {
               record.timestampMillis(),
               content == null ? null : content.toByteArray(),
               0,
-              content == null ? 0 : content.size());
+              content == null ? 0 : content.size(),
+              record.attributes());
         }
       }
       if (recordCount == 0 && splitFailure != null) {

@@ -84,6 +84,7 @@ final class DataflowMonitor {
         .forEach(
             task -> task.getStatus().getWaitCondition(isCatchingUp).ifPresent(conditions::add));
     replayTask.getWaitCondition().ifPresent(conditions::add);
+    conditions.addAll(tasks.getTables().listWaitConditions());
     if (current != null && current.outputQuota().isExhausted()) {
       conditions.add(
           WaitCondition.newBuilder()

@@ -297,6 +297,7 @@ public final class TaskGraph implements Dataflow {
     exchange.skipEpoch(OwnershipEpoch.MAX);
     backups.close();
     replayTask.stopThread();
+    tasks.getTables().stopThreads();
     tasks.listSourceTasks().forEach(SourceTask::stopThread);
     tasks.listKeyedTasks().forEach(KeyedTask::stopThread);
   }

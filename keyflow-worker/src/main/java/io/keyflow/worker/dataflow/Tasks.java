@@ -14,6 +14,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.shuffle.TaskPartitioner;
+import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.CallSupervisor;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.keyed.KeyedTask;
@@ -40,6 +41,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       JobGraph graph,
       Map<String, Source> connectors) {
     var tasks = new Tasks(new ArrayList<>(), new ArrayList<>());
+    var tables = new ReferenceTables(environment, graph.tables(), connectors, settings.source());
     var replayBufferBytes = new AtomicLong();
 
     var stagesWithEventTime = new BitSet();
@@ -56,7 +58,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
               environment.getBlockingExecutor(),
               settings.sourceTaskCount(),
               new AtomicInteger(),
-              replayBufferBytes);
+              replayBufferBytes,
+              tables);
       tasks.sources.add(
           startThreads(
               environment,
@@ -71,7 +74,12 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       StageNode<?> stage = graph.stages().get(stageIndex);
       var definition =
           defineStage(
-              environment, settings, stage, stageIndex, stagesWithEventTime.get(stageIndex));
+              environment,
+              settings,
+              stage,
+              stageIndex,
+              stagesWithEventTime.get(stageIndex),
+              tables);
 
       tasks.stages.add(
           startThreads(
@@ -83,6 +91,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
         stagesWithEventTime.or(findTargetStages(stage.outputs()));
       }
     }
+    JobMeters.registerMeters(environment.getMeterRegistry(), graph, tasks);
     environment.startTasklet(
         "call-supervisor",
         new CallSupervisor(
@@ -105,7 +114,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
     var replayTask =
         new ReplayTask(
             new ReplayTask.Definition(
-                graph, connectors, hasEventTimeByStage, settings.source(), environment));
+                graph, connectors, hasEventTimeByStage, settings.source(), environment, getTables()));
     replayTask.startThread(environment, "replay");
     environment.startTasklet(
         "replay-supervisor",
@@ -123,6 +132,10 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       }
     }
     return stageIndexes;
+  }
+
+  ReferenceTables getTables() {
+    return sources.getFirst().getFirst().getDefinition().tables();
   }
 
   KeyedOperatorFactory<?> getOperatorFactory(int stageIndex) {
@@ -162,7 +175,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       DataflowSettings settings,
       StageNode<O> stage,
       int stageIndex,
-      boolean hasEventTime) {
+      boolean hasEventTime,
+      ReferenceTables tables) {
     return new KeyedTask.Definition<>(
         stage,
         stageIndex,
@@ -171,7 +185,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
         settings.keyedTaskCount(),
         settings.shuffle(),
         settings.failures(),
-        environment.getClock());
+        environment.getClock(),
+        tables);
   }
 
   private static <T extends MailboxTask> List<T> startThreads(

@@ -43,13 +43,24 @@ public record SourceConfig(
             defaultValue = "20s",
             description =
                 "When a partition's event time jumps ahead, its watermark follows only if no record returns to the earlier time for this long.")
-        Duration timeJumpDelay) {
+        Duration timeJumpDelay,
+    @Setting(
+            defaultValue = "256MiB",
+            description =
+                "Limit of the estimated heap size of one reference table. Beyond it, the job processes no input.")
+        ByteSize maxTableSize,
+    @Setting(
+            defaultValue = "60s",
+            description =
+                "A worker processes no input while its copy of a reference table has not been confirmed current for this long.")
+        Duration maxTableLag) {
   private static final long MAX_RECORD_SIZE_LIMIT_BYTES = 8 << 20;
 
   /** Held records are part of a Raft log entry, which Ratis limits to 4 MiB. */
   private static final long MAX_HELD_SIZE_LIMIT_BYTES = 3 << 20;
 
   public SourceConfig {
+    checkSetting(maxTableLag.toSeconds() >= 1, "source.max-table-lag", maxTableLag, "at least 1s");
     checkSetting(holdDelay.isPositive(), "source.hold-delay", holdDelay, "a positive duration");
     checkSetting(
         maxHeldSize.bytes() <= MAX_HELD_SIZE_LIMIT_BYTES,

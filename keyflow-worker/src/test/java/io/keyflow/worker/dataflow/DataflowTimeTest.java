@@ -26,14 +26,21 @@ import org.junit.jupiter.params.provider.ValueSource;
 record DataflowTimeTest(String exchange) {
   private static final String KEY = TestCluster.KEYS.get(0);
   private static final String OTHER_KEY = TestCluster.KEYS.get(1);
+  private static final EventTime<Event> EVENT_TIME =
+      EventTime.of(Event::time, Duration.ofMillis(100));
 
   /** Stage 0 sets a timer at each event's time, and stage 1 counts the timers that are not late. */
-  private record TimerJob(TimeDomain domain) implements Job, KeyedFunction<Event, Event> {
+  private record TimerJob(TimeDomain domain, EventTime<Event> eventTime)
+      implements Job, KeyedFunction<Event, Event> {
+    TimerJob(TimeDomain domain) {
+      this(domain, EVENT_TIME);
+    }
+
     @Override
     public void define(JobBuilder job) {
       Stage<Event> timers =
           readEvents(job)
-              .withEventTime(EventTime.of(Event::time, Duration.ofMillis(100)))
+              .withEventTime(eventTime)
               .keyBy(Event.class, Event::key)
               .process("timers", this);
       countEvents("fired", timers, Event::key).withLatePolicy(LatePolicy.DROP);
@@ -77,6 +84,37 @@ record DataflowTimeTest(String exchange) {
       assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
       assertThat(cluster.readCount(1, OTHER_KEY)).isZero();
     }
+  }
+
+  @Test
+  void advancesWithTheClockOnlyWhileEveryPartitionIsConfirmedIdle() {
+    try (TestCluster cluster =
+        startCluster(new TimerJob(TimeDomain.EVENT_TIME, EVENT_TIME.withIdleAdvance()))) {
+      cluster.advanceMillis(15_000);
+      assertThat(readWatermarkSeconds(cluster)).as("before the first event").isNaN();
+
+      appendEvent(cluster, 0, KEY, 1000);
+      cluster.source.stallSplit(1);
+      cluster.advanceMillis(30_000);
+      assertThat(cluster.sumCounts(1)).isZero();
+
+      cluster.source.resumeSplit(1);
+      cluster.advanceMillis(3000);
+      assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
+      assertThat(cluster.events.getWallMillis() / 1e3 - readWatermarkSeconds(cluster))
+          .isBetween(0.1, 3.0);
+    }
+  }
+
+  private static double readWatermarkSeconds(TestCluster cluster) {
+    return cluster
+        .workers
+        .getFirst()
+        .collectMeters()
+        .get("keyflow.stage.watermark.seconds")
+        .tag("stage", "timers")
+        .gauge()
+        .value();
   }
 
   @Test

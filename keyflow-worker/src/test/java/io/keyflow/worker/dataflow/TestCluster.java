@@ -49,6 +49,7 @@ final class TestCluster implements AutoCloseable {
   final Random random;
   final SimulatedNetwork network;
   final SimulatedSource source;
+  final SimulatedSource table;
   List<TestWorker> members = List.of();
 
   long attempt;
@@ -60,6 +61,7 @@ final class TestCluster implements AutoCloseable {
     events = new EventQueue(seed, Timing.JITTER, _ -> {});
     network = new SimulatedNetwork(events);
     source = new SimulatedSource(events);
+    table = new SimulatedSource(events);
     IntStream.range(0, partitionCount).forEach(_ -> source.addSplit());
     source.enableDataIdentity();
   }
@@ -73,7 +75,11 @@ final class TestCluster implements AutoCloseable {
               index,
               environment,
               JobBuilder.buildGraph(job),
-              Map.of(SOURCE_NAME, source.createNodeView(new FaultPeriod(events))),
+              Map.of(
+                  SOURCE_NAME,
+                  source.createNodeView(new FaultPeriod(events)),
+                  "table",
+                  table.createNodeView(new FaultPeriod(events))),
               settings,
               saved));
     }

@@ -18,6 +18,9 @@ import io.keyflow.worker.shuffle.ShuffleConfig;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import io.keyflow.worker.task.FailureSettings;
 import io.keyflow.worker.task.SourceConfig;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -85,6 +88,12 @@ final class TestWorker implements DataflowListener {
     environment.getTasklets().stream()
         .filter(tasklet -> tasklet.getName().startsWith("stage-"))
         .forEach(tasklet -> tasklet.setPaused(paused));
+  }
+
+  MeterRegistry collectMeters() {
+    var registry = new SimpleMeterRegistry();
+    ((CompositeMeterRegistry) environment.getMeterRegistry()).add(registry);
+    return registry;
   }
 
   long getStepCount() {

@@ -15,6 +15,7 @@ import io.keyflow.worker.shuffle.ChannelReader;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.RecordBatch;
 import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
@@ -48,6 +49,7 @@ final class KeyedEpoch<O> {
   private final TaskEpoch epoch;
   private final ChannelReader input;
   private final HeldEvents heldEvents;
+  private final ReferenceTables.Gate tableGate;
   private final HeldEventDriver heldEventDriver;
   private final StageWatermark.Builder clocks;
   private final MemoryQuota.Account memoryAccount;
@@ -69,6 +71,7 @@ final class KeyedEpoch<O> {
     this.epoch = plan.epoch();
     this.input = plan.input();
     this.output = output;
+    tableGate = definition.tables().createGate();
     heldEvents = operator.getHeldEvents();
     AttemptSchedules schedules = task.selectSchedules(epoch.jobClock());
     heldEventDriver = schedules.heldEventDriver();
@@ -81,6 +84,7 @@ final class KeyedEpoch<O> {
     statistics.setStateStatistics(operator.getStatistics());
     this.memoryAccount = epoch.memoryQuota().openAccount(statistics.getStateStatistics());
     operator.advanceWatermark(clocks.getEventTimeMillis());
+    statistics.setWatermarkMillis(clocks.getEventTimeMillis());
     operator.advanceSourceTime(clocks.getSourceTimeMillis());
   }
 
@@ -133,7 +137,8 @@ final class KeyedEpoch<O> {
     // A recovery must regain its input before it serves, so the limit does not apply until then.
     boolean isAtHeldLimit = isCaughtUp && task.isAtHeldLimit(heldEvents.getSizeBytes());
     input.setSourcePauseRequested(isAtHeldLimit || isMemoryFull || areTimersPaused);
-    if (!areTimersPaused) {
+    boolean areTablesCurrent = tableGate.isOpen();
+    if (!areTimersPaused && areTablesCurrent) {
       heldEventDriver.applyDueItems(task.getAbandonedThreadCount());
       if (!operator.fireTimers()) {
         return isFull() ? Tasklet.WAIT_FOR_WAKE_UP : Tasklet.RUN_AGAIN;
@@ -145,11 +150,17 @@ final class KeyedEpoch<O> {
     }
     switch (input.peekElement()) {
       case null -> {
+        if (!areTablesCurrent) {
+          return ReferenceTables.RETRY_NANOS;
+        }
         return areTimersPaused || isMemoryFull
             ? OutputQuota.RETRY_NANOS
             : Math.min(
                 computeTimerWaitNanos(wallMillis),
                 isFull() ? Tasklet.WAIT_FOR_WAKE_UP : heldEventDriver.computeWaitNanos());
+      }
+      case RecordBatch _ when !areTablesCurrent -> {
+        return ReferenceTables.RETRY_NANOS;
       }
       case RecordBatch _ when isFull() -> {
         return Tasklet.WAIT_FOR_WAKE_UP;
@@ -260,13 +271,14 @@ final class KeyedEpoch<O> {
     isProgressPending = true;
     if (readUpToNanos == Progress.UNKNOWN_TIME && progress.eventTime().millis() == Long.MIN_VALUE) {
       return; // A sender that has not reported in this epoch must not cancel the pending
-              // watermarks.
+      // watermarks.
     }
     long watermarkMillis =
         watermarkGate.admitWatermark(progress.eventTime(), clock.getElapsedNanos());
     if (watermarkMillis > clocks.getEventTimeMillis()) {
       clocks.setEventTimeMillis(watermarkMillis);
       operator.advanceWatermark(watermarkMillis);
+      statistics.setWatermarkMillis(watermarkMillis);
     }
   }
 

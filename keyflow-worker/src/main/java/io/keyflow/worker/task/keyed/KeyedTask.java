@@ -16,6 +16,7 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ShuffleConfig;
+import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.FailureSettings;
 import io.keyflow.worker.task.HeldEventHandler;
 import io.keyflow.worker.task.HeldEventMessages;
@@ -49,7 +50,8 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
       int taskCount,
       ShuffleConfig shuffle,
       FailureSettings failures,
-      Clock clock) {}
+      Clock clock,
+      ReferenceTables tables) {}
 
   /** Each may occupy a core until the process ends. */
   public static final int MAX_ABANDONED_THREAD_COUNT = 4;

@@ -38,6 +38,7 @@ public final class KeyedTaskStatistics {
   // An unmeasured task counts as slow: 1 MB/s.
   private double recentBytes = 1e4;
   private double recentNanos = 1e7;
+  private volatile long watermarkMillis = Long.MIN_VALUE;
   private volatile double bytesPerNano = recentBytes / recentNanos;
   private volatile StateStatistics stateStatistics = new StateStatistics(0, 0, 0, 0, 0, 0, 0);
 
@@ -96,6 +97,14 @@ public final class KeyedTaskStatistics {
   void resetReadUpTo() {
     isReadUpToFrozen = false;
     readUpToNanos = Progress.UNKNOWN_TIME;
+  }
+
+  public long getWatermarkMillis() {
+    return watermarkMillis;
+  }
+
+  void setWatermarkMillis(long millis) {
+    watermarkMillis = millis;
   }
 
   public HeldEvents.Summary getHeldSummary() {

@@ -22,6 +22,7 @@ import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelWriter;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.SourceConfig;
@@ -56,7 +57,8 @@ public final class ReplayTask extends MailboxTask {
       Map<String, Source> sources,
       List<Boolean> hasEventTimeByStage,
       SourceConfig config,
-      NodeEnvironment environment) {
+      NodeEnvironment environment,
+      ReferenceTables tables) {
     Clock clock() {
       return environment.getClock();
     }
@@ -136,7 +138,10 @@ public final class ReplayTask extends MailboxTask {
 
   @Override
   protected long processInput() {
-    return current == null ? WAIT_FOR_WAKE_UP : current.replayBlock();
+    if (current == null) {
+      return WAIT_FOR_WAKE_UP;
+    }
+    return current.tableGate.isOpen() ? current.replayBlock() : ReferenceTables.RETRY_NANOS;
   }
 
   @Override
@@ -164,6 +169,7 @@ public final class ReplayTask extends MailboxTask {
   }
 
   private final class Attempt {
+    private final ReferenceTables.Gate tableGate = definition.tables().createGate();
     private final TaskEpoch epoch;
 
     private final Deque<Block> blocks = new ArrayDeque<>();

@@ -5,7 +5,7 @@ import io.keyflow.api.connector.RecordHandler;
 import org.jspecify.annotations.Nullable;
 
 /** A handler that implements only the methods with attributes, to which the others delegate. */
-interface AttributedRecordHandler extends RecordHandler {
+public interface AttributedRecordHandler extends RecordHandler {
   @Override
   void onRecord(
       int splitIndex,

@@ -14,6 +14,7 @@ import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelWriter;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
@@ -55,6 +56,7 @@ final class SourceEpoch<T> {
   private final RetainedBatches retainedBatches;
   private final CatchUpTracker catchUp;
   private final SplitFailures splitFailures;
+  private final ReferenceTables.Gate tableGate;
   private Watermark eventTime;
   private TaskOutput<T> output;
   private SourcePoller<T> poller;
@@ -94,6 +96,7 @@ final class SourceEpoch<T> {
     var caller = new SourceCaller<>(definition, output, task.getCallGuard());
     poller = new SourcePoller<>(task, epoch, splits, caller);
     failures = new FailedRecords<>(task, epoch, splits, caller);
+    tableGate = definition.tables().createGate();
     splitFailures = new SplitFailures(definition.node().name(), splits.size());
     splits.forEach(split -> splitsById.put(split.getId(), split));
     this.channelsByStage = channelsByStage;
@@ -149,6 +152,10 @@ final class SourceEpoch<T> {
     }
     if (output.isQuotaExhausted() && deferredSnapshot == null) {
       return OutputQuota.RETRY_NANOS;
+    }
+    if (!tableGate.isOpen()) {
+
+      return ReferenceTables.RETRY_NANOS;
     }
     needsSeek |= poller.needsSeek();
     boolean isRetryDue = failures.isRetryDue(clock.getElapsedNanos());
@@ -319,6 +326,21 @@ final class SourceEpoch<T> {
     for (SplitState split : splits) {
       watermark = watermark.mergeWith(split.getWatermark());
     }
-    return watermark;
+    EventTime<T> declaration = definition.node().eventTime();
+    // Splits that have never had an event may be waiting for a backfill.
+    if (declaration == null
+        || !declaration.advancesWhileIdle()
+        || !watermark.isIdle()
+        || watermark.millis() == Long.MIN_VALUE) {
+      return watermark;
+    }
+    // It stays idle, so it counts only while all other input of a stage is idle too.
+    long idleUntilMillis =
+        clock.getWallMillis()
+            - Progress.computeLagMillis(watermark.idleReadUpToNanos(), clock.getElapsedNanos());
+    return new Watermark(
+        declaration.advanceWatermark(watermark.millis(), idleUntilMillis, idleUntilMillis),
+        true,
+        watermark.idleReadUpToNanos());
   }
 }

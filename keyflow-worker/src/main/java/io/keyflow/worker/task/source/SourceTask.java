@@ -15,6 +15,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.ChannelWriter;
 import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.HeldEventHandler;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.SourceConfig;
@@ -57,7 +58,8 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
       Executor decodeExecutor,
       int taskCount,
       AtomicInteger backloggedTaskCount,
-      AtomicLong replayBufferBytes) {}
+      AtomicLong replayBufferBytes,
+      ReferenceTables tables) {}
 
   private final Definition<T> definition;
   private final SourceStatus status;

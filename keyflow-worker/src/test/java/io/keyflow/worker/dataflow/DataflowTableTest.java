@@ -1,0 +1,183 @@
+package io.keyflow.worker.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.ReferenceTable;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.connector.SplitUnavailableException;
+import io.keyflow.api.format.Formats;
+import io.keyflow.api.metrics.JobCounter;
+import io.keyflow.worker.dataflow.CountingJob.Event;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Reference tables (K9) and the job's metrics. Each event adds the weight that its row has. */
+class DataflowTableTest {
+  private static final String KEY = TestCluster.KEYS.getFirst();
+
+  @AutoClose private final TestCluster cluster = new TestCluster(1, 1);
+  private boolean isDecoderFailing;
+
+  DataflowTableTest() {
+    cluster.table.addSplit();
+  }
+
+  @Test
+  void loadsTheWholeTableBeforeTheFirstEventAndFollowsItsChanges() {
+    for (int weight = 1; weight <= 5000; weight++) {
+      cluster.table.appendKeyedRecord(0, "row", Integer.toString(weight));
+    }
+    cluster.table.setFailure(new IOException("no broker"));
+    startJob(Map.of());
+    assertSumAfterEvent(0);
+    assertThat(describeWaitConditions()).contains("Cannot read table", "no broker");
+
+    cluster.table.setFailure(null);
+    cluster.waitUntil(() -> cluster.readCount(0, KEY) > 0);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(5000);
+
+    updateRow(0, "7");
+    assertSumAfterEvent(5007);
+    updateRow(0, null);
+    assertSumAfterEvent(5007);
+    assertThat(sumMeters("keyflow.job.counter")).as("events without a row").isEqualTo(1);
+    assertThat(sumMeters("keyflow.stage.events")).isEqualTo(2);
+  }
+
+  @Test
+  void eventsThatARecoveryReplaysFromMemoryWaitForTheTable() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    cluster.takeCheckpoint();
+    assertSumAfterEvent(2);
+    cluster.table.setFailure(new IOException("no broker"));
+    updateRow(0, "10");
+
+    cluster.startAttempt(cluster.workers);
+    cluster.advanceMillis(1000);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(1);
+
+    cluster.table.setFailure(null);
+    cluster.advanceMillis(1000);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(11);
+  }
+
+  @Test
+  void inputPausesOnlyAfterTheMaximumLag() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of("source.max-table-lag", "6s"));
+    assertSumAfterEvent(1);
+    isDecoderFailing = true;
+    updateRow(0, "10");
+    assertSumAfterEvent(2);
+    cluster.advanceMillis(6000);
+    assertSumAfterEvent(2);
+    cluster.takeCheckpoint();
+
+    isDecoderFailing = false;
+    assertSumAfterEvent(22);
+  }
+
+  @Test
+  void keyThatMovesToAnAddedPartitionKeepsItsLatestRecordAfterAReload() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    for (int count = 0; count < 100; count++) {
+      cluster.table.appendKeyedRecord(0, "row", "1");
+    }
+    cluster.advanceMillis(100);
+    cluster.table.addSplit();
+    updateRow(1, "10");
+    cluster.advanceMillis(10_000);
+    assertSumAfterEvent(10);
+
+    cluster.table.setFailure(new SplitUnavailableException("the topic was created again"));
+    cluster.advanceMillis(100);
+    cluster.table.setFailure(null);
+    cluster.advanceMillis(1000);
+    assertSumAfterEvent(20);
+  }
+
+  @Test
+  void invalidRowDelaysItsEventsUntilItIsReplaced() {
+    cluster.table.appendKeyedRecord(0, "row", "heavy");
+    startJob(Map.of());
+    assertSumAfterEvent(0);
+    assertThat(describeWaitConditions()).contains("has an invalid record");
+
+    updateRow(0, "3");
+    cluster.waitUntil(() -> cluster.readCount(0, KEY) == 3);
+  }
+
+  @Test
+  void tableOverItsLimitIsReported() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of("source.max-table-size", "10B"));
+
+    assertSumAfterEvent(0);
+    assertThat(describeWaitConditions()).contains("source.max-table-size");
+  }
+
+  private void startJob(Map<String, String> settings) {
+    cluster.startJob(this::defineJob, 2, settings);
+  }
+
+  private void defineJob(JobBuilder job) {
+    ReferenceTable<Long> weights =
+        job.readTable(
+            "table",
+            Formats.text(),
+            Formats.json(Codecs.LONG)
+                .map(
+                    weight -> {
+                      if (isDecoderFailing) {
+                        throw new IllegalStateException("no registry");
+                      }
+                      return weight;
+                    }));
+    JobCounter unknownRows = job.createCounter("unknown-rows");
+    CountingJob.readEvents(job)
+        .filter(
+            event -> {
+              boolean isKnown = weights.get(event.second()) != null;
+              unknownRows.add(isKnown ? 0 : 1);
+              return isKnown;
+            })
+        .keyBy(Event.class, Event::key)
+        .<Void>process(
+            "sum",
+            (event, context) ->
+                context
+                    .get(CountingJob.COUNT)
+                    .set(
+                        context.get(CountingJob.COUNT).getOrDefault(0L)
+                            + weights.get(event.second())))
+        .withState(CountingJob.COUNT)
+        .withView("sum", CountingJob.COUNT);
+  }
+
+  private void updateRow(int split, String value) {
+    cluster.table.appendKeyedRecord(split, "row", value);
+    cluster.advanceMillis(100);
+  }
+
+  private void assertSumAfterEvent(long expectedSum) {
+    cluster.source.appendRecord(0, new Event(KEY, "row", 0).toJson());
+    cluster.advanceMillis(1000);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(expectedSum);
+  }
+
+  private String describeWaitConditions() {
+    return cluster.workers.getFirst().dataflow.getWaitConditions(false).toString();
+  }
+
+  private double sumMeters(String name) {
+    return cluster.workers.stream()
+        .mapToDouble(worker -> worker.collectMeters().get(name).functionCounter().count())
+        .sum();
+  }
+}
