@@ -16,6 +16,9 @@ import java.util.TreeMap;
 /**
  * Writes an alert to the topic {@code parcel-alerts} for each scan that no other scan of its parcel
  * follows within {@code job.parameters.hours} (default 6) of event time.
+ *
+ * <p>Event time follows the clock while no scans arrive, so the last scan of a night raises its
+ * alert too. For a backfill that pauses, set {@code job.parameters.advance-while-idle} to false.
  */
 public final class OverdueParcelAlertJob implements Job {
   /** One output record. */
@@ -28,8 +31,10 @@ public final class OverdueParcelAlertJob implements Job {
   @Override
   public void define(JobBuilder job) {
     Duration maxGap = Duration.ofHours(job.getParameter("hours", 6, Integer::parseUnsignedInt));
+    EventTime<Scan> eventTime = EventTime.of(Scan::eventTime, Duration.ofMinutes(5));
+    boolean advancesWhileIdle = job.getParameter("advance-while-idle", true, Boolean::parseBoolean);
     job.readJson("scans", Scan.class)
-        .withEventTime(EventTime.of(Scan::eventTime, Duration.ofMinutes(5)))
+        .withEventTime(advancesWhileIdle ? eventTime.withIdleAdvance() : eventTime)
         .keyBy(Scan.class, Scan::parcelId)
         .process("gaps", new GapDetector(maxGap.toMillis()))
         .withState(DEADLINES)

@@ -8,6 +8,7 @@ import io.keyflow.testkit.RejectedRecord;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -219,5 +220,39 @@ class ExampleJobsTest {
         {"parcel_id":"%s","scan_id":%d,"event_time":%d,"facility":"%s","status":"ARRIVED","lat":1,"lon":2}\
         """
         .formatted(parcelId, scanId, eventTime, facility);
+  }
+
+  @Test
+  void simpleParcelJobGivesTheAnswersOfTheTunedOne() {
+    var random = new SplittableRandom(1);
+    try (var simple = new JobHarness(new SimpleParcelTrackingJob());
+        var tuned = new JobHarness(new ParcelTrackingJob())) {
+      for (int count = 0; count < 100; count++) {
+        String scan = formatScanOfParcelA(random.nextLong(1L << 53), random.nextInt(20));
+        simple.sendRecord("scans", scan);
+        tuned.sendRecord("scans", scan);
+        for (String view : List.of("location", "history")) {
+          assertThat(simple.queryJson(view, "A")).isPresent().isEqualTo(tuned.queryJson(view, "A"));
+        }
+      }
+    }
+  }
+
+  @Test
+  void alertFiresWithoutFurtherScans() {
+    try (var harness = new JobHarness(new OverdueParcelAlertJob())) {
+      harness.sendRecord("scans", formatScanOfParcelA(1, JobHarness.START_TIME.toEpochMilli()));
+      harness.advanceTime(Duration.ofHours(6));
+      assertThat(harness.getOutput("parcel-alerts")).isEmpty();
+
+      harness.advanceTime(Duration.ofMinutes(6));
+      assertThat(harness.getOutput("parcel-alerts")).hasSize(1);
+    }
+  }
+
+  private static String formatScanOfParcelA(long scanId, long eventTime) {
+    return "{'parcel_id':'A','scan_id':%d,'event_time':%d,'facility':'F','status':'S','lat':1,'lon':2}"
+        .formatted(scanId, eventTime)
+        .replace('\'', '"');
   }
 }

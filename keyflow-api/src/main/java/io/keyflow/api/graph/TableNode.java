@@ -44,14 +44,20 @@ public final class TableNode<V> implements ReferenceTable<V> {
   }
 
   @Override
-  public @Nullable V get(String key) { return getRows().get(key); }
+  public @Nullable V get(String key) {
+    return getRows().get(key);
+  }
 
   @Override
-  public V getOrDefault(String key, V defaultValue) { return getRows().getOrDefault(key, defaultValue); }
+  public V getOrDefault(String key, V defaultValue) {
+    return getRows().getOrDefault(key, defaultValue);
+  }
 
   private ReferenceTable<V> getRows() {
     ReferenceTable<V> loadedRows = rows;
-    if (loadedRows == null) { throw new IllegalStateException("Table '%s' is not loaded yet".formatted(name)); }
+    if (loadedRows == null) {
+      throw new IllegalStateException("Table '%s' is not loaded yet".formatted(name));
+    }
     return loadedRows;
   }
 }

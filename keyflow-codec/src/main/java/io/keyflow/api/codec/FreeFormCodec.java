@@ -81,9 +81,12 @@ record FreeFormCodec(boolean acceptsNull) implements Codec<Object> {
   }
 
   /** Its lists and maps can be modified. */
-@Override public boolean hasImmutableValues() { return false; }
+  @Override
+  public boolean hasImmutableValues() {
+    return false;
+  }
 
-@Override
+  @Override
   public Schema getSchema() {
     return Schema.of(Schema.Kind.JSON);
   }

@@ -11,6 +11,7 @@ import io.keyflow.examples.IdleStockJob;
 import io.keyflow.examples.ItemStockJob;
 import io.keyflow.examples.ParcelTrackingJob;
 import io.keyflow.examples.Scan;
+import io.keyflow.examples.SimpleParcelTrackingJob;
 import io.keyflow.examples.StockMovement;
 import io.keyflow.examples.WarehouseStockJob;
 import java.util.List;
@@ -23,6 +24,8 @@ import java.util.stream.IntStream;
 public enum Workload {
   /** Parcel tracking, with 32 scans of varying length for each key. */
   PARCELS(32, new ParcelTrackingJob()),
+  /** The same, written without regard to speed. */
+  SIMPLE_PARCELS(32, new SimpleParcelTrackingJob()),
   /** One small counter for each key. */
   COUNTERS(1, new ItemStockJob()),
   /** A counter for each entry of a map, with up to a million entries in each map. */
@@ -74,7 +77,7 @@ public enum Workload {
   }
 
   void encodeEvent(int item, long timestamp, SplittableRandom random, ByteWriter output) {
-    if (this != PARCELS) {
+    if (this != PARCELS && this != SIMPLE_PARCELS) {
       edge.payloadEncoder()
           .accept(
               new StockMovement("item-" + (100_000_000_000L + item), "", 1 + random.nextInt(9)),

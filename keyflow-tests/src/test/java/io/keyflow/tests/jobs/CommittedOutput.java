@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
@@ -16,7 +17,7 @@ public final class CommittedOutput implements AutoCloseable {
   static final Duration WAIT_TIMEOUT = Duration.ofMinutes(3);
 
   private final KafkaConsumer<String, String> consumer;
-  private final List<String> values = new ArrayList<>();
+  private final List<ConsumerRecord<String, String>> records = new ArrayList<>();
 
   public CommittedOutput(String bootstrapServers, String topic) {
     consumer =
@@ -40,15 +41,19 @@ public final class CommittedOutput implements AutoCloseable {
 
   /** Returns all values up to the current last stable offsets. */
   public List<String> readValues() {
+    return readRecords().stream().map(ConsumerRecord::value).toList();
+  }
+
+  List<ConsumerRecord<String, String>> readRecords() {
     consumer
         .endOffsets(consumer.assignment())
         .forEach(
             (partition, endOffset) -> {
               while (consumer.position(partition) < endOffset) {
-                consumer.poll(Duration.ofMillis(50)).forEach(record -> values.add(record.value()));
+                consumer.poll(Duration.ofMillis(50)).forEach(records::add);
               }
             });
-    return List.copyOf(values);
+    return List.copyOf(records);
   }
 
   void waitForValueCount(int minCount) {

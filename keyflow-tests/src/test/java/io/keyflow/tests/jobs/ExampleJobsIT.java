@@ -77,6 +77,9 @@ class ExampleJobsIT {
         Map.of(
             "job.parameters.hours",
             "1",
+            // The feed is a backfill, and its last scan must raise no alert.
+            "job.parameters.advance-while-idle",
+            "false",
             "kafka.transaction.timeout.ms",
             Long.toString(TRANSACTION_TIMEOUT.toMillis()));
     try (var cluster = startCluster("OverdueParcelAlertJob", settings);

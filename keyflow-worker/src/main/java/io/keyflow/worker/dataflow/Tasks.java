@@ -114,7 +114,12 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
     var replayTask =
         new ReplayTask(
             new ReplayTask.Definition(
-                graph, connectors, hasEventTimeByStage, settings.source(), environment, getTables()));
+                graph,
+                connectors,
+                hasEventTimeByStage,
+                settings.source(),
+                environment,
+                getTables()));
     replayTask.startThread(environment, "replay");
     environment.startTasklet(
         "replay-supervisor",
