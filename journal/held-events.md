@@ -54,3 +54,22 @@ it grows by half, so the old check let an entry reach 1.5 GiB.
 
 The runs of one version differ by up to 29%, so a cost under about 10% would not show. `COUNTERS` allocates 128 bytes per event in both. One pair of runs
 suggested that `PARCELS` allocated 80 bytes more, but that varies from JVM to JVM: 209 to 321 bytes before, and 241 to 321 now.
+
+## 100,000 keys that fail at once
+
+Healthy keys were reported to lag by 10-37 s when a whole cluster, with Kafka and 11,000 events/s of load, shared two cores. On two cores of the development machine the greatest lag was 0.7 s.
+One core reproduced it. All figures are from a busy machine.
+
+The first guess, that the held path is slow in itself, was mostly wrong. In a fresh JVM with 100,000 keys (thread CPU time, three alternating runs):
+
+| µs per key | Before | Without the unused exception message and stack trace, and with a cheaper retry order |
+|---|---|---|
+| Holding a key | 14.0-15.1 | 12.7-13.7 |
+| Appending an event | 2.9-3.5 | 2.6-2.7 |
+| A failing retry | 4.5-5.3 | 3.5-4.1 |
+
+In a profile on two cores, retries had 40 of a keyed task's 144 samples, and each also rewrites a header for the snapshot and the backup. So after 1,000 failures in a row, retries get a hundredth of the time instead of a tenth.
+The cost: one key that has recovered among many that have not waits up to ten times longer for its turn.
+
+Both changes together took the greatest lag on one core from 29 s to 24 s, in one run each, with other changes of 0.2.0 included. That is no fix. The keyed task gets 5% of that core, as does each JVM's optimizing compiler,
+which is never idle, so the failure path probably runs uncompiled. Profiles or code that are compiled ahead of time are the next thing to try.

@@ -33,6 +33,7 @@ final class HeldKey {
   static final long UNSCHEDULED = Long.MAX_VALUE;
 
   private static final int FORMAT_VERSION = 2;
+  private static final int MAX_FIXED_SIZE_BYTES = 128;
   private static final int MAX_CAUSE_LENGTH = 500;
   private static final int MAX_CAUSE_DEPTH = 16;
 
@@ -87,7 +88,7 @@ final class HeldKey {
   }
 
   byte[] toBytes() {
-    var output = new ByteWriter();
+    var output = new ByteWriter(MAX_FIXED_SIZE_BYTES + cause.length() + jobFingerprint.length());
     output.writeByte(FORMAT_VERSION);
     output.writeString(cause);
     output.writeString(id);
@@ -145,7 +146,7 @@ final class HeldKey {
         root = root.getCause();
       }
       text = failure instanceof CallTimeoutException ? "" + failure.getMessage() : "" + failure;
-      text += text.contains("" + root) || root.equals(failure) ? "" : "; caused by " + root;
+      text += root.equals(failure) || text.contains("" + root) ? "" : "; caused by " + root;
     } catch (RuntimeException | StackOverflowError _) {
       text = failure.getClass().getName(); // The exception's own methods are the job's code.
     }

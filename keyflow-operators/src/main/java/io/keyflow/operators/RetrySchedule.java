@@ -1,7 +1,6 @@
 package io.keyflow.operators;
 
 import io.keyflow.state.store.GroupedKey;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -26,13 +25,19 @@ final class RetrySchedule {
 
   private static final long MAX_TIMEOUT_DELAY_NANOS = 60 * MAX_DELAY_NANOS;
 
-  private record Retry(long dueNanos, GroupedKey key) {}
+  private record Retry(long dueNanos, long sequence, GroupedKey key) implements Comparable<Retry> {
+    @Override
+    public int compareTo(Retry other) {
+      return dueNanos == other.dueNanos
+          ? Long.compare(sequence, other.sequence)
+          : Long.compare(dueNanos, other.dueNanos);
+    }
+  }
 
   private final SequencedSet<GroupedKey> readyKeys = new LinkedHashSet<>();
   private final Map<GroupedKey, Retry> retriesByKey = new HashMap<>();
-  private final NavigableSet<Retry> retries =
-      new TreeSet<>(
-          Comparator.comparingLong(Retry::dueNanos).thenComparing(retry -> retry.key().text()));
+  private final NavigableSet<Retry> retries = new TreeSet<>();
+  private long nextSequence;
   private long deferredUntilNanos;
 
   /** Returns the time from a key's latest failure to its next automatic retry. */
@@ -53,7 +58,7 @@ final class RetrySchedule {
   void scheduleRetry(GroupedKey key, long nowNanos, long delayNanos) {
     cancelRetry(key);
     if (delayNanos != NEVER) {
-      var retry = new Retry(nowNanos + delayNanos, key);
+      var retry = new Retry(nowNanos + delayNanos, nextSequence++, key);
       retriesByKey.put(key, retry);
       retries.add(retry);
     }

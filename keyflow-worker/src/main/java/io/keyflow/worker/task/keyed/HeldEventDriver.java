@@ -17,9 +17,23 @@ final class HeldEventDriver {
   /** Automatic retries that fail take at most a tenth of the task's time. */
   private static final int IDLE_TIME_PER_FAILED_TIME = 9;
 
+  /**
+   * After this many failed retries in a row, a dependency is down, and more retries tell nothing
+   * new.
+   */
+  private static final int OUTAGE_FAILURE_COUNT = 1000;
+
+  /**
+   * A failed retry also costs a header in the next snapshot and backup, which is not measured here.
+   */
+  private static final int IDLE_TIME_PER_FAILED_TIME_IN_OUTAGE = 99;
+
+  private static final long MAX_OUTAGE_IDLE_NANOS = 500_000_000;
+
   private final HeldEvents heldEvents;
   private final Clock clock;
   private boolean hasAbandonedThreads;
+  private long consecutiveFailureCount;
   private long lastLimitMillis = Long.MAX_VALUE;
   private long limitNanos;
 
@@ -74,8 +88,15 @@ final class HeldEventDriver {
       long startNanos = nowNanos;
       nowNanos = clock.getElapsedNanos();
       failedNanos += outcome == HeldEvents.Outcome.FAILURE ? nowNanos - startNanos : 0;
+      consecutiveFailureCount =
+          outcome == HeldEvents.Outcome.FAILURE ? consecutiveFailureCount + 1 : 0;
     }
-    heldEvents.deferRetries(nowNanos + IDLE_TIME_PER_FAILED_TIME * failedNanos);
+    long outageIdleNanos =
+        consecutiveFailureCount < OUTAGE_FAILURE_COUNT
+            ? 0
+            : Math.min(MAX_OUTAGE_IDLE_NANOS, IDLE_TIME_PER_FAILED_TIME_IN_OUTAGE * failedNanos);
+    heldEvents.deferRetries(
+        nowNanos + Math.max(outageIdleNanos, IDLE_TIME_PER_FAILED_TIME * failedNanos));
   }
 
   /** Returns the longest wait before the next {@link #applyDueItems}. */
