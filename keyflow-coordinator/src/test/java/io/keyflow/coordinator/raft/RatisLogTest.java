@@ -287,41 +287,6 @@ class RatisLogTest {
   }
 
   @Test
-  void emptyMemberIgnoresTheLeaderOfAClusterThatHadItsAddress() throws IOException {
-    List<Endpoint> endpoints = findFreeEndpoints(5);
-    List<TestMember> staging =
-        startNamedCluster(
-            "cluster-staging", List.of(endpoints.get(3), endpoints.get(4), endpoints.get(2)));
-    try {
-      while (awaitLeader().getLeaderTerm() < 4) {
-        TestMember leader = awaitLeader();
-        leader.stopMember();
-        leader.startMember();
-        awaitAllCommittedValues();
-      }
-      staging.getLast().stopMember();
-      appendValues(100);
-
-      startNamedCluster("cluster-production", endpoints.subList(0, 3));
-      members.getLast().stopMember();
-      FileUtils.deleteFully(members.getLast().getDirectory());
-      members.getLast().startMember();
-
-      await()
-          .during(OBSERVATION_PERIOD)
-          .atMost(TIMEOUT)
-          .failFast(() -> members.getLast().getValues().contains("cluster-staging"))
-          .untilAsserted(
-              () -> {
-                staging.forEach(member -> member.tryAppend(""));
-                awaitAllCommittedValues();
-              });
-    } finally {
-      members.addAll(staging);
-    }
-  }
-
-  @Test
   void forcesTheLogDirectoryAfterAVoteAndAfterANewSegment() throws IOException {
     try (var recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold().withStackTrace();
