@@ -16,8 +16,10 @@ public interface QueryTransport {
   Cancellable watchStatus(Endpoint node, StatusListener listener);
 
   /** Sends {@code KF.SUBSCRIBE}. Cancelling suppresses all further calls of the listener. */
-  Cancellable subscribeToKey(
-      Endpoint node, String clusterId, byte[] viewName, byte[] key, PushListener listener);
+  default Cancellable subscribeToKey(
+      Endpoint node, String clusterId, byte[] viewName, byte[] key, PushListener listener) {
+    throw new UnsupportedOperationException("This transport has no subscriptions");
+  }
 
   /** Sends {@code KF.LOCATIONS}. */
   void fetchTable(Endpoint node, TableListener listener);

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 
+import io.keyflow.cli.init.ClusterCredentials;
 import io.keyflow.cli.local.LocalCluster;
 import io.keyflow.cli.local.LocalNode;
 import io.keyflow.cli.local.NodeRole;
 import io.keyflow.client.KeyflowClient;
+import io.keyflow.client.Page;
 import io.keyflow.tests.jobs.ScanFeed.SentScan;
 import io.keyflow.tests.process.ClusterFixture;
 import java.io.IOException;
@@ -26,10 +28,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.core.type.TypeReference;
 
 /**
  * Runs each example on real processes while nodes are killed, and compares it with an oracle that
@@ -131,6 +135,52 @@ class ExampleJobsIT {
           expected.stream().filter(window -> window.contains("\"facility-0\"")).toList().getLast();
       assertThat(client.getRawView("hourly").get("facility-0").getValue().orElse(null))
           .endsWith(lastWindow + "]");
+    }
+  }
+
+  @Test
+  void truckIndexIsPagedCompletelyAcrossLossOfItsOwner() throws Exception {
+    List<String> parcelIds =
+        IntStream.range(0, 5_000).mapToObj(index -> "p" + index).sorted().toList();
+    try (var cluster =
+            startCluster(
+                "TruckIndexJob",
+                ClusterCredentials.provideLoopbackSettings(directory.resolve("security")));
+        var producer = cluster.createProducer();
+        KeyflowClient client =
+            cluster.getProcesses().getClusterFile().createAccess().createClient()) {
+      for (String parcelId : parcelIds) {
+        String loading =
+            "{\"parcel_id\":\"%s\",\"truck_id\":\"T\",\"event_time\":1}".formatted(parcelId);
+        var _ = producer.send(new ProducerRecord<>("loadings", loading.getBytes(UTF_8)));
+      }
+      var count = new AtomicInteger();
+      var _ =
+          client
+              .getView("count", Integer.class)
+              .subscribe("T", answer -> answer.getValue().ifPresent(count::set));
+      await().atMost(CommittedOutput.WAIT_TIMEOUT).until(() -> count.get() == parcelIds.size());
+      cluster.getAdmin().waitForNewCheckpoint();
+      cluster.getAdmin().waitForNewCheckpoint();
+      var view = client.getView("parcels", new TypeReference<Page<Page.Entry<String, Long>>>() {});
+      var page = view.get("T", CommittedOutput.WAIT_TIMEOUT).getValue().orElseThrow();
+      assertThat(page.items()).hasSizeBetween(500, 700);
+
+      LocalCluster processes = cluster.getProcesses();
+      processes.killNode(
+          processes.getAdminClient().getJson("/v1/locations/T").get("worker").asString());
+
+      List<String> readIds = new ArrayList<>();
+      while (page.nextCursor() != null) {
+        page =
+            view.withCursor(page.nextCursor())
+                .get("T", CommittedOutput.WAIT_TIMEOUT)
+                .getValue()
+                .orElseThrow();
+        assertThat(page.first()).isEqualTo(readIds.isEmpty());
+        page.items().forEach(entry -> readIds.add(entry.key()));
+      }
+      assertThat(readIds.stream().sorted().toList()).isEqualTo(parcelIds);
     }
   }
 

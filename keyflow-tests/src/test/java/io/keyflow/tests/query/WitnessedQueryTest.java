@@ -68,6 +68,27 @@ class WitnessedQueryTest {
   }
 
   @Test
+  void pushesNothingAndRefusesManyKeysAfterAPauseOutlastedTheLease() throws Exception {
+    startNodes(OTHER_HOST, Map.of());
+    try (var connection = new RawConnection(worker.getAddress().getRespEndpoint())) {
+      waitUntilWitnessConfirms(connection);
+      await()
+          .atMost(TIMEOUT)
+          .until(() -> connection.executeCommand("EXISTS", "{t}1", "{t}2").equals(":2"));
+      connection.executeCommand("SSUBSCRIBE", "key");
+      assertThat(connection.readReply()).contains(VALUE);
+
+      pauseBeyondLease();
+      long refusedCount = getConfirmationCount("refused");
+      worker.changeAllKeys();
+      await().atMost(TIMEOUT).until(() -> getConfirmationCount("refused") > refusedCount + 1);
+
+      assertThat(connection.executeCommand("SUNSUBSCRIBE")).startsWith("*[sunsubscribe");
+      assertThat(connection.executeCommand("MGET", "{t}1", "{t}2")).startsWith("-TRYAGAIN");
+    }
+  }
+
+  @Test
   void answersALongPipelineInOrder() throws Exception {
     startNodes(OTHER_HOST, Map.of("max-queue-delay", "1m"));
     try (var connection = new RawConnection(worker.getAddress().getRespEndpoint())) {

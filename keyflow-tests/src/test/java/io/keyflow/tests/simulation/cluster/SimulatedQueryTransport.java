@@ -96,12 +96,6 @@ final class SimulatedQueryTransport implements QueryTransport {
   }
 
   @Override
-  public Cancellable subscribeToKey(
-      Endpoint node, String clusterId, byte[] viewName, byte[] key, PushListener listener) {
-    throw new UnsupportedOperationException("The simulated query server has no subscriptions");
-  }
-
-  @Override
   public void fetchTable(Endpoint node, TableListener listener) {
     sendRequest(
         node,
