@@ -99,6 +99,10 @@ public final class BackupTransition {
     return placement;
   }
 
+  public boolean addsBackups(long owner) {
+    return addedByOwner.containsKey(owner) || requiredByOwner.containsKey(owner);
+  }
+
   /** Returns a new set of the copies that the worker needs besides its present placement. */
   public BackupSet copyAddedBackups(long owner) {
     BackupSet backups = copyRequiredBackups(owner);

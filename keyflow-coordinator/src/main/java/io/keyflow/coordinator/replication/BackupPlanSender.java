@@ -124,6 +124,35 @@ final class BackupPlanSender {
   }
 
   private void updatePlan(WorkerSession worker, WorkerPlan plan) {
+    List<BackupTarget> targets = placement.getTargets(worker.getIncarnation());
+    // Decoding the sets of 1,000 workers would block the control thread for tens of milliseconds.
+    if (!transition.addsBackups(worker.getIncarnation())
+        && targets.stream().allMatch(target -> isListed(target, plan.listedBackups))) {
+      plan.unlistedCopyCount = 0;
+      plan.unlistedRequiredCopyCount = 0;
+    } else {
+      targets = mergeTargets(worker, plan);
+    }
+    if (!targets.equals(plan.targets)) {
+      plan.targets = targets;
+      plan.sentConnectionCount = -1;
+    }
+  }
+
+  private static boolean isListed(
+      BackupTarget target, List<ReplicationAcknowledgement.Backup> backups) {
+    return backups.stream()
+        .anyMatch(
+            backup ->
+                backup.getHolderIncarnation() == target.getHolder().getIncarnation()
+                    && backup.getKeyGroups().equals(target.getKeyGroups())
+                    && (backup.getHoldsOutput() || !target.getHoldsOutput()));
+  }
+
+  /**
+   * Adds the holders that are being replaced and those of the handoff, and counts what is missing.
+   */
+  private List<BackupTarget> mergeTargets(WorkerSession worker, WorkerPlan plan) {
     long owner = worker.getIncarnation();
     List<Long> failedHolders = worker.getStatistics().getFailedBackupHoldersList();
     BackupSet listed = BackupSet.fromBackups(plan.listedBackups);
@@ -151,12 +180,7 @@ final class BackupPlanSender {
     backups.addAll(placed);
     backups.addAll(transition.copyAddedBackups(owner));
 
-    List<BackupTarget> targets =
-        backups.toTargets(
-            holder -> membership.findSession(holder).map(WorkerSession::getDescriptor));
-    if (!targets.equals(plan.targets)) {
-      plan.targets = targets;
-      plan.sentConnectionCount = -1;
-    }
+    return backups.toTargets(
+        holder -> membership.findSession(holder).map(WorkerSession::getDescriptor));
   }
 }

@@ -10,6 +10,7 @@ import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.Holding;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.routing.KeyGroups;
@@ -289,6 +290,47 @@ class BackupPlannerTest {
     assertThat(countHeldKeyGroups(remaining, after)).doesNotContainKey(4L);
     assertThat(after.getTargets(4)).singleElement().matches(BackupTarget::getHoldsOutput);
     assertThat(after.getOutputHolder(4)).isEqualTo(before.getOutputHolder(4));
+  }
+
+  /** S2, M7. */
+  @Test
+  void seedsOnlyTheBackupsThatTheDrainOfAMachineInvalidates() {
+    List<WorkerDescriptor> workers = createWorkers(1000, 20);
+    Assignment current = assignEvenly(workers);
+    AssignmentPlanner planner = createPlanner(current);
+    Assignment target = planner.planAssignment(workers.subList(20, 1000), List.of()).orElseThrow();
+    BackupPlacement present = place(current, BackupPlacement.NONE);
+    ClusterMetadata metadata =
+        replicate(current, present).toBuilder()
+            .mergeAttempt(Attempt.newBuilder().setAssignment(current).build())
+            .setHandoff(Handoff.newBuilder().setTarget(target))
+            .build();
+
+    BackupTransition transition =
+        BackupTransition.planTransition(metadata, present, place(target, present));
+
+    int seedCount = 0;
+    for (Holding holding : metadata.getReplicatedCheckpoint().getHoldingsList()) {
+      seedCount +=
+          transition
+              .copyRequiredBackups(holding.getIncarnation())
+              .subtract(BackupSet.fromBackups(holding.getBackupsList()))
+              .collectKeyGroups().cardinality();
+    }
+    int invalidCount = 0;
+    for (WorkerAssignment owner : target.getWorkersList()) {
+      for (int keyGroup : KeyGroupSets.decode(owner.getKeyGroups()).stream().toArray()) {
+        List<String> unsuitable = List.of("machine-0", owner.getWorker().getMachine());
+        invalidCount +=
+            unsuitable.contains(workers.get((int) present.getHolder(keyGroup) - 1).getMachine())
+                ? 1
+                : 0;
+        assertThat(
+                workers.get((int) transition.getPlacement().getHolder(keyGroup) - 1).getMachine())
+            .isNotIn(unsuitable);
+      }
+    }
+    assertThat(seedCount).isPositive().isEqualTo(invalidCount);
   }
 
   @Test

@@ -1,12 +1,17 @@
 package io.keyflow.tests.simulation;
 
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.WorkerAssignment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.check.ReplicationCase;
+import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -38,7 +43,11 @@ class ProtectionScenarioTest extends SimulationScenario {
                         "M7: only %d key groups are protected"
                             .formatted(Holdings.countProtectedKeyGroups(metadata))));
 
-    cluster.startWorker(workerCount);
+    cluster.addCoordinatorEventListener((type, _) -> { if (type.equals("handoff_committed")) { assertFutureBackupsAreListed();
+// A slow barrier gives the leader time to change plans that are still needed.
+cluster.getMembers().getLast().getProcess().stallThread("shuffle", Duration.ofMillis(300)); } });
+
+cluster.startWorker(workerCount);
     waitUntilMember(workerCount);
     for (int index = 0; index < workerCount; index++) {
       CompletableFuture<Boolean> drain = getWorker(index).getController().requestDrain();
@@ -112,6 +121,23 @@ class ProtectionScenarioTest extends SimulationScenario {
     assertNoRollback();
   }
 
+  /** S2. */
+  @Test
+  void opensNoConnectionAndKeepsAllBackupsInAHandoffThatMovesNoKeyGroup() {
+    startProtectedCluster(6, 2);
+    long connectionCount = cluster.getNetwork().getOpenedConnectionCount();
+    List<List<SimulatedWorker>> backups =
+        cluster.getWorkers().stream().map(cluster::getBackups).toList();
+
+    cluster.getSource().addSplit();
+    driver.waitUntil(
+        () -> "the handoff to end", () -> cluster.getEventCount("handoff_completed") > 0);
+    driver.waitForCheckpoint();
+
+    assertThat(cluster.getNetwork().getOpenedConnectionCount()).isEqualTo(connectionCount);
+    assertThat(cluster.getWorkers().stream().map(cluster::getBackups)).isEqualTo(backups);
+  }
+
   @Test
   void replacesAHolderWhosePortIsBlocked() {
     startProtectedCluster(4, 1);
@@ -144,7 +170,12 @@ class ProtectionScenarioTest extends SimulationScenario {
         .noneMatch(reason -> reason.code() == WaitReason.Code.BACKUP_UNAVAILABLE);
   }
 
-  private void startProtectedCluster(int workerCount, int workersPerMachine) {
+  private void assertFutureBackupsAreListed() {
+var replicas = new Holdings(cluster.getMetadata());
+Map<Long, WorkerAssignment> shares = AssignmentUpdates.indexByIncarnation(cluster.getMetadata().getHandoff().getTarget());
+shares.forEach((futureOwner, share) -> assertThat(KeyGroupSets.decode(share.getKeyGroups()).stream()).allMatch(keyGroup -> replicas.findHolder(keyGroup, holder -> holder != futureOwner && shares.containsKey(holder)) != 0)); }
+
+private void startProtectedCluster(int workerCount, int workersPerMachine) {
     startCluster(
         workerCount,
         workersPerMachine,

@@ -111,7 +111,9 @@ final class DataflowMonitor {
       @Nullable DataflowAttempt current, @Nullable DataflowEpoch epoch, boolean isWarmingUp) {
     WorkerStatistics.Builder sample =
         statistics.sampleTasks(
-            epoch == null ? OwnershipEpoch.NONE : epoch.number(), clock.getElapsedNanos());
+            epoch == null ? OwnershipEpoch.NONE : epoch.number(),
+            epoch == null ? OwnershipEpoch.NONE : epoch.shareEpoch(),
+            clock.getElapsedNanos());
     if (isWarmingUp) {
       sample.clearSourceLagRecords().clearSourceLagEpoch(); // Other workers own these splits.
     }

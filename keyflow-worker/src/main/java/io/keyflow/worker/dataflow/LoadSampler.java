@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the records and the state of each key group, and the records of each split, between two
- * samples of one ownership epoch.
+ * samples. An interval continues through a handoff that changes nothing on this worker.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -60,7 +60,11 @@ final class LoadSampler {
     keyedTasks = tasks.listKeyedTasks();
   }
 
-  /** Returns a report if an interval has ended. {@code epoch} is 0 on a worker without tasks. */
+  /**
+   * Returns a report, without its epoch, if an interval has ended.
+   *
+   * @param epoch the one since which the worker has had its key groups and splits; 0 without tasks
+   */
   Optional<LoadReport> pollReport(OwnershipEpoch epoch, long nowNanos) {
     Optional<LoadReport> report = Optional.empty();
     if (pending != null && pending.isDone()) {
@@ -92,9 +96,8 @@ final class LoadSampler {
         .flatMap(answer -> answer.join().orElseThrow().stream())
         .forEach(load -> totals.merge(load.keyGroup(), load, LoadSampler::addLoads));
     LoadReport.Builder report =
-        LoadReport.newBuilder()
-            .setEpoch(end.epoch().value())
-            .setDurationNanos(end.timeNanos() - start.timeNanos());
+        LoadReport.newBuilder().setDurationNanos(end.timeNanos() - start.timeNanos());
+
     var keyGroups = new BitSet();
     for (KeyGroupLoad total : totals.values()) {
       keyGroups.set(total.keyGroup());

@@ -33,7 +33,8 @@ final class StatisticsSampler {
   }
 
   /** Returns the tasks' statistics. State sizes date from the previous call. */
-  WorkerStatistics.Builder sampleTasks(OwnershipEpoch epoch, long nowNanos) {
+  WorkerStatistics.Builder sampleTasks(
+      OwnershipEpoch epoch, OwnershipEpoch shareEpoch, long nowNanos) {
     keyedTasks.forEach(KeyedTask::refreshStatistics);
     keyedTasks.forEach(task -> task.postProbe(nowNanos));
     sourceTasks.forEach(task -> task.postProbe(nowNanos));
@@ -46,7 +47,8 @@ final class StatisticsSampler {
     if (sourceTasks.stream().allMatch(SourceTask::isLagCurrent)) {
       sample.setSourceLagEpoch(epoch.value());
     }
-    load.pollReport(epoch, nowNanos).ifPresent(sample::setLoad);
+    load.pollReport(shareEpoch, nowNanos)
+        .ifPresent(report -> sample.setLoad(report.toBuilder().setEpoch(epoch.value())));
     return sample
         .setSampleTimeNanos(nowNanos)
         .setSourceRecordCount(sumOverSources(SourceStatus::getRecordCount))

@@ -1,0 +1,88 @@
+package io.keyflow.worker.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.backup.HolderMessage;
+import io.keyflow.protocol.control.BackupPlan;
+import io.keyflow.protocol.control.BackupTarget;
+import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.runtime.transport.ConnectionHandler;
+import io.keyflow.testsupport.runtime.EventQueue;
+import io.keyflow.testsupport.runtime.SimulatedNetwork;
+import io.keyflow.testsupport.runtime.SimulatedProcess;
+import io.netty.buffer.ByteBuf;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BackupSenderTest {
+  private static final AttemptId ATTEMPT = new AttemptId(1);
+  private static final WorkerDescriptor HOLDER =
+      WorkerDescriptor.newBuilder().setIncarnation(2).setHost("holder").setPort(7000).build();
+
+  private final EventQueue events = new EventQueue(1, _ -> {});
+  private final SimulatedNetwork network = new SimulatedNetwork(events);
+  private final SimulatedProcess owner = new SimulatedProcess(events, network, "owner");
+  private final BackupSender sender =
+      new BackupSender(owner.createTransport("transfer"), owner.getEventLog(), 1, 1);
+  private final List<Long> acknowledgedIds = new ArrayList<>();
+
+  /** M9. A holder behind a slow link is never silent. */
+  @Test
+  void stopsWaitingForASlowHolderAndThenReportsIt() {
+    startHolderThatConfirmsNothing();
+    sender.startAttempt(ATTEMPT, CheckpointId.INITIAL, List.of());
+    sender.applyPlan(
+        BackupPlan.newBuilder()
+            .setAttempt(ATTEMPT.value())
+            .addTargets(BackupTarget.newBuilder().setHolder(HOLDER).setHoldsOutput(true))
+            .build());
+    replicateCheckpoint(1);
+    events.runFor(Duration.ofMillis(250));
+
+    replicateCheckpoint(2);
+    events.runFor(Duration.ofSeconds(1));
+    assertThat(acknowledgedIds).containsExactly(1L);
+
+    events.runFor(Duration.ofMillis(500));
+    replicateCheckpoint(3);
+    assertThat(acknowledgedIds).containsExactly(1L, 2L, 3L);
+    assertThat(sender.getFailedHolders()).isEmpty();
+
+    events.runFor(Duration.ofSeconds(2));
+    assertThat(sender.getFailedHolders()).containsExactly(HOLDER.getIncarnation());
+  }
+
+  private void replicateCheckpoint(long checkpointId) {
+    sender.replicateCheckpoint(
+        new Backups.Checkpoint(ATTEMPT, new CheckpointId(checkpointId), new BitSet(), List.of()),
+        backups -> {
+          assertThat(backups).isEmpty();
+          acknowledgedIds.add(checkpointId);
+        });
+  }
+
+  private void startHolderThatConfirmsNothing() {
+    new SimulatedProcess(events, network, HOLDER.getHost())
+        .createTransport("transfer")
+        .listen(
+            new NodeAddress(HOLDER.getHost(), HOLDER.getPort()).getTransferEndpoint().port(),
+            connection -> {
+              events.scheduleRepeatedly(
+                  () -> Duration.ofMillis(100),
+                  () -> connection.sendMessage(HolderMessage.getDefaultInstance()));
+              return new ConnectionHandler() {
+                @Override
+                public void onFrame(ByteBuf frame) {}
+
+                @Override
+                public void onClosed(String cause) {}
+              };
+            });
+  }
+}
