@@ -1,6 +1,6 @@
 package io.keyflow.coordinator.assignment;
 
-import io.keyflow.coordinator.metadata.Holdings;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.Grid;
 import io.keyflow.protocol.assignment.KeyGroupSets;
@@ -90,11 +90,11 @@ public record AssignmentPlanner(
    * @return empty if they lack a part, or the capacity for it (L6)
    */
   public Optional<Assignment> planPromotions(
-      Holdings holdings,
+      ReplicaIndex replicas,
       List<WorkerDescriptor> workers,
       List<SplitId> splits,
       Map<String, Set<Long>> excludedReaders) {
-    return Promotions.promoteBackups(holdings, keyGroupCount, current, workers)
+    return Promotions.promoteBackups(replicas, keyGroupCount, current, workers)
         .flatMap(
             promoted ->
                 plan(promoted, listWorkers(promoted), splits, excludedReaders, Set.of(), _ -> true))

@@ -1,6 +1,6 @@
 package io.keyflow.coordinator.assignment;
 
-import io.keyflow.coordinator.metadata.Holdings;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
@@ -21,19 +21,22 @@ final class Promotions {
    * copy of some key group. A worker without key groups is kept only for its output.
    */
   static Optional<Assignment> promoteBackups(
-      Holdings holdings, int keyGroupCount, Assignment current, List<WorkerDescriptor> workers) {
+      ReplicaIndex replicas,
+      int keyGroupCount,
+      Assignment current,
+      List<WorkerDescriptor> workers) {
     Map<Long, BitSet> keyGroupsByWorker = new HashMap<>();
     for (WorkerDescriptor worker : workers) {
-      if (holdings.isParticipant(worker.getIncarnation())) {
+      if (replicas.isParticipant(worker.getIncarnation())) {
         keyGroupsByWorker.put(worker.getIncarnation(), new BitSet());
       }
     }
     for (int start = 0, end = 1; start < keyGroupCount; start = end++) {
-      while (end < keyGroupCount && holdings.haveSameHolders(start, end)) {
+      while (end < keyGroupCount && replicas.haveSameHolders(start, end)) {
         end++;
       }
       BitSet keyGroups =
-          keyGroupsByWorker.get(holdings.findHolder(start, keyGroupsByWorker::containsKey));
+          keyGroupsByWorker.get(replicas.findHolder(start, keyGroupsByWorker::containsKey));
       if (keyGroups == null) {
         return Optional.empty();
       }
@@ -41,7 +44,7 @@ final class Promotions {
     }
     Map<Long, BitSet> owners = new HashMap<>(keyGroupsByWorker);
     owners.values().removeIf(BitSet::isEmpty);
-    Map<Long, BitSet> members = holdings.holdOutput(owners.keySet()) ? owners : keyGroupsByWorker;
+    Map<Long, BitSet> members = replicas.holdOutput(owners.keySet()) ? owners : keyGroupsByWorker;
     Map<Long, WorkerAssignment> shares = AssignmentUpdates.indexByIncarnation(current);
     Assignment.Builder promoted = Assignment.newBuilder();
     for (WorkerDescriptor worker : workers) {
@@ -55,6 +58,6 @@ final class Promotions {
                 .setKeyGroups(KeyGroupSets.encode(keyGroups)));
       }
     }
-    return Optional.of(promoted.build()).filter(holdings::canRestore);
+    return Optional.of(promoted.build()).filter(replicas::canRestore);
   }
 }

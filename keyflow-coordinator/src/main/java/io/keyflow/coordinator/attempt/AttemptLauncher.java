@@ -6,8 +6,8 @@ import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.Assignment;
@@ -121,7 +121,7 @@ final class AttemptLauncher {
   /** Returns an assignment on some of {@code workers} that restores the replicated checkpoint. */
   Optional<Assignment> planPromotions(List<WorkerSession> workers) {
     ClusterMetadata metadata = context.getMetadata();
-    if (!Holdings.isCurrent(metadata) || isCopyMissing()) {
+    if (!ReplicaIndex.isCurrent(metadata) || isCopyMissing()) {
       return Optional.empty();
     }
     PlanInput input = createPlanInput(workers, metadata.getJob());
@@ -138,7 +138,7 @@ final class AttemptLauncher {
               durableId,
               load.createPlanner(workers)
                   .planPromotions(
-                      new Holdings(metadata),
+                      new ReplicaIndex(metadata),
                       input.workers(),
                       input.splits(),
                       input.excludedReaders()));

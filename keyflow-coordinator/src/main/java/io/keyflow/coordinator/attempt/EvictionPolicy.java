@@ -6,8 +6,8 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.liveness.LivenessState;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.id.AttemptId;
 import java.time.Duration;
 import java.util.List;
@@ -102,7 +102,7 @@ final class EvictionPolicy {
             .filter(
                 suspect -> suspect.getLiveness().isPaused() && !isLostRegardlessOfVotes(suspect))
             .toList();
-    if (paused.size() < 2 || !Holdings.isCurrent(context.getMetadata())) {
+    if (paused.size() < 2 || !ReplicaIndex.isCurrent(context.getMetadata())) {
       return false;
     }
     Set<Long> incarnations =

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
@@ -68,7 +68,7 @@ final class CheckpointHistory {
             "epoch", checkpoint.getEpoch(),
             "worker_count", checkpoint.getHoldingsCount(),
             "unprotected_key_group_count",
-                context.getConfig().keyGroupCount() - Holdings.countBackups(checkpoint),
+                context.getConfig().keyGroupCount() - ReplicaIndex.countBackups(checkpoint),
             "duration_ms",
                 Math.max(0, context.getWallMillis() - checkpoint.getTriggerTimeMillis())));
   }

@@ -3,7 +3,7 @@ package io.keyflow.coordinator.checkpoint;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.Holdings;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -35,7 +35,7 @@ final class JobActivity {
     ClusterMetadata metadata = context.getMetadata();
     return context.getMillisSince(lastChangeNanos) >= IDLE_DELAY.toMillis()
         && metadata.getReplicatedCheckpoint().getCheckpointId() > lastIdAtChange
-        && Holdings.countProtectedKeyGroups(metadata) == context.getConfig().keyGroupCount();
+        && ReplicaIndex.countProtectedKeyGroups(metadata) == context.getConfig().keyGroupCount();
   }
 
   /** Returns the age of the oldest statistics on which {@link #isIdle} relies. */

@@ -8,8 +8,8 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
@@ -189,7 +189,7 @@ public final class HandoffController implements LeaderComponent {
     return !MetadataQueries.isHandoffAwaitingCheckpoint(context.getMetadata())
         || (context.getConfig().checkpoint().backups()
             && checkpoints.isFailingSince(new CheckpointId(handoff.getCheckpointId()))
-            && Holdings.isHandoffReplicated(context.getMetadata()));
+            && ReplicaIndex.isHandoffReplicated(context.getMetadata()));
   }
 
   /**

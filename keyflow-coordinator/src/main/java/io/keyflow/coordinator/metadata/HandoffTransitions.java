@@ -82,7 +82,7 @@ record HandoffTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
   boolean finishHandoff(long epoch) {
     return isInPhase(epoch, Handoff.Phase.PHASE_SWITCHED)
         && (!MetadataQueries.isHandoffAwaitingCheckpoint(current)
-            || Holdings.isHandoffReplicated(current))
+            || ReplicaIndex.isHandoffReplicated(current))
         && endHandoff();
   }
 

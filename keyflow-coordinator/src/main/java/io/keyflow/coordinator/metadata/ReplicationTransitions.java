@@ -31,14 +31,14 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
   /** Selects the checkpoint of the attempt that {@code next} has, and cancels all later ones. */
   void selectRestoredCheckpoint(StartAttempt command) {
     Attempt attempt = next.getAttempt();
-    var holdings = new Holdings(current);
+    var replicas = new ReplicaIndex(current);
     long restoredId = 0;
     if (!command.getDiscardsReplicatedCheckpoint()
         && !command.hasJob()
-        && holdings.canRestore(attempt.getAssignment())) {
+        && replicas.canRestore(attempt.getAssignment())) {
       restoredId = current.getReplicatedCheckpoint().getCheckpointId();
       next.setReplicatedCheckpoint(
-              holdings.applyRestore(attempt.getAssignment(), attempt.getEpoch()))
+              replicas.applyRestore(attempt.getAssignment(), attempt.getEpoch()))
           .setAttempt(attempt.toBuilder().setReplicatedCheckpointId(restoredId));
     } else if (current.hasReplicatedCheckpoint()) {
       next.clearReplicatedCheckpoint()

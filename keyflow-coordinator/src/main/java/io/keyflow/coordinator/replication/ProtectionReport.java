@@ -3,7 +3,7 @@ package io.keyflow.coordinator.replication;
 import io.keyflow.coordinator.assignment.BackupPlacement;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
-import io.keyflow.coordinator.metadata.Holdings;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.BackupTarget;
@@ -28,7 +28,7 @@ final class ProtectionReport {
     // A job on one worker has no backups by design.
     if (metadata.getAttempt().getAssignment().getWorkersCount() > 1) {
       BitSet protectedKeyGroups =
-          Holdings.collectProtectedKeyGroups(metadata.getReplicatedCheckpoint());
+          ReplicaIndex.collectProtectedKeyGroups(metadata.getReplicatedCheckpoint());
       membership.getMembers().stream()
           .flatMap(owner -> findReason(membership, owner, placement, protectedKeyGroups).stream())
           .limit(MAX_REPORTED_OWNER_COUNT)

@@ -5,8 +5,8 @@ import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
-import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.status.CoordinatorStatus;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -60,7 +60,7 @@ final class RedundancyMonitor implements LeaderComponent {
 
   int countUnprotectedKeyGroups() {
     return context.getConfig().keyGroupCount()
-        - Holdings.countProtectedKeyGroups(context.getMetadata());
+        - ReplicaIndex.countProtectedKeyGroups(context.getMetadata());
   }
 
   List<CoordinatorStatus> listCoordinators() {

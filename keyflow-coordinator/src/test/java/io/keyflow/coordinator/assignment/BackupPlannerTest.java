@@ -2,7 +2,7 @@ package io.keyflow.coordinator.assignment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.coordinator.metadata.Holdings;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.BackupTarget;
@@ -192,22 +192,23 @@ class BackupPlannerTest {
 
     Assignment promoted =
         createPlanner(assignment)
-            .planPromotions(new Holdings(metadata), workers.subList(8, 200), List.of(), Map.of())
+            .planPromotions(
+                new ReplicaIndex(metadata), workers.subList(8, 200), List.of(), Map.of())
             .orElseThrow();
     BackupPlacement after =
         place(promoted, BackupPlacement.fromCheckpoint(metadata.getReplicatedCheckpoint()));
 
-    assertThat(new Holdings(metadata).canRestore(promoted)).isTrue();
+    assertThat(new ReplicaIndex(metadata).canRestore(promoted)).isTrue();
     assertThat(promoted.getWorkersList())
         .hasSize(192)
         .allMatch(
             share ->
                 KeyGroupSets.countKeyGroups(share.getKeyGroups()) <= 1.15 * KeyGroups.COUNT / 200);
     assertComplete(promoted, after);
-    var holdings = new Holdings(metadata);
+    var replicas = new ReplicaIndex(metadata);
     assertThat(
             IntStream.range(0, KeyGroups.COUNT)
-                .filter(index -> holdings.getOwner(index) > 8 && holdings.getBackup(index) > 8))
+                .filter(index -> replicas.getOwner(index) > 8 && replicas.getBackup(index) > 8))
         .allMatch(index -> after.getHolder(index) == before.getHolder(index));
   }
 
@@ -215,15 +216,15 @@ class BackupPlannerTest {
   void plansNoPromotionsWithoutBothCopiesOrBeyondTheCapacity() {
     List<WorkerDescriptor> workers = createWorkers(4, 1);
     Assignment assignment = assignEvenly(workers);
-    var holdings = new Holdings(replicate(assignment, place(assignment, BackupPlacement.NONE)));
+    var replicas = new ReplicaIndex(replicate(assignment, place(assignment, BackupPlacement.NONE)));
 
     assertThat(
             createPlanner(assignment)
-                .planPromotions(holdings, workers.subList(2, 4), List.of(), Map.of()))
+                .planPromotions(replicas, workers.subList(2, 4), List.of(), Map.of()))
         .isEmpty();
     assertThat(
             createPlanner(assignment, Map.of(2L, STATE_BYTES / 4))
-                .planPromotions(holdings, workers.subList(1, 4), List.of(), Map.of()))
+                .planPromotions(replicas, workers.subList(1, 4), List.of(), Map.of()))
         .isEmpty();
   }
 
@@ -315,7 +316,8 @@ class BackupPlannerTest {
           transition
               .copyRequiredBackups(holding.getIncarnation())
               .subtract(BackupSet.fromBackups(holding.getBackupsList()))
-              .collectKeyGroups().cardinality();
+              .collectKeyGroups()
+              .cardinality();
     }
     int invalidCount = 0;
     for (WorkerAssignment owner : target.getWorkersList()) {

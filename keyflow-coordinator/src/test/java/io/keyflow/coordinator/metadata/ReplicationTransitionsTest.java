@@ -80,12 +80,12 @@ class ReplicationTransitionsTest {
     assertThat(getRestoredId()).isEqualTo(checkpointId);
     assertThat(MetadataQueries.getRestorableInput(metadata).getSplits(0).getNextOffset())
         .isEqualTo(100 * checkpointId);
-    var holdings = new Holdings(metadata);
-    assertThat(IntStream.of(1, 2, 3).mapToLong(holdings::getOwner)).containsExactly(2L, 2L, 3L);
-    assertThat(IntStream.of(1, 2, 3).mapToLong(holdings::getBackup)).containsExactly(0L, 3L, 0L);
-    assertThat(holdings.canRestore(assignKeyGroups(2, 2, 3))).isTrue();
-    assertThat(holdings.canRestore(INITIAL)).isFalse();
-    assertThat(holdings.canRestore(assignKeyGroups(3, 3, 3))).isFalse();
+    var replicas = new ReplicaIndex(metadata);
+    assertThat(IntStream.of(1, 2, 3).mapToLong(replicas::getOwner)).containsExactly(2L, 2L, 3L);
+    assertThat(IntStream.of(1, 2, 3).mapToLong(replicas::getBackup)).containsExactly(0L, 3L, 0L);
+    assertThat(replicas.canRestore(assignKeyGroups(2, 2, 3))).isTrue();
+    assertThat(replicas.canRestore(INITIAL)).isFalse();
+    assertThat(replicas.canRestore(assignKeyGroups(3, 3, 3))).isFalse();
   }
 
   @Test
@@ -137,9 +137,9 @@ class ReplicationTransitionsTest {
     checkpoint.getHoldingsBuilder(0).getBackupsBuilder(0).setHoldsOutput(false);
     completeReplication(checkpoint.build());
 
-    assertThat(new Holdings(metadata).canRestore(assignKeyGroups(2, 2, 3))).isFalse();
+    assertThat(new ReplicaIndex(metadata).canRestore(assignKeyGroups(2, 2, 3))).isFalse();
     completeStored(1, checkpointId);
-    assertThat(new Holdings(metadata).canRestore(assignKeyGroups(2, 2, 3))).isTrue();
+    assertThat(new ReplicaIndex(metadata).canRestore(assignKeyGroups(2, 2, 3))).isTrue();
   }
 
   @Test
@@ -233,11 +233,11 @@ class ReplicationTransitionsTest {
 
     applyCommand(MetadataCommand.newBuilder().setSwitchOwnership(2));
     completeStored(1, 1);
-    assertThat(new Holdings(metadata).canRestore(INITIAL)).isTrue();
-    assertThat(new Holdings(metadata).canRestore(target)).isFalse();
+    assertThat(new ReplicaIndex(metadata).canRestore(INITIAL)).isTrue();
+    assertThat(new ReplicaIndex(metadata).canRestore(target)).isFalse();
 
     assertThat(applyCommand(MetadataCommand.newBuilder().setFinishHandoff(2))).isTrue();
-    assertThat(new Holdings(metadata).canRestore(assignKeyGroups(2, 2, 3))).isFalse();
+    assertThat(new ReplicaIndex(metadata).canRestore(assignKeyGroups(2, 2, 3))).isFalse();
   }
 
   private void assertFallback(long durableId) {

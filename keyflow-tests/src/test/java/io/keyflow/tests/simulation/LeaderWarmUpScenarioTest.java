@@ -2,8 +2,8 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.coordinator.metadata.Holdings;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.tests.simulation.cluster.SimulatedCoordinator;
 import java.io.IOException;
@@ -25,7 +25,7 @@ class LeaderWarmUpScenarioTest extends SimulationScenario {
         () -> "every key group to have a backup",
         () ->
             !hasBackups
-                || Holdings.countProtectedKeyGroups(cluster.getMetadata()) == KEY_GROUP_COUNT);
+                || ReplicaIndex.countProtectedKeyGroups(cluster.getMetadata()) == KEY_GROUP_COUNT);
     ClusterMetadata before = cluster.getMetadata();
     long frameCount = cluster.getNetwork().getFrameCount();
     List<String> eventTypes = new ArrayList<>();

@@ -1,13 +1,13 @@
 package io.keyflow.tests.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.ReplicaIndex;
+import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.WorkerAssignment;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.keyflow.coordinator.metadata.Holdings;
-import io.keyflow.coordinator.metadata.MetadataQueries;
-import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.check.ReplicationCase;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import java.time.Duration;
@@ -30,7 +30,7 @@ class ProtectionScenarioTest extends SimulationScenario {
   void protectsEveryKeyGroupAtEveryLogEntryOfAJoinAndARollingRestart(
       int workerCount, int workersPerMachine) {
     startProtectedCluster(workerCount, workersPerMachine);
-    int keyGroupCount = Holdings.countProtectedKeyGroups(cluster.getMetadata());
+    int keyGroupCount = ReplicaIndex.countProtectedKeyGroups(cluster.getMetadata());
     cluster
         .getConsensus()
         .getCommittedState()
@@ -38,16 +38,25 @@ class ProtectionScenarioTest extends SimulationScenario {
             metadata ->
                 events.checkInvariant(
                     !MetadataQueries.isReplicatedCheckpointLatest(metadata)
-                        || Holdings.countProtectedKeyGroups(metadata) == keyGroupCount,
+                        || ReplicaIndex.countProtectedKeyGroups(metadata) == keyGroupCount,
                     () ->
                         "M7: only %d key groups are protected"
-                            .formatted(Holdings.countProtectedKeyGroups(metadata))));
+                            .formatted(ReplicaIndex.countProtectedKeyGroups(metadata))));
 
-    cluster.addCoordinatorEventListener((type, _) -> { if (type.equals("handoff_committed")) { assertFutureBackupsAreListed();
-// A slow barrier gives the leader time to change plans that are still needed.
-cluster.getMembers().getLast().getProcess().stallThread("shuffle", Duration.ofMillis(300)); } });
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("handoff_committed")) {
+            assertFutureBackupsAreListed();
+            // A slow barrier gives the leader time to change plans that are still needed.
+            cluster
+                .getMembers()
+                .getLast()
+                .getProcess()
+                .stallThread("shuffle", Duration.ofMillis(300));
+          }
+        });
 
-cluster.startWorker(workerCount);
+    cluster.startWorker(workerCount);
     waitUntilMember(workerCount);
     for (int index = 0; index < workerCount; index++) {
       CompletableFuture<Boolean> drain = getWorker(index).getController().requestDrain();
@@ -171,11 +180,21 @@ cluster.startWorker(workerCount);
   }
 
   private void assertFutureBackupsAreListed() {
-var replicas = new Holdings(cluster.getMetadata());
-Map<Long, WorkerAssignment> shares = AssignmentUpdates.indexByIncarnation(cluster.getMetadata().getHandoff().getTarget());
-shares.forEach((futureOwner, share) -> assertThat(KeyGroupSets.decode(share.getKeyGroups()).stream()).allMatch(keyGroup -> replicas.findHolder(keyGroup, holder -> holder != futureOwner && shares.containsKey(holder)) != 0)); }
+    var replicas = new ReplicaIndex(cluster.getMetadata());
+    Map<Long, WorkerAssignment> shares =
+        AssignmentUpdates.indexByIncarnation(cluster.getMetadata().getHandoff().getTarget());
+    shares.forEach(
+        (futureOwner, share) ->
+            assertThat(KeyGroupSets.decode(share.getKeyGroups()).stream())
+                .allMatch(
+                    keyGroup ->
+                        replicas.findHolder(
+                                keyGroup,
+                                holder -> holder != futureOwner && shares.containsKey(holder))
+                            != 0));
+  }
 
-private void startProtectedCluster(int workerCount, int workersPerMachine) {
+  private void startProtectedCluster(int workerCount, int workersPerMachine) {
     startCluster(
         workerCount,
         workersPerMachine,

@@ -26,7 +26,7 @@ import java.util.stream.Collectors;
  * Which worker holds each part of the latest replicated checkpoint, according to the log (M4).
  * Workers are incarnations, and 0 stands for none. Immutable.
  */
-public final class Holdings {
+public final class ReplicaIndex {
   private final ClusterMetadata metadata;
   private final ReplicatedCheckpoint checkpoint;
   private final long[] ownerByKeyGroup = new long[KeyGroups.COUNT];
@@ -37,7 +37,7 @@ public final class Holdings {
   /** The workers that have passed the checkpoint's barrier, and have been members ever since. */
   private final Set<Long> participants = new HashSet<>();
 
-  public Holdings(ClusterMetadata metadata) {
+  public ReplicaIndex(ClusterMetadata metadata) {
     this.metadata = metadata;
     this.checkpoint = metadata.getReplicatedCheckpoint();
     for (Holding holding : checkpoint.getHoldingsList()) {
