@@ -4,6 +4,7 @@ import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.net.NoRouteToHostException;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: confined to the connection's event loop.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // No task can fail or needs to be cancelled.
+@SuppressWarnings("FutureReturnValueIgnored") // No task can fail.
 final class SilenceMonitor {
   private static final long CHECK_INTERVAL_MILLIS = 500;
   private static final long PROBE_DELAY_MILLIS = 1_000;
@@ -29,7 +30,7 @@ final class SilenceMonitor {
   private final Consumer<String> closeAction;
   private @Nullable InetSocketAddress remoteAddress;
   private long silentMillis;
-  private boolean isCheckScheduled;
+  private @Nullable Future<?> nextCheck;
   private boolean isProbing;
 
   SilenceMonitor(
@@ -46,22 +47,21 @@ final class SilenceMonitor {
   /** Records a socket read, so that a large reply on a slow network does not count as silence. */
   void recordRead() {
     silentMillis = 0;
+    if (nextCheck != null && !hasPendingCommands.getAsBoolean()) {
+      nextCheck.cancel(false); // A timely reply causes no later wake-up.
+      nextCheck = null;
+    }
   }
 
-  /** Checks run at multiples of the interval, so that all connections share one wake-up. */
   void scheduleCheck() {
-    if (!isCheckScheduled) {
-      isCheckScheduled = true;
-      long intervalNanos = TimeUnit.MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS);
-      eventLoop.schedule(
-          this::checkSilence,
-          intervalNanos - Math.floorMod(System.nanoTime(), intervalNanos),
-          TimeUnit.NANOSECONDS);
+    if (nextCheck == null) {
+      nextCheck =
+          eventLoop.schedule(this::checkSilence, CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 
   private void checkSilence() {
-    isCheckScheduled = false;
+    nextCheck = null;
     if (!hasPendingCommands.getAsBoolean()) {
       return;
     }
