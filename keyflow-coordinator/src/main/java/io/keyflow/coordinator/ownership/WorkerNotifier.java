@@ -27,6 +27,9 @@ public final class WorkerNotifier implements LeaderComponent {
   /** An unchanged state is repeated, because it shows a worker that there is a leader. */
   private static final Duration REPETITION_INTERVAL = Duration.ofMillis(250);
 
+  /** The least time between two steps that look for workers with an outdated state. */
+  private static final Duration STATE_CHECK_INTERVAL = Duration.ofMillis(50);
+
   private record SentState(ClusterState state, int connectionCount) {}
 
   private final LeaderContext context;
@@ -38,6 +41,7 @@ public final class WorkerNotifier implements LeaderComponent {
   private final Map<WorkerSession, SentState> sentStates = new HashMap<>();
   private final AssignmentSender assignments;
   private long repetitionNanos;
+  private long nextStateCheckNanos;
   private ClusterMetadata notified;
   private boolean isRestored;
 
@@ -88,6 +92,12 @@ public final class WorkerNotifier implements LeaderComponent {
     if (context.getNowNanos() >= repetitionNanos) {
       repetitionNanos = context.getNowNanos() + REPETITION_INTERVAL.toNanos();
       sentStates.clear();
+    }
+    if (context.getNowNanos() >= nextStateCheckNanos) {
+      nextStateCheckNanos = context.getNowNanos() + STATE_CHECK_INTERVAL.toNanos();
+      membership.getWorkers().stream()
+          .filter(worker -> !worker.isSuspected())
+          .forEach(workersAwaitingReply::add);
     }
     sendClusterState(
         concernsAllWorkers ? membership.getWorkers() : List.copyOf(workersAwaitingReply));

@@ -59,9 +59,6 @@ public final class LeaderSession implements ControlServer.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(LeaderSession.class);
   private static final Duration WAIT_REPORT_INTERVAL = Duration.ofSeconds(2);
 
-  /** The least time between two steps that look for workers with an outdated cluster state. */
-  private static final Duration STATE_CHECK_INTERVAL = Duration.ofMillis(50);
-
   private final LeaderContext context;
   private final LeaderService service;
   private final Membership membership;
@@ -74,7 +71,6 @@ public final class LeaderSession implements ControlServer.Listener {
   private final List<LeaderComponent> components = new ArrayList<>();
   private Set<WaitReason.Code> reportedWaitCodes = Set.of();
   private long lastWaitReportNanos;
-  private long nextStateCheckNanos;
 
   /** {@code context} must hold the state after every entry of earlier terms. */
   public LeaderSession(
@@ -191,12 +187,7 @@ public final class LeaderSession implements ControlServer.Listener {
   /** Runs one step of every component on {@code metadata}, in the order of {@link StepPhase}. */
   public void advance(ClusterMetadata metadata) {
     context.setMetadata(metadata);
-    if (context.getNowNanos() >= nextStateCheckNanos) {
-      nextStateCheckNanos = context.getNowNanos() + STATE_CHECK_INTERVAL.toNanos();
-      membership.getWorkers().stream()
-          .filter(worker -> !worker.isSuspected())
-          .forEach(notifier::recordHeartbeat);
-    }
+
     components.forEach(LeaderComponent::advance);
     if (context.isStoreOwner()) {
       service.advance(metadata);

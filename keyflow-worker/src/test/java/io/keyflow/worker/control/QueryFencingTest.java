@@ -192,6 +192,19 @@ class QueryFencingTest {
     assertThat(worker.statusChangeCount).isPositive();
   }
 
+  @Test
+  void reportsTheWholeLapseDespiteAGrantThatArrivesAfterItsEnd() {
+    worker.startServing(1);
+    worker.advanceTime(Duration.ofMillis(200));
+    LeaseRequest delayedRequest = worker.getLastLeaseRequest();
+    worker.advanceTime(Duration.ofMillis(400));
+
+    worker.grantLease(delayedRequest);
+    worker.grantLease(worker.getLastLeaseRequest());
+
+    assertThat(worker.latestEventsByType.get("lease_lapsed").get("duration_ms")).isEqualTo(250L);
+  }
+
   /** R2. */
   @Test
   void refusesUntilCaughtUpDespiteALease() {

@@ -37,6 +37,7 @@ import io.keyflow.worker.task.SourceConfig;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +58,9 @@ final class WorkerFixture {
 
   final EventQueue events = new EventQueue();
   private final SimulatedNetwork network = new SimulatedNetwork(events);
-  final SimulatedProcess environment = new SimulatedProcess(events, network, "worker");
+  final Map<String, Map<String, ?>> latestEventsByType = new HashMap<>();
+  final SimulatedProcess environment =
+      new SimulatedProcess(events, network, "worker", latestEventsByType::put);
   private final List<ScriptedPeer> coordinators =
       COORDINATORS.stream()
           .map(address -> new ScriptedPeer(events, network, address.getInternalEndpoint()))
