@@ -182,7 +182,8 @@ class ReleaseCompatibilityIT {
                 assertThat(readLines("windows"))
                     .filteredOn(line -> line.contains("," + START_MILLIS + ","))
                     .containsExactlyInAnyOrderElementsOf(firstWindows);
-                assertThat(readLines("checkpoints/rejected")).hasSize(4);
+                String clusterId = cluster.awaitStatus(_ -> true).path("cluster_id").asString();
+                assertThat(readLines("checkpoints/rejected/" + clusterId)).hasSize(4);
               });
     }
   }
