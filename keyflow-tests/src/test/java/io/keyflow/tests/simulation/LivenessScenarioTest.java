@@ -9,9 +9,10 @@ import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.workload.JobShape;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Heartbeats and grants are independent of other work (S1). All times are virtual. */
 class LivenessScenarioTest extends SimulationScenario {
@@ -34,7 +35,7 @@ class LivenessScenarioTest extends SimulationScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 7, 14, 21, 28, 35, 42, 49})
+  @MethodSource("listHeartbeatOffsets")
   void outlastsANetworkOutageOf250MillisAtAnyPhaseOfTheHeartbeats(int offsetMillis) {
     startServing(3);
     events.runFor(ofMillis(offsetMillis));
@@ -93,6 +94,10 @@ class LivenessScenarioTest extends SimulationScenario {
     assertThat(cluster.getLeader().getProcess()).isNotSameAs(leader);
     assertThat(cluster.getEventCount("lease_lapsed")).isZero();
     assertNoRollback();
+  }
+
+  private static IntStream listHeartbeatOffsets() {
+    return IntStream.range(0, 50);
   }
 
   private void startServing(int workerCount) {
