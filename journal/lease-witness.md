@@ -55,4 +55,5 @@ After a machine had been unreachable for 14 s, reads waited 6 to 8 s for TCP's n
 would end slow reads. A silent connection now opens a second one as a probe, and ends if that is unanswered for 1 s.
 
 A first version let the 500 ms check fire after every read. With 2,000 mostly idle clients, their threads then used 415 µs (363-415) per read against 370 (336-383).
-The last reply now cancels the check.
+The last reply now cancels the check, but that wake-up was a wrong guess at the cause: three more alternating runs, at a load average of 25 to 68 and with other changes in the build,
+gave 475 µs (427-479) against 366 (314-453). One busy client used 80 µs (70-82) against 103 (101-105). The difference needs a quiet machine.
