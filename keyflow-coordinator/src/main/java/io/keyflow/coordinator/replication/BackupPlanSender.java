@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a placement into each worker's {@link BackupPlan}, and compares it with the replicated
@@ -33,6 +34,11 @@ final class BackupPlanSender {
     long placementVersion;
     List<ReplicationAcknowledgement.Backup> listedBackups = List.of();
     List<BackupTarget> targets = List.of();
+
+    /** Copies that have left the plan, but that checkpoints up to the next field may still list. */
+    @Nullable BackupSet droppedBackups;
+
+    long lastIdBeforeDrop;
     int unlistedCopyCount;
     int unlistedRequiredCopyCount;
 
@@ -107,6 +113,10 @@ final class BackupPlanSender {
         listedByOwner.getOrDefault(worker.getIncarnation(), List.of());
     boolean isOutdated =
         plan.placementVersion != placementVersion || !plan.listedBackups.equals(listed);
+    if (plan.droppedBackups != null && listedCheckpointId > plan.lastIdBeforeDrop) {
+      plan.droppedBackups = null;
+      isOutdated = true;
+    }
     plan.placementVersion = placementVersion;
     plan.listedBackups = listed;
     if (isOutdated) {
@@ -126,7 +136,8 @@ final class BackupPlanSender {
   private void updatePlan(WorkerSession worker, WorkerPlan plan) {
     List<BackupTarget> targets = placement.getTargets(worker.getIncarnation());
     // Decoding the sets of 1,000 workers would block the control thread for tens of milliseconds.
-    if (!transition.addsBackups(worker.getIncarnation())
+    if (plan.droppedBackups == null
+        && !transition.addsBackups(worker.getIncarnation())
         && targets.stream().allMatch(target -> isListed(target, plan.listedBackups))) {
       plan.unlistedCopyCount = 0;
       plan.unlistedRequiredCopyCount = 0;
@@ -134,8 +145,23 @@ final class BackupPlanSender {
       targets = mergeTargets(worker, plan);
     }
     if (!targets.equals(plan.targets)) {
+      recordDroppedBackups(plan, targets);
       plan.targets = targets;
       plan.sentConnectionCount = -1;
+    }
+  }
+
+  private void recordDroppedBackups(WorkerPlan plan, List<BackupTarget> newTargets) {
+    BackupSet dropped = BackupSet.fromTargets(plan.targets);
+    if (!plan.targets.isEmpty()) {
+      dropped = dropped.subtract(BackupSet.fromTargets(newTargets));
+    }
+    if (dropped.countCopies() > 0) {
+      if (plan.droppedBackups != null) {
+        dropped.addAll(plan.droppedBackups);
+      }
+      plan.droppedBackups = dropped;
+      plan.lastIdBeforeDrop = context.getMetadata().getLastCheckpointId();
     }
   }
 
@@ -156,6 +182,9 @@ final class BackupPlanSender {
     long owner = worker.getIncarnation();
     List<Long> failedHolders = worker.getStatistics().getFailedBackupHoldersList();
     BackupSet listed = BackupSet.fromBackups(plan.listedBackups);
+    if (plan.droppedBackups != null) {
+      listed = listed.subtract(plan.droppedBackups);
+    }
     BackupSet placed = BackupSet.fromTargets(placement.getTargets(owner));
     BackupSet unlisted = placed.subtract(listed);
     plan.unlistedCopyCount = unlisted.countCopies();

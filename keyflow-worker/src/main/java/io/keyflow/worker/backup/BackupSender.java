@@ -50,7 +50,7 @@ final class BackupSender {
   private CheckpointId latestBarrierId = CheckpointId.NONE;
   private @Nullable AwaitedCheckpoint awaited;
   private volatile boolean hasBackups;
-  private volatile boolean hasFutureOwners;
+  private volatile boolean isInHandoff;
   private volatile List<Long> failedHolders = List.of();
   private volatile List<BitSet> unseededByStage;
 
@@ -65,8 +65,8 @@ final class BackupSender {
     return hasBackups;
   }
 
-  boolean hasFutureOwners() {
-    return hasFutureOwners;
+  boolean isInHandoff() {
+    return isInHandoff;
   }
 
   List<Long> getFailedHolders() {
@@ -116,7 +116,7 @@ final class BackupSender {
     onStreamsChanged();
   }
 
-  /** Creates a stream that {@link #setFutureOwnerStreams} then supplies with changes. */
+  /** Creates a stream that {@link #enterHandoff} then supplies with changes. */
   BackupStream createFutureOwnerStream(OwnershipEpoch epoch, Move move, Runnable changeListener) {
     var stream =
         new BackupStream(
@@ -133,8 +133,16 @@ final class BackupSender {
     return stream;
   }
 
-  void setFutureOwnerStreams(List<BackupStream> streams) {
+  /** A handoff can also wait for the seeds of a worker that has no future owner (M7). */
+  void enterHandoff(List<BackupStream> streams) {
+    isInHandoff = true;
     futureOwnerStreams = streams;
+    onStreamsChanged();
+  }
+
+  void leaveHandoff() {
+    isInHandoff = false;
+    futureOwnerStreams = List.of();
     onStreamsChanged();
   }
 
@@ -233,8 +241,7 @@ final class BackupSender {
   }
 
   private void onStreamsChanged() {
-    hasFutureOwners = !futureOwnerStreams.isEmpty();
-    hasBackups = hasFutureOwners || !streamsByHolder.isEmpty();
+    hasBackups = !futureOwnerStreams.isEmpty() || !streamsByHolder.isEmpty();
     List<BitSet> unseeded = Stream.generate(BitSet::new).limit(stageCount).toList();
     streamsByHolder.values().forEach(stream -> stream.collectUnseeded(unseeded));
     futureOwnerStreams.forEach(stream -> stream.collectUnseeded(unseeded));

@@ -115,8 +115,8 @@ public final class BackupService implements Backups {
       }
 
       @Override
-      public boolean hasFutureOwners() {
-        return sender.hasFutureOwners();
+      public boolean isInHandoff() {
+        return sender.isInHandoff();
       }
 
       @Override

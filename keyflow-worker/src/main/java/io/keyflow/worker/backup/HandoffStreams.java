@@ -114,7 +114,7 @@ public final class HandoffStreams {
           isClosed = true;
           outgoing.values().forEach(BackupStream::close);
           incomingBySender.values().forEach(IncomingMove::close);
-          sender.setFutureOwnerStreams(List.of());
+          sender.leaveHandoff();
         });
   }
 
@@ -132,7 +132,7 @@ public final class HandoffStreams {
             new IncomingMove(move, loaders, listener, this::reportProgress));
       }
     }
-    sender.setFutureOwnerStreams(List.copyOf(outgoing.values()));
+    sender.enterHandoff(List.copyOf(outgoing.values()));
     reportProgress();
     if (!outgoing.isEmpty() || !incomingBySender.isEmpty()) {
       checkConnections();

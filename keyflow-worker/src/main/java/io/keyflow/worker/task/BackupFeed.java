@@ -24,7 +24,7 @@ public interface BackupFeed {
   boolean hasBackups();
 
   /** Returns whether a handoff waits for this worker's seeds. */
-  boolean hasFutureOwners();
+  boolean isInHandoff();
 
   /**
    * Returns the key groups whose backup is ready for a seed. The caller must not modify the set.

@@ -66,7 +66,7 @@ final class BackupCapture {
             selectSeeds(
                 feed.getUnseededKeyGroups(stageIndex),
                 keyGroups,
-                feed.hasFutureOwners() ? HANDOFF_RATE_FACTOR : 1)),
+                feed.isInHandoff() ? HANDOFF_RATE_FACTOR : 1)),
         changes ->
             feed.sendChanges(
                 new BackupFeed.TaskChanges(
