@@ -26,7 +26,7 @@ class DistributionIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"codec", "api", "client", "testkit"})
+  @ValueSource(strings = {"codec", "api", "client", "testkit", "registry", "avro", "protobuf"})
   void repositoryDirectoryOfAPublicModuleHasOneJar(String module) throws IOException {
     assertThat(listJars("maven", module)).hasSize(1);
   }
@@ -37,7 +37,7 @@ class DistributionIT {
     "codec, api/codec/Codec",
     "api, api/JobBuilder",
     "client, client/KeyflowClient",
-    "testkit, testkit/JobHarness"
+    "testkit, testkit/JobHarness", "registry, registry/SchemaRegistry", "avro, avro/AvroFormats", "protobuf, protobuf/ProtobufFormats"
   })
   void publicModuleHasSourcesAndJavadoc(String module, String type) throws IOException {
     List<Path> jars = listJars("maven-sources", module);

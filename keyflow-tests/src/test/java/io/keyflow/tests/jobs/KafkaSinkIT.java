@@ -1,5 +1,6 @@
 package io.keyflow.tests.jobs;
 
+import io.keyflow.api.format.TopicRecord;
 import static io.keyflow.tests.connectors.SinkContract.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -182,6 +183,20 @@ class KafkaSinkIT implements SinkContract {
   }
 
   @Test
+  void namesTheRecordWhoseTimestampTheTopicRefuses() throws Exception {
+    createTopic(topic, Map.of("message.timestamp.after.max.ms", "3600000"));
+    TopicRecord<byte[], byte[]> record = TopicRecord.of(null, new byte[] {'v'});
+    SinkBatch batch = SinkBatch.of(consumer -> {
+      consumer.acceptRecord(record);
+      consumer.acceptRecord(record.withTimestamp(System.currentTimeMillis() * 1000));
+      consumer.acceptRecord(record);
+    });
+    try (SinkPublisher publisher = createPublisher("a", Map.of())) {
+      assertThat(findRefusedIndexes(publisher, batch)).containsExactly(1L);
+    }
+  }
+
+@Test
   void namesOversizedRecordsAndRetriesWithoutFurtherCopies() throws Exception {
     createTopic(topic, Map.of("max.message.bytes", "50000"));
     String[] values =
