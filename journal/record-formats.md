@@ -14,6 +14,9 @@ that now happens only for event time, so that a mirror job keeps timestamps.
 **Output headers** are an optional prefix of a stored record, so records without them are as large as before. An empty Protocol Buffers message has no bytes, and
 would have become a tombstone under the rule "nothing written means null". The format of whole records marks the output as written.
 
+**A refused timestamp** first stopped the sink without naming a record. The guess was that the producer fails only that record, but it gives the error to its whole batch.
+The publisher now probes the earliest and the latest timestamp.
+
 **New types are compositions of existing codecs.** Times are `java.time` parsers behind one regular expression that normalizes offsets. The JSON reader gained two
 methods, for a quoted number and for finding a discriminator; Jackson still skips containers. Jackson's databind in the codec was not built: jobs now load their own Jackson,
 so none of its types can appear in the API, and state needs a binary form and a schema for each type anyway. The client stays on databind and translates the annotations.

@@ -26,6 +26,8 @@ and that events wait if a partition of the table has no leader at that moment. T
 - The first version reported a table's failure through a source task, so a worker without partitions reported nothing.
 - A worker joins after its first attempt to load the tables. Otherwise a handoff to it would stop the input for the whole load.
 
+In one run with 500,000 rows, the size estimate was 118 MB, and a class histogram showed about 110 MB. A worker was then killed, and the job served again after 207 ms, on a busy machine.
+
 ## Idle event time
 
 An idle source task reports the wall clock at which its splits were last found empty, less the disorder, and stays idle. Watermarks already merge idle inputs by their maximum and ignore them beside an active one,

@@ -8,6 +8,8 @@ import io.keyflow.api.format.TopicRecord;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -38,6 +40,7 @@ final class RefusalFinder {
   private final Prober prober;
   private final Set<Long> refusedFingerprints = new HashSet<>();
   private final Set<Long> acceptedFingerprints = new HashSet<>();
+  private final Set<Long> extremeTimestamps = new HashSet<>();
   private long minSuspectSizeBytes = Long.MAX_VALUE;
   private boolean areNullKeysSuspect;
 
@@ -54,6 +57,9 @@ final class RefusalFinder {
 
   /** Learns from the refusal of the record at {@code refusedIndex} of {@code batch}. */
   void addRefusal(SinkBatch batch, long refusedIndex, Exception refusal) throws IOException {
+    if (refusal instanceof InvalidTimestampException) {
+      suspectExtremeTimestamps(batch);
+    }
     long[] nextIndex = {0};
     batch.forEachWholeRecord(
         record -> {
@@ -63,6 +69,18 @@ final class RefusalFinder {
         });
   }
 
+  /** The producer gives this refusal to every record of a request's batch, also to valid ones. */
+  private void suspectExtremeTimestamps(SinkBatch batch) throws IOException {
+    var timestamps = new LongSummaryStatistics();
+    batch.forEachWholeRecord(
+        record -> {
+          if (record.timestamp() != TopicRecord.NO_TIMESTAMP) {
+            timestamps.accept(record.timestamp());
+          }
+        });
+    extremeTimestamps.addAll(List.of(timestamps.getMin(), timestamps.getMax()));
+  }
+
   private void addRefusedRecord(TopicRecord<byte[], byte[]> record, Exception refusal) {
     long fingerprint = computeFingerprint(record);
     refusedFingerprints.add(fingerprint);
@@ -70,7 +88,7 @@ final class RefusalFinder {
     if (isSizeRefusal(refusal)) {
       // The limit applies after compression, so only the broker can tell which records exceed it.
       minSuspectSizeBytes = Math.min(minSuspectSizeBytes, getSizeBytes(record) / 2);
-    } else if (record.key() == null) {
+    } else if (record.key() == null && refusal instanceof InvalidRecordException) {
       areNullKeysSuspect = true;
     }
   }
@@ -114,6 +132,8 @@ final class RefusalFinder {
   private final class Check implements SinkBatch.WholeRecordConsumer {
     private final Map<Long, String> causesByIndex = new TreeMap<>();
     private @Nullable String nullKeyCause;
+    private long maxTooOldTimestamp = TopicRecord.NO_TIMESTAMP;
+    private long maxAcceptableTimestamp = Long.MAX_VALUE;
     private int refusedProbeCount;
     private long nextIndex;
 
@@ -130,10 +150,16 @@ final class RefusalFinder {
     }
 
     private @Nullable String probeIfSuspect(TopicRecord<byte[], byte[]> record) {
+      long timestamp = record.timestamp();
+      if (timestamp != TopicRecord.NO_TIMESTAMP
+          && (timestamp <= maxTooOldTimestamp || timestamp > maxAcceptableTimestamp)) {
+        return "Timestamp %d is outside the range that the topic accepts".formatted(timestamp);
+      }
       long fingerprint = computeFingerprint(record);
       boolean isSuspect =
           refusedFingerprints.contains(fingerprint)
               || getSizeBytes(record) >= minSuspectSizeBytes
+              || extremeTimestamps.contains(record.timestamp())
               || (record.key() == null && areNullKeysSuspect);
       if (!isSuspect
           || refusedProbeCount == MAX_REFUSED_PROBE_COUNT
@@ -143,6 +169,7 @@ final class RefusalFinder {
       Exception refusal = prober.probeRecord(record);
       if (refusal == null) {
         acceptedFingerprints.add(fingerprint);
+        extremeTimestamps.remove(record.timestamp());
         areNullKeysSuspect &= record.key() != null;
         if (refusedFingerprints.remove(fingerprint)) {
           minSuspectSizeBytes = Long.MAX_VALUE; // The topic's configuration has changed.
@@ -152,6 +179,13 @@ final class RefusalFinder {
         return null;
       }
       refusedProbeCount++;
+      if (refusal instanceof InvalidTimestampException) {
+        if (timestamp > System.currentTimeMillis()) {
+          maxAcceptableTimestamp = timestamp - 1;
+        } else {
+          maxTooOldTimestamp = timestamp;
+        }
+      }
       addRefusedRecord(record, refusal);
       String cause = requireNonNullElse(refusal.getMessage(), refusal.toString());
       if (record.key() == null && cause.contains("Compacted topic")) {

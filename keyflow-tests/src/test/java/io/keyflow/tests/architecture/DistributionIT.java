@@ -37,7 +37,10 @@ class DistributionIT {
     "codec, api/codec/Codec",
     "api, api/JobBuilder",
     "client, client/KeyflowClient",
-    "testkit, testkit/JobHarness", "registry, registry/SchemaRegistry", "avro, avro/AvroFormats", "protobuf, protobuf/ProtobufFormats"
+    "testkit, testkit/JobHarness",
+    "registry, registry/SchemaRegistry",
+    "avro, avro/AvroFormats",
+    "protobuf, protobuf/ProtobufFormats"
   })
   void publicModuleHasSourcesAndJavadoc(String module, String type) throws IOException {
     List<Path> jars = listJars("maven-sources", module);

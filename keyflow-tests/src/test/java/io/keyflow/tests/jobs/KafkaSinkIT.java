@@ -1,6 +1,5 @@
 package io.keyflow.tests.jobs;
 
-import io.keyflow.api.format.TopicRecord;
 import static io.keyflow.tests.connectors.SinkContract.createBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.keyflow.api.connector.RecordsRefusedException;
 import io.keyflow.api.connector.SinkBatch;
 import io.keyflow.api.connector.SinkPublisher;
+import io.keyflow.api.format.TopicRecord;
 import io.keyflow.cli.local.KafkaBroker;
 import io.keyflow.connectors.kafka.KafkaSink;
 import io.keyflow.operators.SinkEdgeWriter;
@@ -186,17 +186,28 @@ class KafkaSinkIT implements SinkContract {
   void namesTheRecordWhoseTimestampTheTopicRefuses() throws Exception {
     createTopic(topic, Map.of("message.timestamp.after.max.ms", "3600000"));
     TopicRecord<byte[], byte[]> record = TopicRecord.of(null, new byte[] {'v'});
-    SinkBatch batch = SinkBatch.of(consumer -> {
-      consumer.acceptRecord(record);
-      consumer.acceptRecord(record.withTimestamp(System.currentTimeMillis() * 1000));
-      consumer.acceptRecord(record);
-    });
+    SinkBatch batch =
+        SinkBatch.of(
+            consumer -> {
+              consumer.acceptRecord(record);
+              consumer.acceptRecord(record.withTimestamp(System.currentTimeMillis() * 1000));
+              consumer.acceptRecord(record);
+            });
     try (SinkPublisher publisher = createPublisher("a", Map.of())) {
       assertThat(findRefusedIndexes(publisher, batch)).containsExactly(1L);
+      long startMicros = System.currentTimeMillis() * 1000;
+      SinkBatch inMicroseconds =
+          SinkBatch.of(
+              consumer -> {
+                for (int index = 0; index < 1000; index++) {
+                  consumer.acceptRecord(record.withTimestamp(startMicros + index));
+                }
+              });
+      assertThat(findRefusedIndexes(publisher, inMicroseconds)).hasSize(1000);
     }
   }
 
-@Test
+  @Test
   void namesOversizedRecordsAndRetriesWithoutFurtherCopies() throws Exception {
     createTopic(topic, Map.of("max.message.bytes", "50000"));
     String[] values =
