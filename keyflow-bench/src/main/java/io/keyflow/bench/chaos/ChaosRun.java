@@ -201,8 +201,7 @@ public final class ChaosRun {
         .waitForStatus(
             "every worker to serve, a new checkpoint and good answers",
             status ->
-                workers.stream().allMatch(worker -> cluster.passesProbe(worker, "/readyz"))
-                    && status.state() == ClusterStatus.State.RUNNING
+                status.state() == ClusterStatus.State.RUNNING
                     && status.workers().stream()
                             .filter(worker -> worker.state() == WorkerStatus.State.SERVING)
                             .count()

@@ -106,7 +106,7 @@ public final class TestCluster implements AutoCloseable {
   }
 
   /** Returns whether a GET of {@code path} succeeds. Throws if the node is not running. */
-  public boolean passesProbe(String nodeName, String path) {
+  private boolean passesProbe(String nodeName, String path) {
     LocalNode node = processes.getNode(nodeName);
     if (!isRunning(nodeName)) {
       throw new CommandException(

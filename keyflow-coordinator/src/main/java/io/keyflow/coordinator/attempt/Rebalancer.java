@@ -149,7 +149,7 @@ final class Rebalancer {
                 worker ->
                     hasBeenResponsive(worker, joinDelay)
                         && !sourceAccess.isStatePending(worker)
-                        && !(worker.getHeartbeat().getWarmUpPending()
+                        && !(worker.getReport().getWarmUpPending()
                             && MetadataQueries.isServing(context.getMetadata())))
             .toList();
     boolean isDue =

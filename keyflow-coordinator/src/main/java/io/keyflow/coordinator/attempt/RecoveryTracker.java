@@ -10,9 +10,9 @@ import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.RecoveryTimeline;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.PhaseTimes;
 import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -225,7 +225,7 @@ public final class RecoveryTracker implements LeaderComponent {
   private OptionalLong findPhaseEndMillis(long commitMillis, ToLongFunction<PhaseTimes> phase) {
     long maxMicros = 0;
     for (WorkerSession member : membership.getMembers()) {
-      Heartbeat report = member.getAttemptReport();
+      WorkerReport report = member.getAttemptReport();
       long micros = phase.applyAsLong(report.getPhaseTimes());
       if (micros == 0 && report.getPhase() != WorkerPhase.WORKER_PHASE_CAUGHT_UP) {
         return OptionalLong.empty();

@@ -126,7 +126,7 @@ final class RestartPolicy {
         context.getAttemptNumber(),
         reporter.getName(),
         reported.getMessage(),
-        reporter.getLastHeartbeatNanos(),
+        reporter.getLastReportNanos(),
         delay,
         reported.getKind());
   }

@@ -12,10 +12,10 @@ import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.CoordinatorMessage;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.TriggerCheckpoint;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.Manifest;
@@ -354,7 +354,7 @@ public final class CheckpointController implements LeaderComponent {
 
   /** Returns whether the member has seen an ID or epoch that the log lacks, which is old (M8). */
   private boolean isAheadOfLog(WorkerSession member) {
-    Heartbeat report = member.getHeartbeat();
+    WorkerReport report = member.getReport();
     return report.getEarlierCheckpointId() > context.getMetadata().getLastCheckpointId()
         || Math.max(report.getEpoch(), report.getHandoff().getEpoch())
             > MetadataQueries.getLastEpoch(context.getMetadata()).value();
@@ -370,8 +370,8 @@ public final class CheckpointController implements LeaderComponent {
                 context.getMetadata().getLastCheckpointId(),
                 MetadataQueries.getLastEpoch(context.getMetadata()).value(),
                 member.getName(),
-                member.getHeartbeat().getEarlierCheckpointId(),
-                member.getHeartbeat().getEpoch()));
+                member.getReport().getEarlierCheckpointId(),
+                member.getReport().getEpoch()));
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {

@@ -191,8 +191,8 @@ final class Participants {
         .mapToLong(
             member ->
                 context.getWallMillis()
-                    - context.getMillisSince(member.getLastHeartbeatNanos())
-                    - member.getHeartbeat().getLagMillis())
+                    - context.getMillisSince(member.getLastReportNanos())
+                    - member.getReport().getLagMillis())
         .reduce(MetadataQueries.getReadUpToMillis(context.getMetadata()), Math::min);
   }
 

@@ -166,11 +166,11 @@ public final class SourceAccess implements LeaderComponent {
     Comparator<Reader> longestFirst =
         Comparator.comparingLong(reader -> getObservation(reader).startNanos());
     for (WorkerSession worker : membership.getWorkers()) {
-      if (worker.getHeartbeat().getSourceAccessCount() == 0) {
+      if (worker.getReport().getSourceAccessCount() == 0) {
         continue;
       }
       AccessObservation.indexByDependency(
-              worker.getHeartbeat().getSourceAccessList(), worker.getLastHeartbeatNanos())
+              worker.getReport().getSourceAccessList(), worker.getLastReportNanos())
           .forEach(
               (source, observation) -> {
                 var reader = new Reader(source, worker);

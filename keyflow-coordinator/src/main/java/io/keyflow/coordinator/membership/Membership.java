@@ -10,13 +10,13 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.CoordinatorMessage;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.LeaderAnnouncement;
 import io.keyflow.protocol.control.Rejection;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -171,7 +171,7 @@ public final class Membership implements LeaderComponent {
 
   /** Returns whether the worker or an operator has asked that it own nothing. */
   public boolean isDraining(WorkerSession worker) {
-    return worker.getHeartbeat().getDrainRequested()
+    return worker.getReport().getDrainRequested()
         || drainedIncarnations.contains(worker.getIncarnation());
   }
 
@@ -181,7 +181,7 @@ public final class Membership implements LeaderComponent {
         members.stream()
             .filter(
                 member ->
-                    member.getHeartbeat().getDrainRequested()
+                    member.getReport().getDrainRequested()
                         && !context
                             .getLoop()
                             .hasElapsed(member.getDrainRequestNanos(), SIGNAL_SPREAD))
@@ -200,14 +200,14 @@ public final class Membership implements LeaderComponent {
         .ifPresent(worker -> worker.attachConnection(connection));
   }
 
-  /** Records a heartbeat and returns whether it calls for an immediate step. */
-  public boolean recordHeartbeat(WorkerSession worker, Heartbeat heartbeat) {
+  /** Records a report and returns whether it calls for an immediate step. */
+  public boolean recordReport(WorkerSession worker, WorkerReport report) {
     boolean isUrgent =
         !worker.isConnected()
             || worker.isSuspected()
-            || !getControlFields(heartbeat).equals(getControlFields(worker.getHeartbeat()));
-    worker.recordHeartbeat(heartbeat);
-    for (long incarnation : heartbeat.getDeadIncarnationsList()) {
+            || !getControlFields(report).equals(getControlFields(worker.getReport()));
+    worker.recordReport(report);
+    for (long incarnation : report.getDeadIncarnationsList()) {
       findSession(incarnation).ifPresent(dead -> dead.recordTermination("its process ended"));
     }
     return isUrgent;
@@ -281,8 +281,8 @@ public final class Membership implements LeaderComponent {
     };
   }
 
-  private static Heartbeat getControlFields(Heartbeat heartbeat) {
-    return heartbeat.toBuilder()
+  private static WorkerReport getControlFields(WorkerReport report) {
+    return report.toBuilder()
         .clearSequence()
         .clearLagMillis()
         .clearStatistics()

@@ -64,9 +64,9 @@ final class NeedlessRollbacks {
     }
   }
 
-  /** A heartbeat of an earlier attempt may be one that the kernel of a dead process resent. */
+  /** A report of an earlier attempt may be one that the kernel of a dead process resent. */
   private static boolean hasReturned(Eviction eviction) {
     return eviction.workers().stream()
-        .allMatch(worker -> worker.getHeartbeat().getAttempt() >= eviction.attempt().value());
+        .allMatch(worker -> worker.getReport().getAttempt() >= eviction.attempt().value());
   }
 }

@@ -56,7 +56,7 @@ final class StoreProofs {
   }
 
   static boolean isProven(WorkerSession worker) {
-    return !worker.getHeartbeat().hasPendingStoreProof();
+    return !worker.getReport().hasPendingStoreProof();
   }
 
   /** Returns whether a proof is likely to be accepted soon. */
@@ -165,7 +165,7 @@ final class StoreProofs {
   }
 
   private static StoreProofStatus getStatus(WorkerSession worker) {
-    return worker.getHeartbeat().getPendingStoreProof();
+    return worker.getReport().getPendingStoreProof();
   }
 
   private static void sendCommand(WorkerSession worker, boolean isAccepted) {

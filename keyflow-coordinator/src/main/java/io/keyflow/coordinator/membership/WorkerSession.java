@@ -8,9 +8,9 @@ import io.keyflow.coordinator.liveness.FailureDetector;
 import io.keyflow.coordinator.liveness.LivenessState;
 import io.keyflow.coordinator.liveness.WorkerLiveness;
 import io.keyflow.protocol.control.CoordinatorMessage;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
@@ -37,13 +37,13 @@ public final class WorkerSession {
   private WorkerLiveness liveness;
   private @Nullable WorkerConnection connection;
   private int connectionCount;
-  private boolean hasHeartbeatOnConnection;
+  private boolean hasReportOnConnection;
   private AttemptId deliveredAttempt = AttemptId.NONE;
   private OwnershipEpoch deliveredEpoch = OwnershipEpoch.NONE;
-  private Heartbeat heartbeat = Heartbeat.getDefaultInstance();
+  private WorkerReport lastReport = WorkerReport.getDefaultInstance();
   private WorkerStatistics statistics = WorkerStatistics.getDefaultInstance();
   private WorkerRates rates = WorkerRates.ZERO;
-  private long lastHeartbeatNanos;
+  private long lastReportNanos;
   private long responsiveSinceNanos;
   private long drainRequestNanos;
 
@@ -61,9 +61,9 @@ public final class WorkerSession {
     this.detector = detector;
     this.liveness = detector.trackWorker(descriptor);
     this.creationNanos = context.getNowNanos();
-    this.lastHeartbeatNanos = creationNanos;
-    this.responsiveSinceNanos = lastHeartbeatNanos;
-    this.statisticsReceiptNanos = lastHeartbeatNanos;
+    this.lastReportNanos = creationNanos;
+    this.responsiveSinceNanos = lastReportNanos;
+    this.statisticsReceiptNanos = lastReportNanos;
   }
 
   public WorkerDescriptor getDescriptor() {
@@ -90,16 +90,16 @@ public final class WorkerSession {
     return jobFingerprint;
   }
 
-  /** Returns the latest heartbeat, which may belong to an earlier attempt. */
-  public Heartbeat getHeartbeat() {
-    return heartbeat;
+  /** Returns the latest report, which may belong to an earlier attempt. */
+  public WorkerReport getReport() {
+    return lastReport;
   }
 
-  /** Returns the latest heartbeat of the current attempt, or an empty one. */
-  public Heartbeat getAttemptReport() {
-    return heartbeat.getAttempt() == context.getAttemptNumber().value()
-        ? heartbeat
-        : Heartbeat.getDefaultInstance();
+  /** Returns the latest report of the current attempt, or an empty one. */
+  public WorkerReport getAttemptReport() {
+    return lastReport.getAttempt() == context.getAttemptNumber().value()
+        ? lastReport
+        : WorkerReport.getDefaultInstance();
   }
 
   public WorkerStatistics getStatistics() {
@@ -140,20 +140,20 @@ public final class WorkerSession {
     return getAttemptReport().getSequence() == 0
         ? OptionalLong.empty()
         : OptionalLong.of(
-            heartbeat.getLagMillis()
-                + (isSuspected() ? context.getMillisSince(lastHeartbeatNanos) : 0));
+            lastReport.getLagMillis()
+                + (isSuspected() ? context.getMillisSince(lastReportNanos) : 0));
   }
 
-  /** Returns when this term received {@link #getHeartbeat}, or else the creation time. */
-  public long getLastHeartbeatNanos() {
-    return lastHeartbeatNanos;
+  /** Returns when this term received {@link #getReport}, or else the creation time. */
+  public long getLastReportNanos() {
+    return lastReportNanos;
   }
 
   /** Returns the time of the latest report or lease request. */
   public long getLastContactNanos() {
     return connection == null
-        ? lastHeartbeatNanos
-        : Math.max(lastHeartbeatNanos, connection.getHeartbeats().getLatestReceipt().timeNanos());
+        ? lastReportNanos
+        : Math.max(lastReportNanos, connection.getHeartbeats().getLatestReceipt().timeNanos());
   }
 
   /** Returns this coordinator's evidence about the worker, which may be older than the term. */
@@ -198,7 +198,7 @@ public final class WorkerSession {
 
   /** Returns whether the worker has answered this leader on a connection that is still open. */
   public boolean isConnected() {
-    return connection != null && connection.isOpen() && hasHeartbeatOnConnection;
+    return connection != null && connection.isOpen() && hasReportOnConnection;
   }
 
   public boolean isSuspected() {
@@ -209,7 +209,7 @@ public final class WorkerSession {
 
   /** Returns whether the worker has restored the current attempt and has not failed in it. */
   public boolean isProcessing() {
-    Heartbeat report = getAttemptReport();
+    WorkerReport report = getAttemptReport();
     return report.getPhaseValue() >= WorkerPhase.WORKER_PHASE_CATCHING_UP_VALUE
         && !report.hasFailure();
   }
@@ -238,25 +238,25 @@ public final class WorkerSession {
     connection = newConnection;
     liveness = detector.trackWorker(descriptor);
     connectionCount++;
-    hasHeartbeatOnConnection = false;
+    hasReportOnConnection = false;
     deliveredAttempt = AttemptId.NONE;
     deliveredEpoch = OwnershipEpoch.NONE;
   }
 
-  void recordHeartbeat(Heartbeat received) {
+  void recordReport(WorkerReport received) {
     liveness = detector.trackWorker(descriptor);
     responsiveSinceNanos =
         terminationEvidence.isPresent()
             ? context.getNowNanos()
             : Math.max(responsiveSinceNanos, liveness.getStateChangeNanos());
-    if (received.getDrainRequested() && !heartbeat.getDrainRequested()) {
+    if (received.getDrainRequested() && !lastReport.getDrainRequested()) {
       drainRequestNanos = context.getNowNanos();
     }
-    heartbeat = received;
+    lastReport = received;
 
-    hasHeartbeatOnConnection = true;
+    hasReportOnConnection = true;
     terminationEvidence = Optional.empty();
-    lastHeartbeatNanos = context.getNowNanos();
+    lastReportNanos = context.getNowNanos();
     deliveredAttempt = AttemptId.max(deliveredAttempt, new AttemptId(received.getAttempt()));
     deliveredEpoch = OwnershipEpoch.max(deliveredEpoch, new OwnershipEpoch(received.getEpoch()));
     if (received.getStatistics().getSampleTimeNanos() > statistics.getSampleTimeNanos()) {
@@ -264,7 +264,7 @@ public final class WorkerSession {
         rates = WorkerRates.computeRates(statistics, received.getStatistics());
       }
       statistics = received.getStatistics();
-      statisticsReceiptNanos = lastHeartbeatNanos;
+      statisticsReceiptNanos = lastReportNanos;
     }
   }
 

@@ -64,8 +64,8 @@ public final class WorkerNotifier implements LeaderComponent {
     this.assignments = new AssignmentSender(context, membership);
   }
 
-  /** Makes the next step answer the worker's heartbeat. */
-  public void recordHeartbeat(WorkerSession worker) {
+  /** Makes the next step answer the worker's report. */
+  public void recordReport(WorkerSession worker) {
     workersAwaitingReply.add(worker);
   }
 
@@ -149,7 +149,7 @@ public final class WorkerNotifier implements LeaderComponent {
           : DrainState.DRAIN_STATE_IN_PROGRESS;
     }
     boolean hasReleasedLease =
-        worker.getHeartbeat().getAttempt() == context.getAttemptNumber().value();
+        worker.getReport().getAttempt() == context.getAttemptNumber().value();
     return hasReleasedLease ? DrainState.DRAIN_STATE_COMPLETED : DrainState.DRAIN_STATE_IN_PROGRESS;
   }
 

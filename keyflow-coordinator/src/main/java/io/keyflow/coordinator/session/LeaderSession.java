@@ -35,8 +35,8 @@ import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.store.StoreOwnership;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -51,7 +51,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * All leader memory of one term. A later term starts from the replicated state and the workers'
- * heartbeats alone.
+ * reports alone.
  *
  * <p>Thread ownership: confined to the control thread.
  */
@@ -217,7 +217,7 @@ public final class LeaderSession implements ControlServer.Listener {
         .ifPresent(
             worker -> {
               switch (message.getBodyCase()) {
-                case HEARTBEAT -> recordHeartbeat(worker, message.getHeartbeat());
+                case REPORT -> recordReport(worker, message.getReport());
                 case REPLICATION_ACKNOWLEDGEMENT,
                     CHECKPOINT_ACKNOWLEDGEMENT,
                     CHECKPOINT_PROGRESS,
@@ -235,11 +235,11 @@ public final class LeaderSession implements ControlServer.Listener {
     context.getLoop().requestStep();
   }
 
-  private void recordHeartbeat(WorkerSession worker, Heartbeat heartbeat) {
-    if (membership.recordHeartbeat(worker, heartbeat)) {
+  private void recordReport(WorkerSession worker, WorkerReport report) {
+    if (membership.recordReport(worker, report)) {
       context.getLoop().requestBatchedStep();
     }
-    notifier.recordHeartbeat(worker);
+    notifier.recordReport(worker);
   }
 
   private List<WaitReason> getWaitReasons() {

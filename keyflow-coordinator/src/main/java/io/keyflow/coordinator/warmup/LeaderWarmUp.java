@@ -7,9 +7,9 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.coordinator.operation.LeaderService;
 import io.keyflow.coordinator.status.WaitReason;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.NodeEnvironment;
@@ -90,10 +90,10 @@ public final class LeaderWarmUp {
     coordinator.onLeadershipAcquired(term);
     int maxTaskCount = MAX_TASKS_PER_WORKER * (members.size() + 1);
     isolated.runTasks(maxTaskCount);
-    // The first heartbeats report the loss, and the second ones the end of the recovery.
+    // The first reports name the loss, and the second ones the end of the recovery.
     for (int sequence = 1; sequence <= 2; sequence++) {
-      Heartbeat heartbeat =
-          Heartbeat.newBuilder()
+      WorkerReport report =
+          WorkerReport.newBuilder()
               .setSequence(sequence)
               .setAttempt(stateMachine.getMetadata().getAttempt().getNumber())
               .setEpoch(MetadataQueries.getEpoch(stateMachine.getMetadata()).value())
@@ -102,7 +102,7 @@ public final class LeaderWarmUp {
               .addDeadIncarnations(members.getLast().getWorker().getIncarnation())
               .build();
       for (SyntheticWorker survivor : survivors) {
-        survivor.sendHeartbeat(heartbeat);
+        survivor.sendReport(report);
       }
       isolated.runTasks(maxTaskCount);
     }

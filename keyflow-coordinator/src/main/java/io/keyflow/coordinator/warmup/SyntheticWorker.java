@@ -1,11 +1,11 @@
 package io.keyflow.coordinator.warmup;
 
 import io.keyflow.protocol.ProtocolVersions;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.netty.buffer.ByteBuf;
@@ -31,14 +31,14 @@ final class SyntheticWorker implements Connection {
                     .setJobFingerprint(jobFingerprint)));
   }
 
-  void sendHeartbeat(Heartbeat heartbeat) throws IOException {
+  void sendReport(WorkerReport report) throws IOException {
     deliverMessage(
         WorkerMessage.newBuilder()
             .setLeaseRequest(
                 LeaseRequest.newBuilder()
-                    .setSequence(heartbeat.getSequence())
-                    .setAttempt(heartbeat.getAttempt())));
-    deliverMessage(WorkerMessage.newBuilder().setHeartbeat(heartbeat));
+                    .setSequence(report.getSequence())
+                    .setAttempt(report.getAttempt())));
+    deliverMessage(WorkerMessage.newBuilder().setReport(report));
   }
 
   @Override

@@ -95,7 +95,7 @@ class BarrierLifecycleTest {
       leader
           .workers
           .getFirst()
-          .heartbeat
+          .report
           .setStatistics(
               WorkerStatistics.newBuilder()
                   .setSampleTimeNanos(Duration.ofSeconds(second).toNanos())
@@ -145,9 +145,9 @@ class BarrierLifecycleTest {
     leader.waitUntil(() -> leader.getReplicatedId() > 0);
     leader.commitDelay = Duration.ofMillis(100);
 
-    worker.heartbeat.setCheckpointRequested(true);
+    worker.report.setCheckpointRequested(true);
     leader.events.runFor(Duration.ofMillis(60));
-    worker.heartbeat.setCheckpointRequested(false);
+    worker.report.setCheckpointRequested(false);
     leader.waitUntil(() -> leader.getMetadata().getPendingCheckpointId() > 0);
     long unusedId = leader.getMetadata().getPendingCheckpointId();
     leader.waitUntil(() -> leader.getDurableId() > 0);
@@ -298,7 +298,7 @@ class BarrierLifecycleTest {
     leader
         .workers
         .getLast()
-        .heartbeat
+        .report
         .getStatisticsBuilder()
         .setStateChanged(isTimer)
         .setSourceRecordCount(isTimer ? 0 : 1);
@@ -315,8 +315,8 @@ class BarrierLifecycleTest {
     leader.waitUntil(() -> leader.getReplicatedId() > 0);
     switch (evidence) {
       case "conflict" -> leader.store.writeObject("owners/successor", new byte[1]);
-      case "checkpoint" -> leader.workers.getLast().heartbeat.setEarlierCheckpointId(20);
-      default -> leader.workers.getLast().heartbeat.setEpoch(20);
+      case "checkpoint" -> leader.workers.getLast().report.setEarlierCheckpointId(20);
+      default -> leader.workers.getLast().report.setEpoch(20);
     }
     leader.events.runFor(Duration.ofSeconds(3));
     long lastId = leader.getMetadata().getLastCheckpointId();
@@ -334,7 +334,7 @@ class BarrierLifecycleTest {
   private static void reportStatistics(LeaderFixture leader, int secondCount) {
     for (int second = 0; second < secondCount; second++) {
       for (ScriptedWorker worker : leader.workers) {
-        worker.heartbeat.getStatisticsBuilder().setSampleTimeNanos(leader.events.getNowNanos());
+        worker.report.getStatisticsBuilder().setSampleTimeNanos(leader.events.getNowNanos());
       }
       leader.events.runFor(Duration.ofSeconds(1));
     }

@@ -75,18 +75,14 @@ class ReplicatedRecoveryTest {
   @Test
   void fallsBackWithoutABackoffAfterAMissingCopy() {
     for (int attempt = 2; attempt <= 4; attempt++) {
-      lost.heartbeat.getFailureBuilder().setKind(AttemptFailure.Kind.KIND_INTERNAL);
+      lost.report.getFailureBuilder().setKind(AttemptFailure.Kind.KIND_INTERNAL);
       waitUntilPlanned(attempt);
       assertThat(lost.getLatestPlan().hasReplicatedRestore()).isTrue();
     }
 
-    lost.heartbeat.getFailureBuilder().setKind(AttemptFailure.Kind.KIND_INTERNAL);
+    lost.report.getFailureBuilder().setKind(AttemptFailure.Kind.KIND_INTERNAL);
     leader.events.runFor(Duration.ofMillis(100));
-    survivors
-        .getFirst()
-        .heartbeat
-        .getFailureBuilder()
-        .setKind(AttemptFailure.Kind.KIND_COPY_MISSING);
+    survivors.getFirst().report.getFailureBuilder().setKind(AttemptFailure.Kind.KIND_COPY_MISSING);
     leader.events.runFor(Duration.ofMillis(100));
 
     assertThat(lost.getLatestPlan().getAttempt()).isEqualTo(5);

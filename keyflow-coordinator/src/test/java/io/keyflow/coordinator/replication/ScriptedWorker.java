@@ -10,7 +10,6 @@ import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.HandoffStep;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.LoadReport;
@@ -20,6 +19,7 @@ import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.routing.Endpoint;
@@ -45,7 +45,7 @@ final class ScriptedWorker implements ConnectionHandler {
 
   final SimulatedProcess process;
   final WorkerDescriptor descriptor;
-  final Heartbeat.Builder heartbeat = Heartbeat.newBuilder();
+  final WorkerReport.Builder report = WorkerReport.newBuilder();
 
   /** The time from a trigger to each acknowledgement. */
   Duration alignmentTime = Duration.ofMillis(10);
@@ -126,7 +126,7 @@ final class ScriptedWorker implements ConnectionHandler {
     if (message.hasAttemptPlan()) {
       AttemptPlan plan = message.getAttemptPlan();
       applyAssignment(plan.getEpoch(), plan.getAssignment());
-      heartbeat
+      report
           .setAttempt(plan.getAttempt())
           .setPhase(WorkerPhase.WORKER_PHASE_CAUGHT_UP)
           .clearFailure();
@@ -136,14 +136,14 @@ final class ScriptedWorker implements ConnectionHandler {
     } else if (message.hasBackupPlan()) {
       targets = message.getBackupPlan().getTargetsList();
     } else if (message.hasHandoffPlan()) {
-      heartbeat
+      report
           .getHandoffBuilder()
           .setEpoch(message.getHandoffPlan().getEpoch())
           .setStep(HandoffStep.HANDOFF_STEP_PREPARED);
     } else if (message.hasOwnershipUpdate()) {
       applyAssignment(
           message.getOwnershipUpdate().getEpoch(), message.getOwnershipUpdate().getAssignment());
-      heartbeat.getHandoffBuilder().setStep(HandoffStep.HANDOFF_STEP_ANSWERING);
+      report.getHandoffBuilder().setStep(HandoffStep.HANDOFF_STEP_ANSWERING);
     } else if (message.hasTriggerCheckpoint()) {
       answerTrigger(message.getTriggerCheckpoint());
     }
@@ -153,9 +153,8 @@ final class ScriptedWorker implements ConnectionHandler {
   public void onClosed(String cause) {}
 
   private void applyAssignment(long epoch, AssignmentUpdate update) {
-    assignment =
-        AssignmentUpdates.applyUpdate(heartbeat.getEpoch(), assignment, update).orElseThrow();
-    heartbeat.setEpoch(epoch);
+    assignment = AssignmentUpdates.applyUpdate(report.getEpoch(), assignment, update).orElseThrow();
+    report.setEpoch(epoch);
   }
 
   /** A split's offset at a barrier is the barrier's ID. */
@@ -187,7 +186,7 @@ final class ScriptedWorker implements ConnectionHandler {
         alignmentTime.plus(backupTime),
         WorkerMessage.newBuilder().setReplicationAcknowledgement(replicated));
     if (trigger.getHandoffEpoch() != 0) {
-      heartbeat.getHandoffBuilder().setStep(HandoffStep.HANDOFF_STEP_TRANSFERRED);
+      report.getHandoffBuilder().setStep(HandoffStep.HANDOFF_STEP_TRANSFERRED);
     }
     if (trigger.hasBaseCheckpointId()) {
       WorkerMessage.Builder answer = WorkerMessage.newBuilder();
@@ -214,14 +213,14 @@ final class ScriptedWorker implements ConnectionHandler {
 
   private void reportLoad() {
     int count = KeyGroupSets.countKeyGroups(getShare().getKeyGroups());
-    heartbeat
+    report
         .getStatisticsBuilder()
         .setSampleTimeNanos(process.getClock().getElapsedNanos())
         .setStateBytes(count * keyGroupBytes)
         .setStateCapacityBytes(count * (150L << 20))
         .setLoad(
             LoadReport.newBuilder()
-                .setEpoch(heartbeat.getEpoch())
+                .setEpoch(report.getEpoch())
                 .setDurationNanos(HEARTBEAT_INTERVAL.toNanos())
                 .setKeyGroups(getShare().getKeyGroups())
                 .addAllRecordCounts(Collections.nCopies(count, 0L))
@@ -232,15 +231,13 @@ final class ScriptedWorker implements ConnectionHandler {
     if (keyGroupBytes > 0) {
       reportLoad();
     }
-    send(
-        WorkerMessage.newBuilder()
-            .setHeartbeat(heartbeat.setSequence(heartbeat.getSequence() + 1)));
+    send(WorkerMessage.newBuilder().setReport(report.setSequence(report.getSequence() + 1)));
     send(
         WorkerMessage.newBuilder()
             .setLeaseRequest(
                 LeaseRequest.newBuilder()
-                    .setSequence(heartbeat.getSequence())
-                    .setAttempt(heartbeat.getAttempt())));
+                    .setSequence(report.getSequence())
+                    .setAttempt(report.getAttempt())));
     var _ = scheduler.schedule(HEARTBEAT_INTERVAL, this::sendHeartbeats);
   }
 

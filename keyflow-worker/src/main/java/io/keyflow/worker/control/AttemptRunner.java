@@ -4,9 +4,9 @@ import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.ClusterState;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.runtime.Clock;
@@ -30,7 +30,7 @@ final class AttemptRunner {
   private final ControlSettings settings;
   private final Clock clock;
   private final CoordinatorLink link;
-  private final HeartbeatSender heartbeats;
+  private final ReportSender reports;
   private final ServingState serving;
   private final AttemptLifecycle lifecycle;
   private final Dataflow dataflow;
@@ -48,7 +48,7 @@ final class AttemptRunner {
     this.settings = context.settings();
     this.clock = context.environment().getClock();
     this.link = context.link();
-    this.heartbeats = context.heartbeats();
+    this.reports = context.reports();
     this.serving = context.serving();
     this.lifecycle = context.lifecycle();
     this.dataflow = context.dataflow();
@@ -56,7 +56,7 @@ final class AttemptRunner {
     this.warmUp = warmUp;
     this.deathMonitor = deathMonitor;
     catchUpGate = new CatchUpGate(context, this::finishCatchUp);
-    loader.setStatusListener(heartbeats::requestHeartbeat);
+    loader.setStatusListener(reports::requestReport);
   }
 
   void startAttempt(AttemptPlan plan, Assignment assignment) {
@@ -89,7 +89,7 @@ final class AttemptRunner {
             clock.convertToElapsedNanos(plan.getReadUpToMillis()),
             progress.startNanos - settings.source().catchUpLag().toNanos()));
 
-    heartbeats.requestHeartbeat();
+    reports.requestReport();
   }
 
   /** Applies what the leader knows about the other members' progress in the current attempt. */
@@ -100,7 +100,7 @@ final class AttemptRunner {
     if (state.getActivated()) {
       deathMonitor.onAttemptActivated();
       if (state.getRegistry().getUnregisteredWorkers().isEmpty()) {
-        warmUp.startIfNeeded(lifecycle.getProgress(), heartbeats::requestHeartbeat);
+        warmUp.startIfNeeded(lifecycle.getProgress(), reports::requestReport);
       }
     }
   }
@@ -112,7 +112,7 @@ final class AttemptRunner {
 
   void onRestored() {
     lifecycle.finishRestore();
-    heartbeats.requestHeartbeat();
+    reports.requestReport();
   }
 
   void onSourcesPositioned() {
@@ -128,12 +128,12 @@ final class AttemptRunner {
     if (failure.getPeerIncarnation() != 0) {
       deathMonitor.probeWorker(failure.getPeerIncarnation());
     }
-    heartbeats.requestHeartbeat();
+    reports.requestReport();
   }
 
-  void addReport(Heartbeat.Builder heartbeat) {
+  void addReport(WorkerReport.Builder report) {
     AttemptProgress progress = lifecycle.getProgress();
-    heartbeat
+    report
         .setAttempt(progress.attempt.value())
         .setEpoch(progress.epoch.value())
         .setRegainProgress(catchUpGate.getProgress())
@@ -148,10 +148,10 @@ final class AttemptRunner {
         .addAllDeadIncarnations(deathMonitor.findDeadIncarnations(clock.getElapsedNanos()))
         .setLagMillis(dataflow.getLagMillis());
     if (progress.failure != null) {
-      heartbeat.setFailure(progress.failure);
+      report.setFailure(progress.failure);
     }
     if (progress.phase == WorkerPhase.WORKER_PHASE_RESTORING && !loader.getError().isEmpty()) {
-      heartbeat.addWaitConditions(
+      report.addWaitConditions(
           WaitCondition.newBuilder().setKind(loader.getErrorKind()).setMessage(loader.getError()));
     }
   }
@@ -166,6 +166,6 @@ final class AttemptRunner {
     if (settings.warmUpDuration().isPositive()) {
       dataflow.warmUpSources(warmUpSplits, settings.warmUpDuration());
     }
-    heartbeats.requestHeartbeat();
+    reports.requestReport();
   }
 }

@@ -133,7 +133,7 @@ final class CatchUpGate {
     RegainProgress current = classifyProgress();
     if (current != progress) {
       progress = current;
-      context.heartbeats().requestHeartbeat();
+      context.reports().requestReport();
     }
   }
 

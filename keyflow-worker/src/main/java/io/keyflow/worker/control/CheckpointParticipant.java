@@ -4,10 +4,10 @@ import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.AbortCheckpoint;
 import io.keyflow.protocol.control.ClusterState;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
 import io.keyflow.protocol.control.TriggerCheckpoint;
 import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.worker.backup.Backups;
@@ -109,8 +109,8 @@ final class CheckpointParticipant {
     uploader.repeatAcknowledgement();
   }
 
-  void addReport(Heartbeat.Builder heartbeat) {
-    heartbeat.setEarlierCheckpointId(highestTriggerIdAtAnnouncement);
+  void addReport(WorkerReport.Builder report) {
+    report.setEarlierCheckpointId(highestTriggerIdAtAnnouncement);
   }
 
   void cancelUploads() {

@@ -11,7 +11,7 @@ record ControlContext(
     Scheduler scheduler,
     ControlSettings settings,
     CoordinatorLink link,
-    HeartbeatSender heartbeats,
+    ReportSender reports,
     ServingState serving,
     AttemptLifecycle lifecycle,
     Dataflow dataflow) {}

@@ -2,11 +2,11 @@ package io.keyflow.worker.control;
 
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.CoordinatorMessage;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.Ping;
 import io.keyflow.protocol.control.Rejection;
 import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
@@ -112,13 +112,13 @@ final class CoordinatorLink {
   }
 
   /** Returns false, and drops {@code report}, if no leader is connected or its queue is full. */
-  boolean trySendReport(Heartbeat report) {
+  boolean trySendReport(WorkerReport report) {
     if (leader == null
         || leader.connection == null
         || leader.connection.getQueuedBytes() >= MAX_QUEUED_HEARTBEAT_BYTES) {
       return false;
     }
-    sendToLeader(WorkerMessage.newBuilder().setHeartbeat(report).build());
+    sendToLeader(WorkerMessage.newBuilder().setReport(report).build());
     return true;
   }
 

@@ -2,10 +2,10 @@ package io.keyflow.worker.control;
 
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.DatagramSession;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.LeaseGrant;
 import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
@@ -129,7 +129,7 @@ final class LeaseRenewer {
   }
 
   /** Records that the control thread has made progress, with the state in {@code report}. */
-  void applyReport(Heartbeat report) {
+  void applyReport(WorkerReport report) {
     controlWatchdog.recordProgress();
     List<Long> dead =
         report

@@ -6,10 +6,10 @@ import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AssignmentUpdate;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.HandoffPlan;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.OwnershipUpdate;
 import io.keyflow.protocol.control.Registry;
 import io.keyflow.protocol.control.TriggerCheckpoint;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.dataflow.Dataflow;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class OwnershipController {
   private final Clock clock;
   private final CoordinatorLink link;
-  private final HeartbeatSender heartbeats;
+  private final ReportSender reports;
   private final ServingState serving;
   private final AttemptLifecycle lifecycle;
   private final Dataflow dataflow;
@@ -48,7 +48,7 @@ final class OwnershipController {
       Consumer<AttemptFailure> failureHandler) {
     this.clock = context.environment().getClock();
     this.link = context.link();
-    this.heartbeats = context.heartbeats();
+    this.reports = context.reports();
     this.serving = context.serving();
     this.lifecycle = context.lifecycle();
     this.dataflow = context.dataflow();
@@ -97,9 +97,9 @@ final class OwnershipController {
                       lifecycle,
                       dataflow,
                       sourceProbes,
-                      heartbeats::requestHeartbeat,
+                      reports::requestReport,
                       failureHandler);
-              heartbeats.requestHeartbeat();
+              reports.requestReport();
             });
   }
 
@@ -126,7 +126,7 @@ final class OwnershipController {
                 handoff.switchOwnership();
               }
               deathMonitor.startAttempt(progress);
-              heartbeats.requestHeartbeat();
+              reports.requestReport();
             });
   }
 
@@ -140,14 +140,14 @@ final class OwnershipController {
     if (handoff != null && !handoff.getEpoch().equals(epoch)) {
       handoff.close();
       handoff = null;
-      heartbeats.requestHeartbeat();
+      reports.requestReport();
     }
   }
 
-  void addReport(Heartbeat.Builder heartbeat) {
+  void addReport(WorkerReport.Builder report) {
     if (handoff != null) {
       handoff.pollPreparation();
-      heartbeat.setHandoff(handoff.createStatus());
+      report.setHandoff(handoff.createStatus());
     }
   }
 

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Source;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.health.AccessReport;
 import io.keyflow.runtime.AccessMonitor;
 import io.keyflow.runtime.Clock;
@@ -87,15 +87,15 @@ final class SourceProbes {
         .map(report -> report.getOutcome() == AccessReport.Outcome.OUTCOME_SUCCESS);
   }
 
-  /** Starts the probes that are due, and adds the outcomes so far to {@code heartbeat}. */
-  void addReports(Heartbeat.Builder heartbeat) {
-    if (heartbeat.getWaitConditionsList().stream()
+  /** Starts the probes that are due, and adds the outcomes so far to {@code report}. */
+  void addReports(WorkerReport.Builder report) {
+    if (report.getWaitConditionsList().stream()
         .anyMatch(condition -> condition.getKind() == WaitCondition.Kind.KIND_SOURCE_UNAVAILABLE)) {
       requestProbes();
     }
     for (AccessMonitor monitor : monitors.values()) {
       monitor.advance(clock.getElapsedNanos() < requestEndNanos);
-      monitor.createReport().ifPresent(heartbeat::addSourceAccess);
+      monitor.createReport().ifPresent(report::addSourceAccess);
     }
   }
 }

@@ -2,9 +2,9 @@ package io.keyflow.worker.control;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ObjectNames;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.StoreProofCommand;
 import io.keyflow.protocol.control.StoreProofStatus;
+import io.keyflow.protocol.control.WorkerReport;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 
@@ -27,7 +27,7 @@ final class StoreProof {
   void applyCommand(StoreProofCommand command) {
     if (command.getAccepted()) {
       isAccepted = true;
-      context.heartbeats().requestHeartbeat();
+      context.reports().requestReport();
     } else if (!isAccepted && !isWriting) {
       isWriting = true;
       String name =
@@ -44,9 +44,9 @@ final class StoreProof {
     }
   }
 
-  void addReport(Heartbeat.Builder heartbeat) {
+  void addReport(WorkerReport.Builder report) {
     if (!isAccepted) {
-      heartbeat.setPendingStoreProof(status);
+      report.setPendingStoreProof(status);
     }
   }
 
@@ -63,6 +63,6 @@ final class StoreProof {
   private void finishWrite(StoreProofStatus result) {
     isWriting = false;
     status = result;
-    context.heartbeats().requestHeartbeat();
+    context.reports().requestReport();
   }
 }

@@ -10,9 +10,9 @@ import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.DrainState;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.query.backend.QueryBackend;
@@ -59,7 +59,7 @@ public final class WorkerController {
   private final AttemptLifecycle lifecycle;
   private final LeaseRenewer renewer;
   private final CoordinatorLink link;
-  private final HeartbeatSender heartbeats;
+  private final ReportSender reports;
   private final Dataflow dataflow;
   private final CheckpointStore store;
   private final WorkerMetrics metrics;
@@ -113,7 +113,7 @@ public final class WorkerController {
             hello,
             renewer,
             this::handleMessage);
-    heartbeats = new HeartbeatSender(scheduler, link, renewer);
+    reports = new ReportSender(scheduler, link, renewer);
     dataflow = dataflowFactory.apply(scheduler, new ProgressListener());
 
     metrics = new WorkerMetrics(environment, dataflow, serving);
@@ -137,19 +137,19 @@ public final class WorkerController {
                 : serving.createWitnessedLease(settings.coordinators()));
     var context =
         new ControlContext(
-            environment, scheduler, settings, link, heartbeats, serving, lifecycle, dataflow);
+            environment, scheduler, settings, link, reports, serving, lifecycle, dataflow);
     var deathMonitor = new PeerDeathMonitor(deathDetector);
     attempts = new AttemptRunner(context, loader, warmUp, deathMonitor);
     ownership =
         new OwnershipController(context, warmUp, sourceProbes, deathMonitor, attempts::failAttempt);
     checkpoints = new CheckpointParticipant(context, uploader, ownership);
-    heartbeats.addReporter(attempts::addReport);
-    heartbeats.addReporter(this::addReport);
-    heartbeats.addReporter(ownership::addReport);
-    heartbeats.addReporter(checkpoints::addReport);
-    heartbeats.addReporter(sourceProbes::addReports);
+    reports.addReporter(attempts::addReport);
+    reports.addReporter(this::addReport);
+    reports.addReporter(ownership::addReport);
+    reports.addReporter(checkpoints::addReport);
+    reports.addReporter(sourceProbes::addReports);
     storeProof = new StoreProof(context, store);
-    heartbeats.addReporter(storeProof::addReport);
+    reports.addReporter(storeProof::addReport);
   }
 
   /**
@@ -183,7 +183,7 @@ public final class WorkerController {
     scheduler.execute(
         () -> {
           drain.startDrain();
-          heartbeats.sendHeartbeat();
+          reports.sendReport();
           endDrainWithoutLeader();
         });
     return drain.getOutcome();
@@ -211,7 +211,7 @@ public final class WorkerController {
       isStopped = true;
       lease.releaseAttemptsBelow(Long.MAX_VALUE);
       serving.stopServing();
-      heartbeats.stop();
+      reports.stop();
       attempts.stop();
       checkpoints.cancelUploads();
       link.close();
@@ -223,7 +223,7 @@ public final class WorkerController {
     switch (message.getBodyCase()) {
       case LEADER_ANNOUNCEMENT -> {
         checkpoints.onLeaderAnnounced();
-        heartbeats.sendHeartbeat();
+        reports.sendReport();
       }
       case REJECTION -> {
         stopWorker();
@@ -280,16 +280,16 @@ public final class WorkerController {
   }
 
   private void reportAcquiredLease() {
-    scheduler.execute(heartbeats::sendChanges);
+    scheduler.execute(reports::sendChanges);
   }
 
   private void schedulePoll() {
-    Duration interval = heartbeats.getPollInterval();
+    Duration interval = reports.getPollInterval();
     scheduler.schedule(
         interval,
         () -> {
           link.checkConnections(interval);
-          heartbeats.sendChanges();
+          reports.sendChanges();
           endDrainWithoutLeader();
           schedulePoll();
         });
@@ -301,15 +301,15 @@ public final class WorkerController {
     }
   }
 
-  private void addReport(Heartbeat.Builder heartbeat) {
+  private void addReport(WorkerReport.Builder report) {
     renewer.publishProgress(lifecycle.getProgress());
-    heartbeat
+    report
         .addAllWaitConditions(queryBackend.getWaitConditions())
         .setLeaseHeld(lifecycle.holdsLease())
         .setDrainRequested(drain.isRequested());
     if (clock.getElapsedNanos() >= nextStatisticsNanos) {
       nextStatisticsNanos = clock.getElapsedNanos() + STATISTICS_INTERVAL_NANOS;
-      heartbeat.setStatistics(metrics.sampleStatistics(lifecycle.getProgress().attempt));
+      report.setStatistics(metrics.sampleStatistics(lifecycle.getProgress().attempt));
     }
   }
 

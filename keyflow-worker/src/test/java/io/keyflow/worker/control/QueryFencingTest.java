@@ -56,7 +56,7 @@ class QueryFencingTest {
     worker.advanceTime(LEASE.renewalInterval());
     worker.sendGrant(2, createGrant(2, worker.getLastLeaseRequest()));
     assertThat(worker.answersQuery(0)).isTrue();
-    assertThat(worker.getLastHeartbeat().getLeaseHeld()).isTrue();
+    assertThat(worker.getLastReport().getLeaseHeld()).isTrue();
 
     worker.events.skipTime(LEASE.timeout().minus(LEASE.renewalInterval()));
     assertThat(worker.answersQuery(0)).isFalse();
@@ -216,7 +216,7 @@ class QueryFencingTest {
     worker.getListener().onCaughtUp(new AttemptId(1));
 
     assertThat(worker.answersQuery(0)).isTrue();
-    assertThat(worker.getLastHeartbeat().getPhase()).isEqualTo(WorkerPhase.WORKER_PHASE_CAUGHT_UP);
+    assertThat(worker.getLastReport().getPhase()).isEqualTo(WorkerPhase.WORKER_PHASE_CAUGHT_UP);
   }
 
   /** Q1. */
@@ -246,7 +246,7 @@ class QueryFencingTest {
                 .build());
 
     assertThat(worker.answersQuery(0)).isFalse();
-    assertThat(worker.getLastHeartbeat().getFailure().getMessage()).isEqualTo("cause");
+    assertThat(worker.getLastReport().getFailure().getMessage()).isEqualTo("cause");
   }
 
   @Test

@@ -14,13 +14,13 @@ import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.CheckpointReference;
 import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.control.CoordinatorMessage;
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.LeaderAnnouncement;
 import io.keyflow.protocol.control.LeaseGrant;
 import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.routing.KeyGroups;
@@ -235,12 +235,12 @@ final class WorkerFixture {
     return leaderMessages;
   }
 
-  Heartbeat getLastHeartbeat() {
+  WorkerReport getLastReport() {
     return getLeaderMessages().stream()
-        .filter(WorkerMessage::hasHeartbeat)
+        .filter(WorkerMessage::hasReport)
         .toList()
         .getLast()
-        .getHeartbeat();
+        .getReport();
   }
 
   LeaseRequest getLastLeaseRequest() {

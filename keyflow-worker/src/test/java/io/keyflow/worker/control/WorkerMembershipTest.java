@@ -111,8 +111,8 @@ class WorkerMembershipTest {
 
     worker.sendFromLeader(worker.createPlan(2, 0));
     assertThat(worker.answersQuery(0)).isFalse();
-    assertThat(worker.getLastHeartbeat().getAttempt()).isEqualTo(2);
-    assertThat(worker.getLastHeartbeat().getPhase()).isEqualTo(WorkerPhase.WORKER_PHASE_STANDBY);
+    assertThat(worker.getLastReport().getAttempt()).isEqualTo(2);
+    assertThat(worker.getLastReport().getPhase()).isEqualTo(WorkerPhase.WORKER_PHASE_STANDBY);
 
     worker.startServing(3);
     assertThat(worker.answersQuery(0)).isTrue();
@@ -130,20 +130,18 @@ class WorkerMembershipTest {
                 .setKind(AttemptFailure.Kind.KIND_CHANNEL)
                 .setPeerIncarnation(PEER_INCARNATION)
                 .build());
-    assertThat(worker.getLastHeartbeat().getDeadIncarnationsList()).isEmpty();
+    assertThat(worker.getLastReport().getDeadIncarnationsList()).isEmpty();
 
     worker.deadIncarnations.add(PEER_INCARNATION);
     worker.advanceTime(Duration.ofMillis(250));
-    assertThat(worker.getLastHeartbeat().getDeadIncarnationsList())
-        .containsExactly(PEER_INCARNATION);
+    assertThat(worker.getLastReport().getDeadIncarnationsList()).containsExactly(PEER_INCARNATION);
 
     worker.sendFromLeader(worker.createPlan(2, 0));
-    assertThat(worker.getLastHeartbeat().getDeadIncarnationsList())
-        .containsExactly(PEER_INCARNATION);
+    assertThat(worker.getLastReport().getDeadIncarnationsList()).containsExactly(PEER_INCARNATION);
 
     worker.grantLease(worker.getLastLeaseRequest());
     worker.advanceTime(LEASE.renewalInterval());
-    assertThat(worker.getLastHeartbeat().getDeadIncarnationsList()).isEmpty();
+    assertThat(worker.getLastReport().getDeadIncarnationsList()).isEmpty();
   }
 
   @Test
@@ -151,7 +149,7 @@ class WorkerMembershipTest {
     worker.startServing(1);
 
     CompletableFuture<Boolean> drained = worker.controller.requestDrain();
-    assertThat(worker.getLastHeartbeat().getDrainRequested()).isTrue();
+    assertThat(worker.getLastReport().getDrainRequested()).isTrue();
     worker.sendClusterState(
         ClusterState.newBuilder().setAttempt(1).setDrainState(DrainState.DRAIN_STATE_IN_PROGRESS));
     assertThat(drained).isNotDone();

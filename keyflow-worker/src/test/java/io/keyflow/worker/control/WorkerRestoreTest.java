@@ -99,12 +99,12 @@ class WorkerRestoreTest {
   @Test
   void asksForNoKeyGroupsUntilAStandbyHasWarmedUp() throws IOException {
     startWarmUpOnStandby();
-    assertThat(worker.getLastHeartbeat().getWarmUpPending()).isTrue();
+    assertThat(worker.getLastReport().getWarmUpPending()).isTrue();
 
     worker.advanceTime(WorkerFixture.WARM_UP_DURATION);
 
     assertThat(worker.dataflow.isWarmingUp).isFalse();
-    assertThat(worker.getLastHeartbeat().getWarmUpPending()).isFalse();
+    assertThat(worker.getLastReport().getWarmUpPending()).isFalse();
   }
 
   @Test
@@ -139,7 +139,7 @@ class WorkerRestoreTest {
 
     assertThat(worker.dataflow.adoptedStates).isEmpty();
     assertThat(worker.dataflow.detachedKeyGroupCount).isZero();
-    WaitCondition condition = worker.getLastHeartbeat().getWaitConditions(0);
+    WaitCondition condition = worker.getLastReport().getWaitConditions(0);
     assertThat(condition.getKind()).isEqualTo(WaitCondition.Kind.KIND_CHECKPOINT_UNREADABLE);
     assertThat(condition.getMessage()).contains("checkpoint 2", "+delta");
 

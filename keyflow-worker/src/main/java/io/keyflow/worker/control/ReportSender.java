@@ -1,7 +1,7 @@
 package io.keyflow.worker.control;
 
-import io.keyflow.protocol.control.Heartbeat;
 import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  *
  * <p>Thread ownership: the control thread.
  */
-final class HeartbeatSender {
+final class ReportSender {
   private static final Duration STEADY_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration TRANSITION_POLL_INTERVAL = Duration.ofMillis(50);
   private static final long MIN_REPORTED_LAG_CHANGE_MILLIS = 250;
@@ -22,27 +22,27 @@ final class HeartbeatSender {
   private final Scheduler scheduler;
   private final CoordinatorLink link;
   private final LeaseRenewer renewer;
-  private final List<Consumer<Heartbeat.Builder>> reporters = new ArrayList<>();
-  private Heartbeat sentFields = Heartbeat.getDefaultInstance();
+  private final List<Consumer<WorkerReport.Builder>> reporters = new ArrayList<>();
+  private WorkerReport sentFields = WorkerReport.getDefaultInstance();
   private long sentLagMillis;
   private long sequence;
   private boolean isKnownToLeader;
   private boolean isRequested;
   private boolean isStopped;
 
-  HeartbeatSender(Scheduler scheduler, CoordinatorLink link, LeaseRenewer renewer) {
+  ReportSender(Scheduler scheduler, CoordinatorLink link, LeaseRenewer renewer) {
     this.scheduler = scheduler;
     this.link = link;
     this.renewer = renewer;
   }
 
   /** Lets {@code reporter} add its fields to every report. */
-  void addReporter(Consumer<Heartbeat.Builder> reporter) {
+  void addReporter(Consumer<WorkerReport.Builder> reporter) {
     reporters.add(reporter);
   }
 
   /** Sends one report for all changes of the current task. */
-  void requestHeartbeat() {
+  void requestReport() {
     if (!isRequested) {
       isRequested = true;
       scheduler.execute(this::sendChanges);
@@ -50,20 +50,20 @@ final class HeartbeatSender {
   }
 
   /** Sends a report even if nothing has changed. */
-  void sendHeartbeat() {
+  void sendReport() {
     isKnownToLeader = false;
     sendChanges();
   }
 
   void sendChanges() {
     isRequested = false;
-    Heartbeat.Builder report = Heartbeat.newBuilder();
+    WorkerReport.Builder report = WorkerReport.newBuilder();
     if (isStopped) {
       renewer.applyReport(report.build());
       return;
     }
     reporters.forEach(reporter -> reporter.accept(report));
-    Heartbeat fields = report.clone().clearLagMillis().clearStatistics().build();
+    WorkerReport fields = report.clone().clearLagMillis().clearStatistics().build();
     renewer.applyReport(fields);
     if (!isKnownToLeader
         || report.hasStatistics()
