@@ -89,6 +89,14 @@ final class AttemptLifecycle {
         progress.ownedKeyGroups.cardinality());
   }
 
+  void finishLaunch() {
+    progress.launchMicros = getElapsedMicros();
+  }
+
+  void recordMarkers() {
+    progress.markerMicros = getElapsedMicros();
+  }
+
   void finishRollback() {
     progress.phaseTimes.setRollbackMicros(getElapsedMicros());
   }
@@ -103,13 +111,28 @@ final class AttemptLifecycle {
     recordEvent("attempt_restored");
   }
 
-  void finishCatchUp() {
+  /** {@code backlogReadNanos} is when this worker's own sources had read their backlog. */
+  void finishCatchUp(long backlogReadNanos) {
     progress.phaseTimes.setCatchUpMicros(getElapsedMicros());
     changePhase(WorkerPhase.WORKER_PHASE_CATCHING_UP, WorkerPhase.WORKER_PHASE_CAUGHT_UP);
     if (progress.failure == null) {
       publishKeyGroups();
     }
-    recordEvent("attempt_caught_up");
+    environment
+        .getEventLog()
+        .recordEvent(
+            "attempt_caught_up",
+            Map.of(
+                "attempt", progress.attempt.value(),
+                "checkpoint_id", progress.restoreCheckpointId.value(),
+                "key_group_count", progress.ownedKeyGroups.cardinality(),
+                "launch_ms", progress.launchMicros / 1000,
+                "rollback_ms", progress.phaseTimes.getRollbackMicros() / 1000,
+                "restore_ms", progress.phaseTimes.getRestoreMicros() / 1000,
+                "seek_ms", progress.phaseTimes.getSeekMicros() / 1000,
+                "backlog_read_ms",
+                    Math.max(0, NANOSECONDS.toMillis(backlogReadNanos - progress.startNanos)),
+                "marker_ms", progress.markerMicros / 1000));
     LOG.info(
         "Caught up in attempt {} after {} ms (rollback {} ms, restore {} ms, seek {} ms)",
         progress.attempt.value(),

@@ -29,6 +29,13 @@ final class AttemptProgress {
   final BitSet ownedKeyGroups;
 
   final PhaseTimes.Builder phaseTimes = PhaseTimes.newBuilder();
+
+  /** From {@link #startNanos} until the tasks had their plans. */
+  long launchMicros;
+
+  /** From {@link #startNanos} until all tasks had the catch-up markers. */
+  long markerMicros;
+
   WorkerPhase phase;
 
   @Nullable AttemptFailure failure;

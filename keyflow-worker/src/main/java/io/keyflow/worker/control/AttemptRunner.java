@@ -72,6 +72,7 @@ final class AttemptRunner {
             new CheckpointId(plan.getRestoreCheckpoint().getCheckpointId()),
             plan.getReplicatedRestore(),
             plan.getInput()));
+    lifecycle.finishLaunch();
     warmUp.onAttemptStarted(progress, plan.getInput());
     warmUpSplits = plan.getWarmUpSplitsList();
     if (plan.hasReplicatedRestore()) {
@@ -120,6 +121,7 @@ final class AttemptRunner {
   }
 
   void onCatchUpMarkers() {
+    lifecycle.recordMarkers();
     catchUpGate.onCatchUpMarkers();
   }
 
@@ -162,7 +164,7 @@ final class AttemptRunner {
   }
 
   private void finishCatchUp() {
-    lifecycle.finishCatchUp();
+    lifecycle.finishCatchUp(dataflow.sampleCatchUp().backlogReadNanos());
     if (settings.warmUpDuration().isPositive()) {
       dataflow.warmUpSources(warmUpSplits, settings.warmUpDuration());
     }

@@ -38,7 +38,7 @@ final class CatchUpGate {
   private boolean hasOffsetsToRegain;
   private boolean hasRegainEnded;
   private RegainProgress progress = RegainProgress.REGAIN_PROGRESS_NONE;
-  private CatchUpSample sample = new CatchUpSample(0, 0);
+  private CatchUpSample sample = new CatchUpSample(0, 0, 0);
   private long lastReadNanos;
   private long lastProcessingNanos;
   private boolean isWaiting;

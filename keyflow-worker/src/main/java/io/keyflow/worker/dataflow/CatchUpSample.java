@@ -5,5 +5,8 @@ package io.keyflow.worker.dataflow;
  *
  * @param regainDistance how far the worker's splits are before their regain offsets, in total
  * @param processedRecordCount the records that its keyed tasks have processed
+ * @param backlogReadNanos when the last of its source tasks had read all input from before its
+ *     epoch
  */
-public record CatchUpSample(long regainDistance, long processedRecordCount) {}
+public record CatchUpSample(
+    long regainDistance, long processedRecordCount, long backlogReadNanos) {}

@@ -73,7 +73,11 @@ final class DataflowMonitor {
             .sum(),
         tasks.listKeyedTasks().stream()
             .mapToLong(task -> task.getStatistics().getRecordCount())
-            .sum());
+            .sum(),
+        tasks.listSourceTasks().stream()
+            .mapToLong(task -> task.getStatus().getBacklogReadNanos())
+            .max()
+            .orElse(0));
   }
 
   List<WaitCondition> getWaitConditions(

@@ -162,7 +162,7 @@ final class FakeDataflow implements Dataflow {
 
   @Override
   public CatchUpSample sampleCatchUp() {
-    return new CatchUpSample(0, 0);
+    return new CatchUpSample(0, 0, 0);
   }
 
   @Override

@@ -64,6 +64,7 @@ final class SourceEpoch<T> {
   private boolean isPositioned;
   private boolean needsSeek;
   private boolean isCaughtUp;
+  private boolean isBacklogRead;
   private boolean wasLastPollEmpty;
   private long nextLagSampleNanos;
   private long nextWatermarkNanos;
@@ -313,6 +314,10 @@ final class SourceEpoch<T> {
   private void writeProgress() {
     SourceLag lag = catchUp.measureLag();
     status.setLag(lag);
+    if (!isBacklogRead && catchUp.isConfirmed()) {
+      isBacklogRead = true;
+      status.setBacklogReadNanos(clock.getElapsedNanos());
+    }
     boolean wasCaughtUp = isCaughtUp;
     isCaughtUp |= catchUp.hasRegainedPositions();
     output.writeProgress(new Progress(eventTime, isCaughtUp, lag.readUpToNanos()));

@@ -21,6 +21,7 @@ public final class SourceStatus {
   private volatile @Nullable String recordFailure;
   private volatile SourceLag lag = SourceLag.NONE;
   private volatile @Nullable Exception readFailure;
+  private volatile long backlogReadNanos;
 
   SourceStatus(String sourceName) {
     this.sourceName = sourceName;
@@ -37,6 +38,11 @@ public final class SourceStatus {
 
   public SourceLag getLag() {
     return lag;
+  }
+
+  /** Returns when the task last finished reading the input from before an epoch's start. */
+  public long getBacklogReadNanos() {
+    return backlogReadNanos;
   }
 
   /** {@code isCatchingUp} tells whether the worker refuses queries because of its lag. */
@@ -94,6 +100,10 @@ public final class SourceStatus {
 
   void addRecords(int count) {
     recordCount.addAndGet(count);
+  }
+
+  void setBacklogReadNanos(long timeNanos) {
+    backlogReadNanos = timeNanos;
   }
 
   void setLag(SourceLag newLag) {
