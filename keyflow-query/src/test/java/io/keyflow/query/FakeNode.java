@@ -8,6 +8,7 @@ import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.WitnessedLease;
+import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.routing.LocationTable;
@@ -43,6 +44,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private final QueryServer server;
   private final String host;
   private final WitnessedLease lease;
+  private volatile List<Endpoint> joiningWorkers = List.of();
   private volatile PrometheusMeterRegistry registry;
   private volatile NodeAddress address;
   private volatile LocationTable table;
@@ -103,6 +105,16 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   }
 
   /** Changes readiness without notifying the server, as the expiry of a lease does. */
+  public void setJoiningWorkers(List<Endpoint> addresses) {
+    joiningWorkers = addresses;
+    server.notifyStatusChanged();
+  }
+
+  @Override
+  public List<Endpoint> getJoiningWorkers() {
+    return joiningWorkers;
+  }
+
   public void setReady(boolean ready) {
     this.ready = ready;
   }

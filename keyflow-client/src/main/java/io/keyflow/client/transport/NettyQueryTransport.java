@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class NettyQueryTransport implements QueryTransport, Timers {
   private static final byte[] GET = "KF.GET".getBytes(UTF_8);
   private static final byte[] LOCATIONS = "KF.LOCATIONS".getBytes(UTF_8);
+  private static final long CONNECT_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
 
   private final EventLoop eventLoop;
   private final Connector connector;
@@ -101,10 +103,22 @@ public final class NettyQueryTransport implements QueryTransport, Timers {
     return lastTable;
   }
 
+  /**
+   * Keeps the handshake with a joining worker out of its first reads. A client that uses few of the
+   * workers would seldom need that connection.
+   */
+  private void connectAhead(Endpoint worker) {
+    if (lastTable != null && 2 * connections.size() >= lastTable.getWorkers().size()) {
+      schedule(
+          ThreadLocalRandom.current().nextLong(CONNECT_SPREAD_NANOS), () -> getConnection(worker));
+    }
+  }
+
   private NodeConnection getConnection(Endpoint node) {
     NodeConnection connection = connections.get(node);
     if (connection == null) {
-      connection = new NodeConnection(eventLoop, () -> connections.remove(node));
+      connection =
+          new NodeConnection(eventLoop, () -> connections.remove(node), this::connectAhead);
       connections.put(node, connection);
       connection.open(node, connector);
     }

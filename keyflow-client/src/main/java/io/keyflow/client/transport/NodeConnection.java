@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +35,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   private final EventLoop eventLoop;
   private final Runnable closeListener;
   private final Queue<ReplyHandler> pendingHandlers = new ArrayDeque<>();
-  private final StatusSubscriptions subscriptions = new StatusSubscriptions(this);
+  private final StatusSubscriptions subscriptions;
   private final PushSubscriptions keySubscriptions = new PushSubscriptions(this);
   private final SilenceMonitor silence;
   private @Nullable Channel channel;
@@ -43,7 +44,8 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   private boolean isWitness;
   private boolean closed;
 
-  NodeConnection(EventLoop eventLoop, Runnable closeListener) {
+  NodeConnection(EventLoop eventLoop, Runnable closeListener, Consumer<Endpoint> joinListener) {
+    subscriptions = new StatusSubscriptions(this, joinListener);
     this.eventLoop = eventLoop;
     this.closeListener = closeListener;
     silence =

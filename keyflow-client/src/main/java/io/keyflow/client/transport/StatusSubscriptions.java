@@ -5,11 +5,14 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.keyflow.client.router.Cancellable;
 import io.keyflow.client.router.QueryTransport.FailureListener;
 import io.keyflow.client.router.QueryTransport.StatusListener;
+import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.NodeStatus;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The status watches of all clients that share a connection. Watches that start while a {@code
@@ -19,12 +22,18 @@ import java.util.Set;
  */
 final class StatusSubscriptions implements FailureListener {
   private static final byte[] WATCH = "KF.WATCH".getBytes(US_ASCII);
+  private static final byte[] JOINING = "KF.JOINING".getBytes(US_ASCII);
 
   private final NodeConnection connection;
   private final Set<Subscription> awaitingStatus = new LinkedHashSet<>();
   private final Set<Subscription> awaitingChange = new LinkedHashSet<>();
 
-  StatusSubscriptions(NodeConnection connection) {
+  private final Consumer<Endpoint> joinListener;
+  private NodeStatus watchedStatus = NodeStatus.ISOLATED;
+
+  /** {@code joinListener} receives each worker that is about to get its first key groups. */
+  StatusSubscriptions(NodeConnection connection, Consumer<Endpoint> joinListener) {
+    this.joinListener = joinListener;
     this.connection = connection;
   }
 
@@ -39,6 +48,10 @@ final class StatusSubscriptions implements FailureListener {
 
   void onPush(Reply push) {
     NodeStatus status = NodeStatus.parse(push.getText());
+    if (status.equals(watchedStatus)) {
+      connection.sendCommand(
+          new ReplyHandler(this::onJoiningWorkers, (cause, retryable) -> {}), JOINING);
+    }
     removeAll(awaitingChange)
         .forEach(subscription -> subscription.listener.onStatusChanged(status));
   }
@@ -50,8 +63,16 @@ final class StatusSubscriptions implements FailureListener {
     failed.forEach(subscription -> subscription.listener.onFailure(cause, retryable));
   }
 
+  private void onJoiningWorkers(Reply reply) {
+    Stream.of(reply.getText().split(" "))
+        .filter(address -> !address.isEmpty())
+        .map(Endpoint::parse)
+        .forEach(joinListener);
+  }
+
   private void onStatus(Reply reply) {
     NodeStatus status = NodeStatus.parse(reply.getText());
+    watchedStatus = status;
     for (Subscription subscription : removeAll(awaitingStatus)) {
       if (!subscription.cancelled) {
         awaitingChange.add(subscription);

@@ -67,7 +67,7 @@ class AddressChangeTest {
       EventLoop eventLoop = eventLoops.next();
       eventLoop.execute(
           () -> {
-            var connection = new NodeConnection(eventLoop, () -> {});
+            var connection = new NodeConnection(eventLoop, () -> {}, worker -> {});
             connection.open(new Endpoint(host, server.getLocalPort()), new Connector(null, null));
             connection.sendCommand(
                 new ReplyHandler(reply -> {}, (cause, retryable) -> failureCause.complete(cause)),

@@ -14,7 +14,7 @@ class NodeConnectionTest {
   @Test
   void waitsForReplyThatArrivesSlowly() {
     var channel = new EmbeddedChannel();
-    var connection = new NodeConnection(channel.eventLoop(), () -> {});
+    var connection = new NodeConnection(channel.eventLoop(), () -> {}, worker -> {});
     channel.pipeline().addLast(new ReplyDecoder(), connection);
     List<String> results = new ArrayList<>();
     connection.sendCommand(

@@ -31,7 +31,7 @@ class SilenceMonitorTest {
     server.setSoTimeout(TIMEOUT_MILLIS);
     eventLoops.execute(
         () -> {
-          var connection = new NodeConnection(eventLoops.next(), () -> {});
+          var connection = new NodeConnection(eventLoops.next(), () -> {}, worker -> {});
           connection.open(
               new Endpoint("127.0.0.1", server.getLocalPort()), new Connector(null, null));
           connection.sendCommand(

@@ -118,6 +118,9 @@ final class BarrierLifecycle implements LeaderComponent {
     barrier.getSnapshots().addAcknowledgement(worker, message);
     if (barrier.getSnapshots().haveAllAnswered()) {
       schedule.recordAlignment(barrier);
+      if (barrier.getUpload() != null) {
+        barrier.getUpload().recordAlignment(context.getNowNanos());
+      }
       barrier.changePhase(
           barrier.getUpload() == null || schedule.isReplicationEnabled()
               ? BarrierPhase.REPLICATING

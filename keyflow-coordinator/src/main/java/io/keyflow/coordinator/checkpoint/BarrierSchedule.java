@@ -153,7 +153,7 @@ final class BarrierSchedule {
   }
 
   /** Returns the time over which the workers spread the uploads of a periodic checkpoint. */
-  Duration getUploadSpread() {
+  static Duration computeUploadSpread(CheckpointConfig config) {
     return Collections.min(
         List.of(config.interval().dividedBy(3), config.timeout().dividedBy(4), MAX_UPLOAD_SPREAD));
   }

@@ -107,14 +107,22 @@ public final class CheckpointController implements LeaderComponent {
   }
 
   /** Returns the trigger of a committed handoff's barrier, which is the same on every leader. */
-  public static TriggerCheckpoint createHandoffTrigger(ClusterMetadata metadata) {
+  public static TriggerCheckpoint createHandoffTrigger(LeaderContext context) {
+    ClusterMetadata metadata = context.getMetadata();
     Handoff handoff = metadata.getHandoff();
     TriggerCheckpoint.Builder trigger =
         createTrigger(metadata, handoff.getCheckpointId()).setHandoffEpoch(handoff.getEpoch());
     if (!handoff.getOnlyReplicated()) {
-      trigger.setBaseCheckpointId(handoff.getBaseCheckpointId());
+      trigger
+          .setBaseCheckpointId(handoff.getBaseCheckpointId())
+          .setUploadSpreadMillis((int) computeHandoffSpread(context).toMillis());
     }
     return trigger.build();
+  }
+
+  /** A drained worker waits for this upload, so it is faster than a periodic one. */
+  private static Duration computeHandoffSpread(LeaderContext context) {
+    return BarrierSchedule.computeUploadSpread(context.getConfig().checkpoint()).dividedBy(3);
   }
 
   /** Returns whether every member of a running attempt can take part in a checkpoint. */
@@ -181,7 +189,7 @@ public final class CheckpointController implements LeaderComponent {
     if (handoff.getPhase() != Handoff.Phase.PHASE_COMMITTED) {
       triggerIfDue(metadata);
     } else if (handoff.getCheckpointId() > lastUsedId) {
-      uploadSpread = Duration.ZERO;
+      uploadSpread = computeHandoffSpread(context);
       startBarrier(handoff.getCheckpointId(), !handoff.getOnlyReplicated());
     }
   }
@@ -209,7 +217,10 @@ public final class CheckpointController implements LeaderComponent {
         && lifecycle.findUpload().isEmpty()
         && schedule.isUploadDue(isRequested)) {
       if (canTrigger()) {
-        uploadSpread = isRequested ? Duration.ZERO : schedule.getUploadSpread();
+        uploadSpread =
+            isRequested
+                ? Duration.ZERO
+                : BarrierSchedule.computeUploadSpread(context.getConfig().checkpoint());
         triggerUpload(metadata);
       }
     } else if (inFlight.isEmpty() && schedule.isReplicationEnabled()) {

@@ -79,6 +79,11 @@ final class Upload {
     return progressNanos;
   }
 
+  /** The last worker can start its upload only once the barrier is aligned. */
+  void recordAlignment(long nowNanos) {
+    progressNanos = nowNanos;
+  }
+
   /** Records an acknowledgement, or that the store has accepted more of the worker's object. */
   void recordProgress(WorkerSession worker, long nowNanos) {
     progressNanos = nowNanos;

@@ -143,7 +143,7 @@ final class Participants {
   }
 
   void sendBarrierTriggers() {
-    TriggerCheckpoint trigger = CheckpointController.createHandoffTrigger(context.getMetadata());
+    TriggerCheckpoint trigger = CheckpointController.createHandoffTrigger(context);
     sendOncePerConnection(
         triggerConnections, _ -> CoordinatorMessage.newBuilder().setTriggerCheckpoint(trigger));
   }

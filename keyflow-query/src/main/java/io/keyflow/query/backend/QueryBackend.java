@@ -1,5 +1,6 @@
 package io.keyflow.query.backend;
 
+import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: called concurrently by the server's event loops. No method may block. The
  * node calls {@code QueryServer.notifyStatusChanged()} when the result of {@link
- * #getLocationTable}, {@link #isTableCurrent} or {@link #isReady} changes.
+ * #getLocationTable}, {@link #isTableCurrent}, {@link #getJoiningWorkers} or {@link #isReady}
+ * changes.
  */
 public interface QueryBackend {
   /** See {@link #getServedAttempt}. */
@@ -38,6 +40,11 @@ public interface QueryBackend {
   /** Returns the attempt in which this node now answers for a key group, or {@link #NOT_SERVED}. */
   default long getServedAttempt(int keyGroup) {
     return NOT_SERVED;
+  }
+
+  /** Returns the RESP addresses of the workers that the present handoff adds. */
+  default List<Endpoint> getJoiningWorkers() {
+    return List.of();
   }
 
   /** Returns the result of {@code /readyz}. */

@@ -4,6 +4,7 @@ import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.NodeStatus;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,10 @@ public final class LocationService {
   public @Nullable LocationTable lookUpTable() {
     metrics.countLocationLookup();
     return getCurrentTable();
+  }
+
+  public List<Endpoint> getJoiningWorkers() {
+    return backend.getJoiningWorkers();
   }
 
   public NodeStatus getStatus() {

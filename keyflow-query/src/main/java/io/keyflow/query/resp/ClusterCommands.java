@@ -1,7 +1,10 @@
 package io.keyflow.query.resp;
 
+import static java.util.stream.Collectors.joining;
+
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.TableEncoding;
+import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,11 @@ final class ClusterCommands {
             false,
             (writer, table) ->
                 TopologyEncoder.writeNodes(writer, table, locations.getRespAddress()));
+  }
+
+  void executeJoining(RespWriter writer) {
+    writer.writeBulkString(
+        locations.getJoiningWorkers().stream().map(Endpoint::toString).collect(joining(" ")));
   }
 
   void executeCluster(RespRequest request, RespWriter writer) {

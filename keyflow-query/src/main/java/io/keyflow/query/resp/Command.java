@@ -17,6 +17,7 @@ enum Command {
   KF_SUBSCRIBE(5, 5, 1),
   KF_UNSUBSCRIBE(2, 2, 0),
   KF_WATCH(1, 1, 0),
+  KF_JOINING(1, 1, 0),
   KF_WITNESS(3, 3, 0),
   KF_LOCATIONS(1, 1, 0),
   PING(1, 2, 0),

@@ -89,6 +89,7 @@ public final class RespService {
         case KF_SUBSCRIBE -> connection.getSubscriptions().executeSubscribe(request, readCommands);
         case KF_UNSUBSCRIBE -> connection.getSubscriptions().executeUnsubscribe(request);
         case KF_WATCH -> executeWatch(connection, writer);
+        case KF_JOINING -> clusterCommands.executeJoining(writer);
         case KF_WITNESS -> executeWitness(connection, request, writer);
         case KF_LOCATIONS -> clusterCommands.executeLocations(writer);
         case CLUSTER -> clusterCommands.executeCluster(request, writer);

@@ -1,6 +1,7 @@
 package io.keyflow.query.resp;
 
 import io.keyflow.query.execution.LocationService;
+import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.NodeStatus;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,7 @@ final class StatusWatchers {
   /** The status that every member of {@code watchers} last received. */
   private NodeStatus reportedStatus = NodeStatus.ISOLATED;
 
+  private List<Endpoint> joiningWorkers = List.of();
   private boolean pollScheduled;
 
   StatusWatchers(LocationService locations, ScheduledExecutorService eventLoop) {
@@ -52,10 +54,13 @@ final class StatusWatchers {
     watchers.remove(watcher);
   }
 
-  /** Notifies and removes all watchers if the status has changed. */
+  /** Notifies and removes all watchers if the status has changed, or workers have begun to join. */
   void publishChange() {
     NodeStatus status = locations.getStatus();
-    if (!status.equals(reportedStatus)) {
+    List<Endpoint> previousJoiningWorkers = joiningWorkers;
+    joiningWorkers = locations.getJoiningWorkers();
+    if (!status.equals(reportedStatus)
+        || !(joiningWorkers.isEmpty() || joiningWorkers.equals(previousJoiningWorkers))) {
       reportedStatus = status;
       List<Watcher> notified = List.copyOf(watchers);
       watchers.clear();

@@ -11,9 +11,15 @@ import io.keyflow.client.KeyflowException;
 import io.keyflow.client.QueryTimeoutException;
 import io.keyflow.client.StateView;
 import io.keyflow.query.FakeNode;
+import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -52,6 +58,29 @@ class KeyflowClientTest {
         .containsExactly(1L, 42L, 5L);
     assertThat(client.getRawView("length").get("").getValue()).contains("{\"key_length\":0}");
     assertThat(view.get("absent").getValue()).isEmpty();
+  }
+
+  @Test
+  void connectsToAJoiningWorkerBeforeItOwnsAKey() throws IOException {
+    view.getAll(KEYS);
+    try (var joining =
+        ServerSocketChannel.open()
+            .bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))) {
+      joining.configureBlocking(false);
+      var address = new Endpoint("127.0.0.1", joining.socket().getLocalPort());
+
+      // The client starts its watches in the background, so the join is announced repeatedly.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                first.setJoiningWorkers(
+                    first.getJoiningWorkers().isEmpty() ? List.of(address) : List.of());
+                return joining.accept();
+              },
+              Objects::nonNull)
+          .close();
+    }
   }
 
   @Test

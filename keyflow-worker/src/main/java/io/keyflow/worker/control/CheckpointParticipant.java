@@ -26,6 +26,7 @@ final class CheckpointParticipant {
   private final ControlContext context;
   private final SnapshotUploader uploader;
   private final OwnershipController ownership;
+  private Duration uploadDelay = Duration.ZERO;
   private Duration uploadSpread = Duration.ZERO;
   private long highestTriggerId;
   private long highestTriggerIdAtAnnouncement;
@@ -46,6 +47,8 @@ final class CheckpointParticipant {
       baseCheckpointId = new CheckpointId(trigger.getBaseCheckpointId());
       uploader.cancelUploads(checkpointId::isAfter);
       uploadSpread = Duration.ofMillis(trigger.getUploadSpreadMillis());
+      // Queries wait for a handoff's switch, so its upload must not compete with it.
+      uploadDelay = trigger.getHandoffEpoch() == 0 ? Duration.ZERO : uploadSpread.dividedBy(2);
     }
     context
         .dataflow()
@@ -161,6 +164,7 @@ final class CheckpointParticipant {
             snapshot.checkpointId().value(),
             snapshot.attempt().value(),
             context.settings().descriptor().getIncarnation()),
+        uploadDelay,
         uploadSpread);
   }
 }

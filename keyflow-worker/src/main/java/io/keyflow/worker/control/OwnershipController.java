@@ -1,5 +1,6 @@
 package io.keyflow.worker.control;
 
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.LocationTables;
 import io.keyflow.protocol.control.Assignment;
@@ -9,12 +10,16 @@ import io.keyflow.protocol.control.HandoffPlan;
 import io.keyflow.protocol.control.OwnershipUpdate;
 import io.keyflow.protocol.control.Registry;
 import io.keyflow.protocol.control.TriggerCheckpoint;
+import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.serving.ServingState;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +76,7 @@ final class OwnershipController {
 
   /** Forgets the handoff, whose dataflow the new attempt has replaced. */
   void onAttemptStarted() {
+    serving.setJoiningWorkers(List.of());
     handoff = null;
     publishLocationTable(Registry.getDefaultInstance());
   }
@@ -86,6 +92,7 @@ final class OwnershipController {
               endHandoffOtherThan(new OwnershipEpoch(plan.getEpoch()));
               lastHandoffEpoch = new OwnershipEpoch(plan.getEpoch());
               warmUp.cancelWarmUp();
+              serving.setJoiningWorkers(listJoiningWorkers(target));
               if (lifecycle.getProgress().workerIndex < 0) {
                 serving.setRestoredReadUpToNanos(
                     clock.convertToElapsedNanos(plan.getReadUpToMillis()));
@@ -139,6 +146,7 @@ final class OwnershipController {
   void endHandoffOtherThan(OwnershipEpoch epoch) {
     if (handoff != null && !handoff.getEpoch().equals(epoch)) {
       handoff.close();
+      serving.setJoiningWorkers(List.of());
       handoff = null;
       reports.requestReport();
     }
@@ -149,6 +157,16 @@ final class OwnershipController {
       handoff.pollPreparation();
       report.setHandoff(handoff.createStatus());
     }
+  }
+
+  private List<Endpoint> listJoiningWorkers(Assignment target) {
+    Set<Long> members =
+        AssignmentUpdates.indexByIncarnation(lifecycle.getProgress().assignment).keySet();
+    return target.getWorkersList().stream()
+        .map(WorkerAssignment::getWorker)
+        .filter(worker -> !members.contains(worker.getIncarnation()))
+        .map(worker -> new NodeAddress(worker.getHost(), worker.getPort()).getRespEndpoint())
+        .toList();
   }
 
   private void publishLocationTable(Registry registry) {

@@ -3,6 +3,7 @@ package io.keyflow.worker.serving;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.LeaseGrant;
 import io.keyflow.query.backend.WitnessedLease;
+import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.lease.OwnershipLease;
@@ -31,6 +32,7 @@ public final class ServingState {
   private final LongAdder refusedQueryCount = new LongAdder();
   private volatile Ownership ownership = NOT_SERVING;
   private volatile @Nullable LocationTable locationTable;
+  private volatile List<Endpoint> joiningWorkers = List.of();
   private volatile long leaderDeadlineNanos;
   private volatile boolean isJobSuspended;
   private volatile long restoredReadUpToNanos;
@@ -75,6 +77,16 @@ public final class ServingState {
   public void setLocationTable(LocationTable table) {
     locationTable = table;
     statusListener.run();
+  }
+
+  /** Lets clients connect to these workers before they own key groups. */
+  public void setJoiningWorkers(List<Endpoint> addresses) {
+    joiningWorkers = addresses;
+    statusListener.run();
+  }
+
+  List<Endpoint> getJoiningWorkers() {
+    return joiningWorkers;
   }
 
   /** Records that the leader has just confirmed the attempt of the location table. */

@@ -5,6 +5,7 @@ import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.WitnessedLease;
+import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.worker.dataflow.Dataflow;
 import java.util.List;
@@ -43,6 +44,11 @@ public final class WorkerQueryBackend implements QueryBackend {
   @Override
   public boolean isReady() {
     return serving.isReady();
+  }
+
+  @Override
+  public List<Endpoint> getJoiningWorkers() {
+    return serving.getJoiningWorkers();
   }
 
   /** Records that the job has had its backups since this worker became an owner. */

@@ -54,6 +54,7 @@ public final class SnapshotUploader {
   private @Nullable SnapshotUpload running;
   private @Nullable SnapshotUpload waiting;
   private Scheduler.Cancellable progressTimer = () -> {};
+  private Duration waitingDelay = Duration.ZERO;
   private Duration waitingSpread = Duration.ZERO;
   private @Nullable Runnable delayedStep;
   private Scheduler.Cancellable stepTimer = () -> {};
@@ -88,9 +89,14 @@ public final class SnapshotUploader {
             .register(meters);
   }
 
-  /** Takes ownership of {@code snapshot}. It supersedes every earlier one. */
-  public void uploadSnapshot(WorkerSnapshot snapshot, String objectName, Duration spread) {
+  /**
+   * Takes ownership of {@code snapshot}. It supersedes every earlier one. Its spread starts after
+   * {@code delay}.
+   */
+  public void uploadSnapshot(
+      WorkerSnapshot snapshot, String objectName, Duration delay, Duration spread) {
     cancelUploads(_ -> true);
+    waitingDelay = delay;
     waitingSpread = spread;
     waiting = new SnapshotUpload(snapshot, objectName);
     startNextUpload();
@@ -124,7 +130,9 @@ public final class SnapshotUploader {
     waiting = null;
     scheduleProgressReport(upload);
     long durationNanos = waitingSpread.toNanos() / 2;
-    long delayNanos = durationNanos == 0 ? 0 : environment.getRandom().nextLong(durationNanos);
+    long delayNanos =
+        waitingDelay.toNanos()
+            + (durationNanos == 0 ? 0 : environment.getRandom().nextLong(durationNanos));
     scheduleStep(upload, environment.getClock().getElapsedNanos() + delayNanos, durationNanos, 0);
   }
 
