@@ -41,9 +41,13 @@ public final class ClusterCredentials {
    * once.
    */
   public static Map<String, String> provideLoopbackSettings(Path directory) {
-    Path hostDirectory = directory.resolve("loopback");
+    return provideHostSettings(directory, "127.0.0.1", directory.resolve("loopback"));
+  }
+
+  /** Returns the security settings of nodes on {@code host}, creating their files once. */
+  public static Map<String, String> provideHostSettings(Path directory, String host, Path hostDirectory) {
     if (!Files.exists(hostDirectory)) {
-      issueHostFiles(directory, "127.0.0.1", /* isWorkerOnly= */ false, hostDirectory);
+      issueHostFiles(directory, host, /* isWorkerOnly= */ false, hostDirectory);
     }
     return getSecuritySettings(hostDirectory);
   }

@@ -40,6 +40,11 @@ public interface NodeCustomizer {
     return List.of();
   }
 
+  /** Returns the JVM options that select an ahead-of-time cache. */
+  default List<String> getAotOptions(LocalNode node) {
+    return AotCache.getLoadingOptions(getHome(node), node.role());
+  }
+
   /** Returns settings for this node alone; for Kafka, broker properties. */
   default Map<String, String> getSettings(LocalNode node) {
     return Map.of();

@@ -26,8 +26,10 @@ public final class NodeProcesses {
   /** Starts {@code node} from its configuration file and returns the process ID. */
   static long startProcess(LocalNode node, int workerCount, NodeCustomizer customizer) {
     try {
-      Process process =
-          new ProcessBuilder(buildCommand(node, workerCount, customizer))
+      var builder = new ProcessBuilder(buildCommand(node, workerCount, customizer));
+      Path jarDirectory = customizer.getHome(node).resolve(node.role() == NodeRole.KAFKA ? "kafka" : "lib");
+      builder.environment().put("CLASSPATH", AotCache.createClassPath(jarDirectory));
+      Process process = builder
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()))
               .start();
@@ -83,17 +85,16 @@ public final class NodeProcesses {
     if (node.role() == NodeRole.WORKER && workerCount > MAX_LARGE_WORKER_COUNT) {
       command.add("@" + home.resolve("conf/small-worker.jvm"));
     }
+    command.addAll(customizer.getAotOptions(node));
     command.addAll(customizer.getJvmOptions(node));
     if (node.role() == NodeRole.KAFKA) {
       command.addAll(
-          List.of("-cp", home + "/kafka/*", "kafka.Kafka", node.getConfigFile().toString()));
+          List.of("kafka.Kafka", node.getConfigFile().toString()));
       return command;
     }
     command.addAll(
         List.of(
             "-Dkeyflow.home=" + home,
-            "-cp",
-            home + "/lib/*",
             KeyflowCommand.class.getName(),
             node.role().toString(),
             "--config",
@@ -127,14 +128,15 @@ public final class NodeProcesses {
     }
   }
 
-  /** Runs a short program to completion. */
-  public static void runProgram(List<String> command) {
+  /** Runs a short program to completion, and returns its output. */
+  public static String runProgram(List<String> command) {
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
       if (process.onExit().join().exitValue() != 0) {
         throw new CommandException("%s failed: %s".formatted(command, output));
       }
+      return output;
     } catch (IOException e) {
       throw new CommandException("Cannot run %s: %s".formatted(command, e.getMessage()), e);
     }
