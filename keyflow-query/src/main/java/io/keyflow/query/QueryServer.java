@@ -1,5 +1,6 @@
 package io.keyflow.query;
 
+import io.keyflow.runtime.process.WatchdogTimer;
 import io.keyflow.http.AccessPolicy;
 import io.keyflow.http.HttpRoute;
 import io.keyflow.http.HttpRouter;
@@ -203,11 +204,6 @@ public final class QueryServer implements AutoCloseable {
                 config.maxQueueDelay(),
                 metrics,
                 maxReadBytes);
-    Supplier<QueryExecutor> loopExecutorFactory =
-        () -> {
-          configureQueryThread(config);
-          return executorFactory.apply(ReadLimits.MAX_SMALL_READ_BYTES);
-        };
     var readPool =
         new ReadPool(
             backend.getViewNames(),
@@ -215,7 +211,12 @@ public final class QueryServer implements AutoCloseable {
             slowViewDetector,
             metrics,
             executorFactory);
-    var watchdog = new ViewWatchdog(readPool, backend::setViewProblems);
+    var watchdog = new ViewWatchdog(readPool, slowViewDetector, WatchdogTimer.create(), backend::setViewProblems);
+    Supplier<QueryExecutor> loopExecutorFactory =
+        () -> {
+          configureQueryThread(config);
+          return watchdog.watchReads(executorFactory.apply(ReadLimits.MAX_SMALL_READ_BYTES));
+        };
     var server = new QueryServer(config, readPool, watchdog);
     try {
       var router =
@@ -234,7 +235,7 @@ public final class QueryServer implements AutoCloseable {
               new SubscriptionBudget(Runtime.getRuntime().maxMemory(), registry)),
           confirmers);
       if (!backend.getViewNames().isEmpty()) {
-        watchdog.startSampling();
+        watchdog.startThread();
       }
       listenerStarter.startListeners(
           server, new ConnectionAcceptor(config, security, server.channels, registry));

@@ -24,9 +24,6 @@ final class StarvationDetector {
   private static final double MIN_RUNNABLE_SHARE = 0.9;
   private static final double MIN_WAIT_SHARE = 0.25;
 
-  /** See Documentation/scheduler/sched-stats.rst of Linux. */
-  private static final Path STATISTICS_FILE = Path.of("/proc/thread-self/schedstat");
-
   private final Supplier<Optional<SchedulerTimes>> timesReader;
   private final Consumer<Duration> listener;
   private Optional<SchedulerTimes> startTimes = Optional.empty();
@@ -42,7 +39,7 @@ final class StarvationDetector {
   /** Returns a detector that never calls {@code listener} if the system lacks the statistics. */
   static StarvationDetector create(Consumer<Duration> listener) {
     return new StarvationDetector(
-        readTimes().isPresent() ? StarvationDetector::readTimes : Optional::empty,
+        SchedulerStatistics.readTimes().isPresent() ? SchedulerStatistics::readTimes : Optional::empty,
         listener,
         System.nanoTime());
   }
@@ -66,13 +63,4 @@ final class StarvationDetector {
     startNanos = nowNanos;
   }
 
-  /** Returns nothing on another system than Linux, or without a free file descriptor. */
-  static Optional<SchedulerTimes> readTimes() {
-    try {
-      String[] fields = Files.readString(STATISTICS_FILE).split(" ", -1);
-      return Optional.of(new SchedulerTimes(Long.parseLong(fields[0]), Long.parseLong(fields[1])));
-    } catch (IOException _) {
-      return Optional.empty();
-    }
-  }
 }

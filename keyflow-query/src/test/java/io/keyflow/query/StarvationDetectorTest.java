@@ -70,11 +70,11 @@ class StarvationDetectorTest {
   @Test
   void readsTheRunTimeOfTheCurrentThread() {
     assumeTrue(Files.exists(Path.of("/proc/self/schedstat")), "requires scheduler statistics");
-    long startNanos = StarvationDetector.readTimes().orElseThrow().runNanos();
+    long startNanos = SchedulerStatistics.readTimes().orElseThrow().runNanos();
 
     await()
         .pollInSameThread()
         .atMost(Duration.ofMinutes(1))
-        .until(() -> StarvationDetector.readTimes().orElseThrow().runNanos() > startNanos);
+        .until(() -> SchedulerStatistics.readTimes().orElseThrow().runNanos() > startNanos);
   }
 }

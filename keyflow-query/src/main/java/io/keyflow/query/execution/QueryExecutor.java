@@ -182,12 +182,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     long elapsedNanos = updateClock() - startNanos;
     // The cost of a larger read follows from its key, not from its view.
     if (maxReadBytes <= ReadLimits.MAX_SMALL_READ_BYTES) {
-      slowViewDetector.recordRead(
-          query,
-          elapsedNanos,
-          elapsedNanos > SlowViewDetector.MAX_FAST_READ_NANOS
-              ? monitor.measureCpuNanos(startNanos, clockNanos)
-              : elapsedNanos);
+      monitor.recordCost(startNanos, clockNanos);
     }
     if (isAnswer() && readCount++ % DURATION_SAMPLE_INTERVAL == 0) {
       metrics.recordReadDuration(elapsedNanos);

@@ -1,5 +1,7 @@
 package io.keyflow.query.execution;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -9,8 +11,11 @@ import java.util.concurrent.atomic.AtomicLong;
  * Measures the cost of one thread's reads: its CPU time, and the time for which a view blocks it. A
  * paused process, a collection and a wait for a processor cost nothing.
  *
+ * <p>Measuring takes system calls and wake-ups, so it is limited to <em>suspected</em> views: those
+ * whose recent reads took long by the wall clock, which is an upper bound on their cost.
+ *
  * <p>Thread ownership: the thread that created it calls {@link #beginRead}, {@link #endRead} and
- * {@link #measureCpuNanos}. The watchdog calls the other methods.
+ * {@link #recordCost}. The watchdog calls the other methods.
  */
 final class ReadMonitor {
   /** The period of the watchdog. A longer gap between two samples counts as this much. */
@@ -22,6 +27,9 @@ final class ReadMonitor {
   /** The JVM reports some blocked threads as runnable, such as one that awaits a class. */
   private static final long MIN_COST_PER_SAMPLE_NANOS = SAMPLE_INTERVAL_NANOS / 50;
 
+  private static final long MIN_SUSPICION_NANOS = 5_000_000;
+  private static final long MAX_SUSPICION_NANOS = MIN_SUSPICION_NANOS + SlowViewDetector.MAX_COST_PER_READ_NANOS;
+
   private static final long ABANDONED = -1;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -31,6 +39,10 @@ final class ReadMonitor {
   /** Odd during a read. The reader and the watchdog race to end an odd value; one of them wins. */
   private final AtomicLong sequence = new AtomicLong();
 
+  /** Like the levels of {@link SlowViewDetector}, but of elapsed time. A new view is suspected. */
+  private final long[] suspicionNanosByView;
+
+  private @Nullable ViewWatchdog watchdog;
   private Query query = new Query();
   private long readerSequence;
   private long cpuReadingNanos = THREADS.getCurrentThreadCpuTime();
@@ -43,14 +55,31 @@ final class ReadMonitor {
 
   ReadMonitor(SlowViewDetector detector) {
     this.detector = detector;
+    suspicionNanosByView = new long[detector.getViewCount()];
+    Arrays.fill(suspicionNanosByView, MIN_SUSPICION_NANOS);
+  }
+
+  void setWatchdog(ViewWatchdog watchdog) {
+    this.watchdog = watchdog;
   }
 
   void beginRead(Query query, long nowNanos) {
-    if (nowNanos - cpuReadingTimeNanos > CPU_READING_MAX_AGE_NANOS) {
+    if (isSuspected(query) && nowNanos - cpuReadingTimeNanos > CPU_READING_MAX_AGE_NANOS) {
       readCpuClock(nowNanos);
+      if (watchdog != null) {
+        watchdog.requestSamples();
+      }
     }
     this.query = query;
-    sequence.setRelease(++readerSequence);
+    sequence.set(++readerSequence);
+    if (watchdog != null) {
+      watchdog.coverRead(this, nowNanos);
+    }
+  }
+
+  boolean isReading() {
+    long currentSequence = sequence.get();
+    return currentSequence != ABANDONED && (currentSequence & 1) != 0;
   }
 
   /** Returns false if the read was abandoned. */
@@ -58,8 +87,22 @@ final class ReadMonitor {
     return sequence.compareAndSet(readerSequence, ++readerSequence);
   }
 
+  /** Reports the read that has just ended to the detector. */
+  void recordCost(long startNanos, long endNanos) {
+    long elapsedNanos = endNanos - startNanos;
+    boolean isFast = elapsedNanos <= SlowViewDetector.MAX_FAST_READ_NANOS;
+    detector.recordRead(query, elapsedNanos, isFast ? elapsedNanos : measureCpuNanos(startNanos, endNanos));
+    int viewIndex = query.getViewIndex();
+    long changeNanos = isFast ? -SlowViewDetector.LEAK_PER_FAST_READ_NANOS : elapsedNanos;
+    suspicionNanosByView[viewIndex] = Math.clamp(suspicionNanosByView[viewIndex] + changeNanos, 0, MAX_SUSPICION_NANOS);
+  }
+
+  private boolean isSuspected(Query query) {
+    return suspicionNanosByView[query.getViewIndex()] >= MIN_SUSPICION_NANOS;
+  }
+
   /** Returns a lower bound on the CPU time of the read that has just ended. */
-  long measureCpuNanos(long startNanos, long endNanos) {
+  private long measureCpuNanos(long startNanos, long endNanos) {
     long maxStartCpuNanos = cpuReadingNanos + Math.max(0, startNanos - cpuReadingTimeNanos);
     readCpuClock(endNanos);
     return cpuReadingNanos - maxStartCpuNanos;

@@ -46,6 +46,7 @@ public final class ReadPool implements AutoCloseable {
   private final ReadLane mediumLane;
   private final ReadLane largeLane;
   private final List<PooledRead> runningReads = new ArrayList<>();
+  private Runnable submissionListener = () -> {};
   private boolean isClosed;
 
   /**
@@ -82,6 +83,15 @@ public final class ReadPool implements AutoCloseable {
                 timeoutNanos),
             executorFactory);
     lanes.addAll(List.of(mediumLane, largeLane));
+  }
+
+  /** Sets what runs, with this object's lock held, for each read that is submitted. */
+  synchronized void setSubmissionListener(Runnable listener) {
+    submissionListener = listener;
+  }
+
+  synchronized boolean hasReads() {
+    return !runningReads.isEmpty() || lanes.stream().anyMatch(lane -> !lane.queue.isEmpty());
   }
 
   /** Queues a read of a slow view or key. */
@@ -144,10 +154,9 @@ public final class ReadPool implements AutoCloseable {
   }
 
   /**
-   * Applies the timeouts. The watchdog calls it every {@link ReadMonitor#SAMPLE_INTERVAL_NANOS}.
+   * Applies the timeouts. While the pool has reads, the watchdog calls it every {@link ReadMonitor#SAMPLE_INTERVAL_NANOS}.
    */
   synchronized void checkReads() {
-    detector.advanceTime(ReadMonitor.SAMPLE_INTERVAL_NANOS);
     runningReads.forEach(this::checkRunningRead);
     long nowNanos = System.nanoTime();
     for (ReadLane lane : lanes) {
@@ -188,6 +197,7 @@ public final class ReadPool implements AutoCloseable {
   }
 
   private PooledRead enqueueRead(PooledRead read) {
+    submissionListener.run();
     if (!failIfBlocked(read)) {
       read.lane.queue.add(read);
       startReads(read.lane);

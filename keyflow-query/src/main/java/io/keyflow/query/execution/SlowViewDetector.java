@@ -1,5 +1,6 @@
 package io.keyflow.query.execution;
 
+import java.util.stream.IntStream;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.ByteBuffer;
@@ -20,8 +21,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class SlowViewDetector {
   static final long MAX_FAST_READ_NANOS = 250_000;
   static final long MAX_COST_PER_READ_NANOS = 25_000_000;
+  static final long LEAK_PER_FAST_READ_NANOS = 50_000;
 
-  private static final long LEAK_PER_FAST_READ_NANOS = 50_000;
   private static final long ELAPSED_NANOS_PER_LEAKED_NANO = 200;
   private static final long SLOW_LEVEL_NANOS = 50_000_000;
   private static final long MAX_LEVEL_NANOS = 100_000_000;
@@ -53,6 +54,14 @@ public final class SlowViewDetector {
 
   boolean isSlowView(int viewIndex) {
     return levelNanosByView.get(viewIndex) >= SLOW_LEVEL_NANOS;
+  }
+
+  boolean hasSlowView() {
+    return IntStream.range(0, levelNanosByView.length()).anyMatch(this::isSlowView);
+  }
+
+  int getViewCount() {
+    return levelNanosByView.length();
   }
 
   boolean isSlowKey(Query query) {
