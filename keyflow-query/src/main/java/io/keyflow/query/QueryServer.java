@@ -1,6 +1,5 @@
 package io.keyflow.query;
 
-import io.keyflow.runtime.process.WatchdogTimer;
 import io.keyflow.http.AccessPolicy;
 import io.keyflow.http.HttpRoute;
 import io.keyflow.http.HttpRouter;
@@ -24,6 +23,7 @@ import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.config.NodeConfig;
 import io.keyflow.runtime.process.SystemClock;
 import io.keyflow.runtime.process.ThreadScheduling;
+import io.keyflow.runtime.process.WatchdogTimer;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
@@ -211,7 +211,9 @@ public final class QueryServer implements AutoCloseable {
             slowViewDetector,
             metrics,
             executorFactory);
-    var watchdog = new ViewWatchdog(readPool, slowViewDetector, WatchdogTimer.create(), backend::setViewProblems);
+    var watchdog =
+        new ViewWatchdog(
+            readPool, slowViewDetector, WatchdogTimer.create(), backend::setViewProblems);
     Supplier<QueryExecutor> loopExecutorFactory =
         () -> {
           configureQueryThread(config);

@@ -1,8 +1,5 @@
 package io.keyflow.query;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -39,7 +36,9 @@ final class StarvationDetector {
   /** Returns a detector that never calls {@code listener} if the system lacks the statistics. */
   static StarvationDetector create(Consumer<Duration> listener) {
     return new StarvationDetector(
-        SchedulerStatistics.readTimes().isPresent() ? SchedulerStatistics::readTimes : Optional::empty,
+        SchedulerStatistics.readTimes().isPresent()
+            ? SchedulerStatistics::readTimes
+            : Optional::empty,
         listener,
         System.nanoTime());
   }
@@ -62,5 +61,4 @@ final class StarvationDetector {
     startTimes = endTimes;
     startNanos = nowNanos;
   }
-
 }

@@ -22,11 +22,11 @@ import io.keyflow.cli.init.ClusterCredentials;
 import io.keyflow.cli.local.AotCache;
 import io.keyflow.cli.local.LocalNode;
 import io.keyflow.cli.local.NodeRole;
+import io.keyflow.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.HashMap;
@@ -169,9 +169,9 @@ public final class TrainCommand implements Subcommand {
     Path directory = requireNonNull(cache.getParent());
     // Running nodes have mapped the old file, and a starting node must not find a partial one.
     Path temporaryFile = Files.createTempFile(directory, node.role() + "-", ".aot");
-    Files.write(temporaryFile, Files.readAllBytes(output), StandardOpenOption.SYNC);
+    Files.copy(output, temporaryFile, StandardCopyOption.REPLACE_EXISTING);
     Files.setPosixFilePermissions(temporaryFile, PosixFilePermissions.fromString("rw-r--r--"));
-    Files.move(temporaryFile, cache, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.commitFile(temporaryFile, cache);
     try (var files = Files.newDirectoryStream(directory, node.role() + "-[0-9]*.aot")) {
       for (Path file : files) {
         if (!file.equals(cache)) {

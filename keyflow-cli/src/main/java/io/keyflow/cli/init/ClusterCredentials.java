@@ -45,7 +45,8 @@ public final class ClusterCredentials {
   }
 
   /** Returns the security settings of nodes on {@code host}, creating their files once. */
-  public static Map<String, String> provideHostSettings(Path directory, String host, Path hostDirectory) {
+  public static Map<String, String> provideHostSettings(
+      Path directory, String host, Path hostDirectory) {
     if (!Files.exists(hostDirectory)) {
       issueHostFiles(directory, host, /* isWorkerOnly= */ false, hostDirectory);
     }

@@ -27,9 +27,11 @@ public final class NodeProcesses {
   static long startProcess(LocalNode node, int workerCount, NodeCustomizer customizer) {
     try {
       var builder = new ProcessBuilder(buildCommand(node, workerCount, customizer));
-      Path jarDirectory = customizer.getHome(node).resolve(node.role() == NodeRole.KAFKA ? "kafka" : "lib");
+      Path jarDirectory =
+          customizer.getHome(node).resolve(node.role() == NodeRole.KAFKA ? "kafka" : "lib");
       builder.environment().put("CLASSPATH", AotCache.createClassPath(jarDirectory));
-      Process process = builder
+      Process process =
+          builder
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(node.getLogFile().toFile()))
               .start();
@@ -88,8 +90,7 @@ public final class NodeProcesses {
     command.addAll(customizer.getAotOptions(node));
     command.addAll(customizer.getJvmOptions(node));
     if (node.role() == NodeRole.KAFKA) {
-      command.addAll(
-          List.of("kafka.Kafka", node.getConfigFile().toString()));
+      command.addAll(List.of("kafka.Kafka", node.getConfigFile().toString()));
       return command;
     }
     command.addAll(

@@ -1,11 +1,11 @@
 package io.keyflow.query.execution;
 
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
+import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the cost of one thread's reads: its CPU time, and the time for which a view blocks it. A
@@ -28,7 +28,8 @@ final class ReadMonitor {
   private static final long MIN_COST_PER_SAMPLE_NANOS = SAMPLE_INTERVAL_NANOS / 50;
 
   private static final long MIN_SUSPICION_NANOS = 5_000_000;
-  private static final long MAX_SUSPICION_NANOS = MIN_SUSPICION_NANOS + SlowViewDetector.MAX_COST_PER_READ_NANOS;
+  private static final long MAX_SUSPICION_NANOS =
+      MIN_SUSPICION_NANOS + SlowViewDetector.MAX_COST_PER_READ_NANOS;
 
   private static final long ABANDONED = -1;
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -91,10 +92,12 @@ final class ReadMonitor {
   void recordCost(long startNanos, long endNanos) {
     long elapsedNanos = endNanos - startNanos;
     boolean isFast = elapsedNanos <= SlowViewDetector.MAX_FAST_READ_NANOS;
-    detector.recordRead(query, elapsedNanos, isFast ? elapsedNanos : measureCpuNanos(startNanos, endNanos));
+    detector.recordRead(
+        query, elapsedNanos, isFast ? elapsedNanos : measureCpuNanos(startNanos, endNanos));
     int viewIndex = query.getViewIndex();
     long changeNanos = isFast ? -SlowViewDetector.LEAK_PER_FAST_READ_NANOS : elapsedNanos;
-    suspicionNanosByView[viewIndex] = Math.clamp(suspicionNanosByView[viewIndex] + changeNanos, 0, MAX_SUSPICION_NANOS);
+    suspicionNanosByView[viewIndex] =
+        Math.clamp(suspicionNanosByView[viewIndex] + changeNanos, 0, MAX_SUSPICION_NANOS);
   }
 
   private boolean isSuspected(Query query) {

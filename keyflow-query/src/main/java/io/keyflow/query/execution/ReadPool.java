@@ -154,7 +154,8 @@ public final class ReadPool implements AutoCloseable {
   }
 
   /**
-   * Applies the timeouts. While the pool has reads, the watchdog calls it every {@link ReadMonitor#SAMPLE_INTERVAL_NANOS}.
+   * Applies the timeouts. While the pool has reads, the watchdog calls it every {@link
+   * ReadMonitor#SAMPLE_INTERVAL_NANOS}.
    */
   synchronized void checkReads() {
     runningReads.forEach(this::checkRunningRead);

@@ -4,13 +4,13 @@ import static io.keyflow.query.execution.ReadMonitor.SAMPLE_INTERVAL_NANOS;
 
 import io.keyflow.runtime.process.FatalErrors;
 import io.keyflow.runtime.process.WatchdogTimer;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,10 @@ public final class ViewWatchdog implements AutoCloseable {
    * @param problemListener receives one message per affected view whenever they change
    */
   public ViewWatchdog(
-      ReadPool pool, SlowViewDetector detector, WatchdogTimer timer, Consumer<List<String>> problemListener) {
+      ReadPool pool,
+      SlowViewDetector detector,
+      WatchdogTimer timer,
+      Consumer<List<String>> problemListener) {
     this.pool = pool;
     this.detector = detector;
     this.timer = timer;

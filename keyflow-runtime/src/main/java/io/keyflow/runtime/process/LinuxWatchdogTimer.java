@@ -26,28 +26,36 @@ final class LinuxWatchdogTimer implements WatchdogTimer {
   private static final long SECONDS_OFFSET = 16;
   private static final long NANOS_OFFSET = 24;
 
-  private static final MethodHandle CREATE = linkFunction("timerfd_create", JAVA_INT, JAVA_INT, JAVA_INT);
+  private static final MethodHandle CREATE =
+      linkFunction("timerfd_create", JAVA_INT, JAVA_INT, JAVA_INT);
   private static final MethodHandle SET_TIME =
       linkFunction("timerfd_settime", JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, ADDRESS);
-  private static final MethodHandle READ = linkFunction("read", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
+  private static final MethodHandle READ =
+      linkFunction("read", JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
   private static final MethodHandle CLOSE = linkFunction("close", JAVA_INT, JAVA_INT);
 
   private final MemorySegment setting = Arena.ofAuto().allocate(SETTING_SIZE_BYTES, Long.BYTES);
   private final MemorySegment expiryCount = Arena.ofAuto().allocate(JAVA_LONG);
   private final int descriptor =
-      (int) executeOrThrow("timerfd_create", () -> (int) CREATE.invokeExact(CLOCK_MONOTONIC, TFD_CLOEXEC));
+      (int)
+          executeOrThrow(
+              "timerfd_create", () -> (int) CREATE.invokeExact(CLOCK_MONOTONIC, TFD_CLOEXEC));
 
   @Override
   public synchronized void setDelay(long delayNanos) {
     setting.set(JAVA_LONG, SECONDS_OFFSET, delayNanos / NANOS_PER_SECOND);
     setting.set(JAVA_LONG, NANOS_OFFSET, delayNanos % NANOS_PER_SECOND);
-    var _ = executeOrThrow("timerfd_settime", () -> (int) SET_TIME.invokeExact(descriptor, 0, setting, MemorySegment.NULL));
+    var _ =
+        executeOrThrow(
+            "timerfd_settime",
+            () -> (int) SET_TIME.invokeExact(descriptor, 0, setting, MemorySegment.NULL));
   }
 
   @Override
   public void awaitExpiry() {
     // The only possible error is EINTR, for which an early return is harmless.
-    var _ = executeCall(() -> (long) READ.invokeExact(descriptor, expiryCount, expiryCount.byteSize()));
+    var _ =
+        executeCall(() -> (long) READ.invokeExact(descriptor, expiryCount, expiryCount.byteSize()));
   }
 
   @Override
@@ -74,8 +82,10 @@ final class LinuxWatchdogTimer implements WatchdogTimer {
   }
 
   @SuppressWarnings("restricted")
-  private static MethodHandle linkFunction(String name, MemoryLayout result, MemoryLayout... parameters) {
+  private static MethodHandle linkFunction(
+      String name, MemoryLayout result, MemoryLayout... parameters) {
     Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), FunctionDescriptor.of(result, parameters));
   }
 }

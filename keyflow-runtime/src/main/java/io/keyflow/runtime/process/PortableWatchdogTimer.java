@@ -18,7 +18,8 @@ final class PortableWatchdogTimer implements WatchdogTimer {
   public synchronized void awaitExpiry() {
     try {
       while (!isSet || System.nanoTime() - expiryNanos < 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, isSet ? expiryNanos - System.nanoTime() : Long.MAX_VALUE);
+        TimeUnit.NANOSECONDS.timedWait(
+            this, isSet ? expiryNanos - System.nanoTime() : Long.MAX_VALUE);
       }
       isSet = false;
     } catch (InterruptedException e) {
