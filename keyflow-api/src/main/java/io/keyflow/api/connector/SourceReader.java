@@ -100,6 +100,13 @@ public interface SourceReader extends Closeable {
   default void limitPollSize(long maxBytes) {}
 
   /**
+   * Tells when the worker next passes records on: in {@code delayNanos}, and then every {@code
+   * periodNanos}. A reader that collects records into batches adds no latency if it ends them at
+   * those times. Called before each poll, unless the worker has no such schedule. Does not block.
+   */
+  default void alignDeliveries(long delayNanos, long periodNanos) {}
+
+  /**
    * Lets a reader stay connected while its task has no splits, so that a recovery that assigns it
    * one waits for no handshake. Called several times a second until the next assignment, unless it
    * returns false. It may discard the previous assignment, and does not block.

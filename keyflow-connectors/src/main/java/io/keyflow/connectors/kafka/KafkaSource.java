@@ -31,14 +31,15 @@ public final class KafkaSource implements Source {
 
   /**
    * CPU cost follows the fetch rate. A busy reader reaches the minimum size in a few milliseconds.
-   * A reader with little traffic fetches 20 times a second, and the same wait bounds the delay of a
-   * seek. See journal/kafka-source.md.
+   * A reader with little traffic fetches 20 times a second, or as its {@link FetchSchedule} says.
+   * See journal/kafka-source.md.
    */
   private static final int DEFAULT_FETCH_MIN_BYTES = 32 << 10;
 
   private static final Map<String, String> DEFAULT_PROPERTIES =
       Map.of(
-          ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, "50",
+          ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG,
+              String.valueOf(FetchSchedule.DEFAULT_MAX_WAIT_MILLIS),
           ConsumerConfig.FETCH_MAX_BYTES_CONFIG, "4194304",
           ConsumerConfig.MAX_POLL_RECORDS_CONFIG, "2048",
           ConsumerConfig.RECEIVE_BUFFER_CONFIG, "-1",

@@ -143,6 +143,11 @@ final class KafkaSourceReader implements SourceReader {
   }
 
   @Override
+  public void alignDeliveries(long delayNanos, long periodNanos) {
+    fetcher.getSchedule().alignDeliveries(System.nanoTime() + delayNanos, periodNanos);
+  }
+
+  @Override
   public boolean maintainConnections() {
     if (!partitions.isEmpty()) {
       replacePartitions(List.of());

@@ -84,6 +84,7 @@ final class TopicFetcher implements AutoCloseable {
 
   private final FetchConfig config;
   private final int idleWaitMillis;
+  private final FetchSchedule schedule;
   private final BrokerConnections connections;
   private final Metadata metadata;
   private final FetchQueue queue;
@@ -105,6 +106,7 @@ final class TopicFetcher implements AutoCloseable {
     config = new FetchConfig(consumerConfig);
     int timeoutMillis = consumerConfig.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG);
     idleWaitMillis = Math.max(config.maxWaitMs, Math.min(IDLE_WAIT_MILLIS, timeoutMillis / 2));
+    schedule = new FetchSchedule(config.maxWaitMs);
     connections = new BrokerConnections(topicName, consumerConfig);
     metadata = connections.getMetadata();
     queue = new FetchQueue(config.checkCrcs, connections::releaseBuffer);
@@ -182,6 +184,10 @@ final class TopicFetcher implements AutoCloseable {
    */
   long getMaxLagAgeNanos() {
     return MILLISECONDS.toNanos(LAG_TIMEOUT_MILLIS + 2L * config.maxWaitMs);
+  }
+
+  FetchSchedule getSchedule() {
+    return schedule;
   }
 
   boolean hasBatches() {
@@ -319,8 +325,9 @@ final class TopicFetcher implements AutoCloseable {
     }
     // A recovery waits for the first response, which confirms the position and the lag.
     boolean isIdle = areAllIdle && !isValidating;
-    int waitMillis = isValidating ? 0 : isIdle ? idleWaitMillis : config.maxWaitMs;
     long nowNanos = System.nanoTime();
+    int waitMillis =
+        isValidating ? 0 : isIdle ? idleWaitMillis : schedule.computeWaitMillis(nowNanos);
     requestsByBroker.put(
         broker.idString(),
         new Request(

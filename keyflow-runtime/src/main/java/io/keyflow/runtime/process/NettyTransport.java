@@ -1,5 +1,7 @@
 package io.keyflow.runtime.process;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.security.PendingConnections;
@@ -16,6 +18,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -32,6 +35,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,6 +51,7 @@ final class NettyTransport implements Transport {
   private final Executor blockingExecutor;
   private final Supplier<String> clusterId;
   private final EventLoop eventLoop;
+  private final DeferringIoHandler ioHandler;
   private final Scheduler scheduler;
 
   NettyTransport(
@@ -59,12 +64,20 @@ final class NettyTransport implements Transport {
     this.listenHost = listenHost;
     this.tls = tls;
     this.blockingExecutor = blockingExecutor;
+    IoHandlerFactory factory =
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    var createdHandler = new AtomicReference<DeferringIoHandler>();
     this.eventLoop =
         new MultiThreadIoEventLoopGroup(
                 1,
                 new DefaultThreadFactory(name, true),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory())
+                executor -> {
+                  var handler = new DeferringIoHandler(factory.newHandler(executor));
+                  createdHandler.set(handler);
+                  return handler;
+                })
             .next();
+    this.ioHandler = requireNonNull(createdHandler.get());
     this.scheduler = new ExecutorScheduler(eventLoop);
   }
 
@@ -138,6 +151,11 @@ final class NettyTransport implements Transport {
   @Override
   public Scheduler getScheduler() {
     return scheduler;
+  }
+
+  @Override
+  public void setReadsDeferred(boolean isDeferred) {
+    ioHandler.setDeferring(isDeferred);
   }
 
   @Override

@@ -33,5 +33,11 @@ public interface Transport {
   /** Returns the I/O thread. Logic that runs on it needs no hand-off to send or receive. */
   Scheduler getScheduler();
 
+  /**
+   * While reads are deferred, I/O need not wake the I/O thread, which then handles it before its
+   * next task or timer. Call it on that thread.
+   */
+  default void setReadsDeferred(boolean isDeferred) {}
+
   ByteBufAllocator getAllocator();
 }

@@ -22,6 +22,10 @@ final class BarrierAligner {
     this.inputCount = inputCount;
   }
 
+  boolean isAligning() {
+    return pendingBarrier != null;
+  }
+
   boolean isBlocked(int inputIndex) {
     return blockedInputs.get(inputIndex);
   }

@@ -31,6 +31,10 @@ final class Channel {
   void addElement(StreamElement element) {
     queuedBytes.addAndGet(element.getSizeBytes());
     elements.add(element);
+  }
+
+  /** Call it after the last of several elements, because the reader may preempt the writer. */
+  void wakeUpReader() {
     wakeUpReader.run();
   }
 

@@ -3,6 +3,7 @@ package io.keyflow.worker.shuffle;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.operators.RecordLayout;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sending end of a channel. It collects records into batches and never blocks: the caller
@@ -39,6 +40,7 @@ public final class ChannelWriter {
   private final BatchPool pool;
   private ByteWriter buffer = createBuffer();
   private Consumer<RecordBatch> batchObserver = _ -> {};
+  private @Nullable Rounds rounds;
   private long flushedBytes;
   private Progress progress = Progress.INITIAL;
   private Progress sentProgress = Progress.INITIAL;
@@ -53,6 +55,15 @@ public final class ChannelWriter {
     this.timeStepNanos = timeStepNanos;
     this.channel = channel;
     this.pool = pool;
+  }
+
+  /** Returns the schedule at whose starts a source should write, or null if any time is as good. */
+  public @Nullable Rounds getRounds() {
+    return rounds;
+  }
+
+  void setRounds(@Nullable Rounds newRounds) {
+    rounds = newRounds;
   }
 
   /** Returns whether more records may be written. If not, new credit wakes up the writer. */
@@ -91,6 +102,7 @@ public final class ChannelWriter {
     RecordBatch batch = pool.allocateBatch(sizeBytes);
     filler.accept(batch.getArray());
     sendElement(batch);
+    channel.wakeUpReader();
   }
 
   /** Sends the open batch if it is full. */
@@ -104,6 +116,7 @@ public final class ChannelWriter {
   public void flush() {
     if (hasPendingElements()) {
       sendPendingElements();
+      channel.wakeUpReader();
     }
   }
 
@@ -111,6 +124,7 @@ public final class ChannelWriter {
   public void writeBarrier(Barrier barrier) {
     sendPendingElements();
     sendElement(barrier);
+    channel.wakeUpReader();
   }
 
   /** Sends the catch-up marker at once, and a watermark or a later time with the next flush. */
@@ -124,6 +138,7 @@ public final class ChannelWriter {
     progress = newProgress;
     if (isCatchUpMarker) {
       sendPendingElements();
+      channel.wakeUpReader();
     }
   }
 
@@ -138,6 +153,7 @@ public final class ChannelWriter {
     StreamElement batch;
     while ((batch = staged.channel.pollElement()) != null) {
       sendElement(batch);
+      channel.wakeUpReader();
     }
   }
 

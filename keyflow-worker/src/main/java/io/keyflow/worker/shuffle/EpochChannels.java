@@ -5,6 +5,8 @@ import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -48,6 +50,7 @@ public final class EpochChannels {
   private final BatchPool pool;
   private final Runnable wakeUpExchange;
   private final Topology topology;
+  private final @Nullable Rounds rounds;
   private final List<short[]> hopTables = new ArrayList<>();
   private final short[] taskTable;
   private final List<Router> routers = new ArrayList<>();
@@ -59,7 +62,11 @@ public final class EpochChannels {
   private int contactedPeerCount;
 
   EpochChannels(
-      Membership membership, ShuffleConfig config, BatchPool pool, Runnable wakeUpExchange) {
+      Membership membership,
+      ShuffleConfig config,
+      BatchPool pool,
+      RoundClock roundClock,
+      Runnable wakeUpExchange) {
     this.membership = membership;
     this.config = config;
     this.pool = pool;
@@ -67,6 +74,10 @@ public final class EpochChannels {
     int self = membership.workerIndex();
     var routes = new Routes(membership.assignment(), config);
     topology = routes.getTopology();
+    rounds =
+        topology instanceof GatewayTopology gateways
+            ? new Rounds(roundClock, config.getNanosPerMessage(), gateways.getMachineCount())
+            : null;
     for (int hop = 0; hop < topology.getHopCount(); hop++) {
       hopTables.add(routes.createHopTable(hop, self));
     }
@@ -88,7 +99,9 @@ public final class EpochChannels {
     List<ChannelReader> inputs = new ArrayList<>();
     for (Runnable wakeUpProducer : producers) {
       var channel = createChannel(wakeUpExchange, wakeUpProducer);
-      endpoints.writers().add(new ChannelWriter(channel, pool));
+      var writer = new ChannelWriter(channel, pool);
+      writer.setRounds(rounds);
+      endpoints.writers().add(writer);
       inputs.add(new ChannelReader(channel, pool));
     }
     for (int hop = 0; hop < topology.getHopCount(); hop++) {
@@ -114,6 +127,18 @@ public final class EpochChannels {
 
   OwnershipEpoch getEpoch() {
     return membership.epoch();
+  }
+
+  /** {@code tickListener} follows each timer that can change {@link FlushPolicy#isTicking}. */
+  FlushPolicy createFlushPolicy(Scheduler scheduler, Clock clock, Runnable tickListener) {
+    List<PeerLink> links = List.copyOf(linksByIncarnation.values());
+    if (rounds == null || !(topology instanceof GatewayTopology gateways)) {
+      return new BudgetFlushPolicy(
+          scheduler, clock, config.getNanosPerMessage(), links, taskInputs);
+    }
+    return gateways.isGateway(membership.workerIndex())
+        ? new GatewayFlushPolicy(scheduler, clock, rounds, links, taskInputs, tickListener)
+        : new MemberFlushPolicy(scheduler, clock, rounds, links, taskInputs);
   }
 
   void reportIfConnected() {

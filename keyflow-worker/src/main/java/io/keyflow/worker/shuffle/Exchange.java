@@ -8,33 +8,32 @@ import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.DistributionSummary;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 
 /**
  * Runs a worker's routers and links on the I/O thread of the shuffle transport: the exchange
  * thread.
  *
  * <p>Full batches, barriers, catch-up markers, the progress that ends a recovery and needed credit
- * are sent at once. Partly filled batches and watermarks share {@code shuffle.message-budget}:
- * after sending n of them, the worker waits for the time that n messages are worth; see {@link
- * LinkKind}. A keyed task gets partly filled batches at most every 2 to 10 ms, because waking its
- * thread costs as much as dozens of records.
+ * are sent at once, and partly filled batches and watermarks as a {@link FlushPolicy} decides.
+ *
+ * <p>A gateway reads its connections only at its timers, except while delay matters: during an
+ * alignment, a handoff or a backlog, and after the start of an epoch.
  *
  * <p>Thread ownership: any thread may call the public methods.
  */
 public final class Exchange {
-  private static final long MIN_TASK_FLUSH_INTERVAL_NANOS = 2_000_000;
-  private static final long MAX_TASK_FLUSH_INTERVAL_NANOS = 10_000_000;
+  /** Covers a recovery's replay. */
+  private static final long PROMPT_NANOS_AFTER_EPOCH_CHANGE = 2_000_000_000;
 
-  /** The more links a worker has, the fewer records each message brings. */
-  private static final long TASK_FLUSH_NANOS_PER_LINK = 300_000;
+  private static final long PROMPT_NANOS_AFTER_BACKLOG = 200_000_000;
+
+  private record RunningEpoch(EpochChannels channels, FlushPolicy flushPolicy) {}
 
   private final ShuffleConfig config;
   private final Clock clock;
@@ -42,27 +41,23 @@ public final class Exchange {
   private final BatchPool pool = new BatchPool();
   private final PeerConnections connections;
   private final AtomicBoolean isStepScheduled = new AtomicBoolean();
-  private final LinkFlusher[] linkFlushers;
-  private final PacedFlusher taskFlusher;
+  private final Transport transport;
+  private final RoundClock roundClock = new RoundClock();
 
   // Confined to the exchange thread.
-  private final Map<Long, EpochChannels> channelsByEpoch = new TreeMap<>();
+  private final List<RunningEpoch> epochs = new ArrayList<>();
   private List<Router> routers = List.of();
   private List<PeerLink> links = List.of();
   private List<ChannelWriter> taskInputs = List.of();
+  private boolean hasReceived;
+  private long promptUntilNanos;
 
   /** Starts to accept connections from other workers on {@code port}. */
   public Exchange(NodeEnvironment environment, ShuffleConfig config, long incarnation, int port) {
     this.config = config;
     this.clock = environment.getClock();
-    long nanosPerMessage = Duration.ofSeconds(1).toNanos() / config.messageBudget();
-    Transport transport = environment.createTransport("shuffle");
-    this.scheduler = transport.getScheduler();
-    linkFlushers =
-        Arrays.stream(LinkKind.values())
-            .map(kind -> new LinkFlusher(kind, scheduler, clock, nanosPerMessage))
-            .toArray(LinkFlusher[]::new);
-    taskFlusher = new PacedFlusher(scheduler, clock, this::hasTaskContent, this::flushTaskInputs);
+    transport = environment.createTransport("shuffle");
+    scheduler = transport.getScheduler();
     DistributionSummary sentMessageBytes =
         DistributionSummary.builder("keyflow.shuffle.sent")
             .description("Messages sent to other workers")
@@ -72,23 +67,26 @@ public final class Exchange {
     connections =
         new PeerConnections(
             transport,
-            new PeerConnection.Context(incarnation, codec, clock, sentMessageBytes),
+            new PeerConnection.Context(incarnation, codec, clock, roundClock, sentMessageBytes),
             this::listSparePeers,
-            this::wakeUp);
+            () -> {
+              hasReceived = true;
+              wakeUp();
+            });
     connections.startListening(port);
   }
 
   /** Returns channels to which the caller adds every stage before {@link #startEpoch}. */
   public EpochChannels createChannels(EpochChannels.Membership membership) {
-    return new EpochChannels(membership, config, pool, this::wakeUp);
+    return new EpochChannels(membership, config, pool, roundClock, this::wakeUp);
   }
 
   /** Discards everything in flight and starts to use {@code channels}. */
   public void startEpoch(EpochChannels channels) {
     scheduler.execute(
         () -> {
-          channelsByEpoch.clear();
-          channelsByEpoch.put(channels.getEpoch().value(), channels);
+          endEpochs(_ -> true);
+          runEpoch(channels);
           connections.startEpoch(
               channels.getEpoch(),
               channels.getLinksByIncarnation(),
@@ -101,7 +99,7 @@ public final class Exchange {
   public void skipEpoch(OwnershipEpoch epoch) {
     scheduler.execute(
         () -> {
-          channelsByEpoch.clear();
+          endEpochs(_ -> true);
           connections.startEpoch(epoch, Map.of(), Set.of());
           applyChannels();
         });
@@ -111,7 +109,8 @@ public final class Exchange {
   public void addEpoch(EpochChannels channels) {
     scheduler.execute(
         () -> {
-          channelsByEpoch.put(channels.getEpoch().value(), channels);
+          endEpochs(channels.getEpoch()::equals);
+          runEpoch(channels);
           channels.reportIfConnected();
           connections.addEpoch(channels.getEpoch(), channels.getLinksByIncarnation());
           applyChannels();
@@ -126,7 +125,7 @@ public final class Exchange {
   public void removeEpoch(OwnershipEpoch epoch) {
     scheduler.execute(
         () -> {
-          channelsByEpoch.remove(epoch.value());
+          endEpochs(epoch::equals);
           connections.removeEpoch(epoch);
           applyChannels();
         });
@@ -147,20 +146,36 @@ public final class Exchange {
   }
 
   private List<WorkerDescriptor> listSparePeers() {
-    return channelsByEpoch.values().stream()
-        .flatMap(epoch -> epoch.getSparePeers().stream())
-        .toList();
+    return epochs.stream().flatMap(epoch -> epoch.channels().getSparePeers().stream()).toList();
+  }
+
+  private void runEpoch(EpochChannels channels) {
+    epochs.add(
+        new RunningEpoch(
+            channels,
+            channels.createFlushPolicy(
+                scheduler, clock, () -> updateReadMode(clock.getElapsedNanos()))));
+  }
+
+  private void endEpochs(Predicate<OwnershipEpoch> isEnded) {
+    for (RunningEpoch epoch : List.copyOf(epochs)) {
+      if (isEnded.test(epoch.channels().getEpoch())) {
+        epoch.flushPolicy().cancelTimers();
+        epochs.remove(epoch);
+      }
+    }
   }
 
   private void applyChannels() {
-    Collection<EpochChannels> epochs = channelsByEpoch.values();
-    routers = epochs.stream().flatMap(epoch -> epoch.getRouters().stream()).toList();
-    taskInputs = epochs.stream().flatMap(epoch -> epoch.getTaskInputs().stream()).toList();
-    links =
-        epochs.stream().flatMap(epoch -> epoch.getLinksByIncarnation().values().stream()).toList();
-    for (LinkFlusher flusher : linkFlushers) {
-      flusher.selectLinks(links);
+    routers = new ArrayList<>();
+    taskInputs = new ArrayList<>();
+    links = new ArrayList<>();
+    for (RunningEpoch epoch : epochs) {
+      routers.addAll(epoch.channels().getRouters());
+      taskInputs.addAll(epoch.channels().getTaskInputs());
+      links.addAll(epoch.channels().getLinksByIncarnation().values());
     }
+    promptUntilNanos = clock.getElapsedNanos() + PROMPT_NANOS_AFTER_EPOCH_CHANGE;
     wakeUp();
   }
 
@@ -173,11 +188,14 @@ public final class Exchange {
   private void runStep() {
     isStepScheduled.set(false);
     long nowNanos = clock.getElapsedNanos();
+    boolean hasBacklog = false;
     for (Router router : routers) {
       router.transferElements(nowNanos);
+      hasBacklog |= router.isBusy();
     }
     for (PeerLink link : links) {
       if (link.hasUrgentContent()) {
+        hasBacklog |= link.hasUrgentCredit();
         link.sendContent();
       }
     }
@@ -186,26 +204,24 @@ public final class Exchange {
         taskInput.flush();
       }
     }
-    for (LinkFlusher flusher : linkFlushers) {
-      flusher.requestFlush(nowNanos);
+    for (RunningEpoch epoch : epochs) {
+      epoch.flushPolicy().requestFlush(nowNanos, hasReceived);
     }
-    taskFlusher.requestFlush(nowNanos);
+    hasReceived = false;
+    if (hasBacklog) {
+      promptUntilNanos = Math.max(promptUntilNanos, nowNanos + PROMPT_NANOS_AFTER_BACKLOG);
+    }
+    updateReadMode(nowNanos);
   }
 
-  private boolean hasTaskContent() {
-    for (ChannelWriter taskInput : taskInputs) {
-      if (taskInput.hasPendingElements()) {
-        return true;
-      }
+  private void updateReadMode(long nowNanos) {
+    boolean canDefer =
+        nowNanos >= promptUntilNanos
+            && epochs.size() == 1
+            && epochs.getFirst().flushPolicy().isTicking();
+    for (int index = 0; canDefer && index < routers.size(); index++) {
+      canDefer = !routers.get(index).isAligning();
     }
-    return false;
-  }
-
-  private long flushTaskInputs() {
-    taskInputs.forEach(ChannelWriter::flush);
-    return Math.clamp(
-        links.size() * TASK_FLUSH_NANOS_PER_LINK,
-        MIN_TASK_FLUSH_INTERVAL_NANOS,
-        MAX_TASK_FLUSH_INTERVAL_NANOS);
+    transport.setReadsDeferred(canDefer);
   }
 }

@@ -127,7 +127,15 @@ final class GatewayTopology implements Topology {
     if (!machine.equals(machineByWorker[receiver])) {
       return LinkKind.REMOTE;
     }
-    return machine.isGateway(sender) ? LinkKind.SCATTER : LinkKind.GATHER;
+    return machine.isGateway(receiver) ? LinkKind.GATHER : LinkKind.SCATTER;
+  }
+
+  int getMachineCount() {
+    return machines.size();
+  }
+
+  boolean isGateway(int worker) {
+    return machineByWorker[worker].isGateway(worker);
   }
 
   /** Returns {@code worker} and either its gateways, or the workers whose gateway it is. */

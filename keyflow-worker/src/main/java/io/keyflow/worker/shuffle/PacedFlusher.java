@@ -3,8 +3,8 @@ package io.keyflow.worker.shuffle;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Scheduler;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Limits the rate at which partly filled batches are sent. After a pause in the traffic they are
@@ -15,34 +15,44 @@ import java.util.function.LongSupplier;
 final class PacedFlusher {
   private final Scheduler scheduler;
   private final Clock clock;
-  private final BooleanSupplier hasContent;
-  private final LongSupplier flush;
+  private final FlushTarget target;
+  private final IntToLongFunction waitNanosByFlushCount;
   private long nextFlushNanos;
-  private boolean isFlushScheduled;
+  private Scheduler.@Nullable Cancellable timer;
 
-  /** {@code flush} sends the content and returns the nanoseconds to wait before the next call. */
-  PacedFlusher(Scheduler scheduler, Clock clock, BooleanSupplier hasContent, LongSupplier flush) {
+  PacedFlusher(
+      Scheduler scheduler,
+      Clock clock,
+      FlushTarget target,
+      IntToLongFunction waitNanosByFlushCount) {
     this.scheduler = scheduler;
     this.clock = clock;
-    this.hasContent = hasContent;
-    this.flush = flush;
+    this.target = target;
+    this.waitNanosByFlushCount = waitNanosByFlushCount;
+  }
+
+  void cancelTimer() {
+    if (timer != null) {
+      timer.cancel();
+      timer = null;
+    }
   }
 
   /** Sends the waiting content now if the rate allows it, and otherwise as soon as it does. */
   void requestFlush(long nowNanos) {
-    if (isFlushScheduled || !hasContent.getAsBoolean()) {
+    if (timer != null || !target.hasContent()) {
       return;
     }
     if (nowNanos >= nextFlushNanos) {
       flushContent();
     } else {
-      isFlushScheduled = true;
-      scheduler.schedule(Duration.ofNanos(nextFlushNanos - nowNanos), this::flushContent);
+      timer = scheduler.schedule(Duration.ofNanos(nextFlushNanos - nowNanos), this::flushContent);
     }
   }
 
   private void flushContent() {
-    isFlushScheduled = false;
-    nextFlushNanos = clock.getElapsedNanos() + flush.getAsLong();
+    timer = null;
+    nextFlushNanos =
+        clock.getElapsedNanos() + waitNanosByFlushCount.applyAsLong(target.flushContent());
   }
 }

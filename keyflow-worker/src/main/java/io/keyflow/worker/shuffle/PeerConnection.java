@@ -37,6 +37,7 @@ final class PeerConnection implements ConnectionHandler {
       long localIncarnation,
       ShuffleCodec codec,
       Clock clock,
+      RoundClock roundClock,
       DistributionSummary sentMessageBytes) {}
 
   private static final long UNKNOWN_INCARNATION = 0;
@@ -98,7 +99,11 @@ final class PeerConnection implements ConnectionHandler {
 
   void sendMessage(ShuffleMessage message) {
     ByteBuf frame =
-        context.codec().encodeMessage(message).writeLong(context.clock().getElapsedNanos());
+        context
+            .codec()
+            .encodeMessage(message)
+            .writeLong(context.clock().getElapsedNanos())
+            .writeLong(context.roundClock().getOffsetNanos());
     context.sentMessageBytes().record(frame.readableBytes());
     requireNonNull(connection).send(frame);
   }
@@ -156,7 +161,7 @@ final class PeerConnection implements ConnectionHandler {
     if (isClosed) {
       return;
     }
-    int messageBytes = frame.readableBytes() - Long.BYTES;
+    int messageBytes = frame.readableBytes() - 2 * Long.BYTES;
     if (messageBytes < 0) {
       throw new IOException("Truncated shuffle frame");
     }
@@ -166,6 +171,7 @@ final class PeerConnection implements ConnectionHandler {
     }
     lastReceiveNanos = context.clock().getElapsedNanos();
     clockOffsetNanos = frame.readLong() - lastReceiveNanos;
+    context.roundClock().advanceOffset(clockOffsetNanos + frame.readLong());
     unansweredSinceNanos = NO_REQUEST;
     switch (message) {
       case Transfer transfer -> listener.onTransfer(this, transfer);

@@ -138,6 +138,10 @@ final class PeerLink {
         return connection != null;
       }
     }
+    return hasUrgentCredit();
+  }
+
+  boolean hasUrgentCredit() {
     for (InboundChannel inbound : inbounds) {
       if (inbound.isCreditUrgent()) {
         return connection != null;

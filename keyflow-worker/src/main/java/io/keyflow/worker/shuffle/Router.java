@@ -16,6 +16,8 @@ import java.util.List;
  * <p>Thread ownership: the exchange thread.
  */
 final class Router {
+  private static final int BUSY_TRANSFER_BYTES = 4 * BatchPool.FULL_BATCH_BYTES;
+
   private final ChannelReader[] inputs;
   private final ChannelWriter[] outputs;
   private final List<ChannelWriter> localOutputs;
@@ -70,6 +72,15 @@ final class Router {
     }
     window.recordTransfer(nowNanos, transferredBytes, isStalled);
     updateFlowControl();
+  }
+
+  boolean isAligning() {
+    return aligner.isAligning();
+  }
+
+  /** Returns whether the latest transfer ran out of credit or moved several full batches. */
+  boolean isBusy() {
+    return isStalled || transferredBytes >= BUSY_TRANSFER_BYTES;
   }
 
   private void updateFlowControl() {

@@ -16,7 +16,7 @@ public record ShuffleConfig(
     @Setting(
             defaultValue = "500",
             description =
-                "Messages per second that a worker spends on partly filled batches. A higher budget lowers latency and costs CPU.")
+                "Messages per second that a worker spends on partly filled batches. A higher budget lowers latency and costs CPU. It should be equal on all workers.")
         int messageBudget,
     @Setting(
             defaultValue = "4MiB",
@@ -56,6 +56,10 @@ public record ShuffleConfig(
         "shuffle.output-buffer-size",
         outputBufferSize,
         "at least 1KiB");
+  }
+
+  long getNanosPerMessage() {
+    return Duration.ofSeconds(1).toNanos() / messageBudget;
   }
 
   /** Returns the credit window of each input of a receiver that consumes {@code bytesPerNano}. */

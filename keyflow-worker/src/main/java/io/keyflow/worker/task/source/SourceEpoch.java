@@ -13,6 +13,7 @@ import io.keyflow.runtime.Tasklet;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelWriter;
 import io.keyflow.worker.shuffle.Progress;
+import io.keyflow.worker.shuffle.Rounds;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.OutputQuota;
@@ -53,6 +54,7 @@ final class SourceEpoch<T> {
   private final FailedRecords<T> failures;
   private final Map<SplitId, SplitState> splitsById = new HashMap<>();
   private final Map<Integer, ChannelWriter> channelsByStage;
+  private final @Nullable Rounds rounds;
   private final RetainedBatches retainedBatches;
   private final CatchUpTracker catchUp;
   private final SplitFailures splitFailures;
@@ -101,6 +103,8 @@ final class SourceEpoch<T> {
     splitFailures = new SplitFailures(definition.node().name(), splits.size());
     splits.forEach(split -> splitsById.put(split.getId(), split));
     this.channelsByStage = channelsByStage;
+    rounds =
+        channelsByStage.isEmpty() ? null : channelsByStage.values().iterator().next().getRounds();
     retainedBatches = task.getReplayBuffer();
     retainedBatches.startAttempt(positions, epoch.splits());
     channelsByStage.forEach(
@@ -272,6 +276,9 @@ final class SourceEpoch<T> {
 
   private long pollReader(SourceReader reader) throws IOException {
     long pollStartNanos = clock.getElapsedNanos();
+    if (rounds != null) {
+      reader.alignDeliveries(rounds.getNanosUntilStart(pollStartNanos), rounds.getPeriodNanos());
+    }
     int recordCount = splitFailures.pollRecords(poller, reader, POLL_TIMEOUT);
     status.addRecords(recordCount);
     status.setReadFailure(splitFailures.getFailure());
