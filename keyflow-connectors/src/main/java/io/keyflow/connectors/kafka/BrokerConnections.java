@@ -1,12 +1,14 @@
 package io.keyflow.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.keyflow.connectors.kafka.DirectSelector.Call;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
@@ -24,10 +26,9 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.ClusterResourceListeners;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.network.ChannelBuilder;
-import org.apache.kafka.common.network.NetworkReceive;
-import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.AbstractRequest;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.Time;
@@ -36,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Kafka's network client, configured as {@code KafkaConsumer} configures it, except that responses
- * arrive in reused buffers. The library handles TLS, SASL, version negotiation, quotas, timeouts,
- * reconnection and the metadata of the topic.
+ * arrive in reused buffers and requests go through a {@link DirectSelector}. The library handles
+ * TLS, SASL, version negotiation, reconnection and the metadata of the topic.
  *
  * <p>Thread ownership: confined to the reader's thread, except for {@link #wakeUp}.
  */
@@ -48,6 +49,23 @@ final class BrokerConnections implements AutoCloseable {
   /** Keeps a response that is waiting in its socket from timing out. */
   private static final long MAX_POLL_INTERVAL_NANOS = 100_000_000;
 
+  /** Kafka's client has timers of its own, and closes a connection on which it sees no I/O. */
+  private static final long CLIENT_POLL_INTERVAL_NANOS = 1_000_000_000;
+
+  /** Receives the end of each call. */
+  @FunctionalInterface
+  interface ResponseReceiver {
+    /**
+     * Must pass {@code buffer}, which backs {@code response}, to {@link #releaseBuffer}.
+     *
+     * @param response null after a disconnection or a timeout
+     */
+    void handleResponse(
+        String connectionId, @Nullable AbstractResponse response, ByteBuffer buffer);
+  }
+
+  private final long requestTimeoutNanos;
+  private final Map<String, Long> throttleEndNanosByConnection = new HashMap<>();
   private final String topicName;
   private final ResponseBufferPool buffers;
   private final ConnectionPairs pairs;
@@ -55,14 +73,17 @@ final class BrokerConnections implements AutoCloseable {
   private final ApiVersions apiVersions = new ApiVersions();
   private final Metadata metadata;
   private final Metrics metrics;
-  private final Selector selector;
+  private final DirectSelector selector;
   private final NetworkClient client;
   private boolean hasPendingIo;
   private long lastPollNanos;
+  private long lastClientPollNanos = System.nanoTime();
   private boolean retainsLeaderEpochs = true;
 
   BrokerConnections(String topicName, ConsumerConfig config) {
     this.topicName = topicName;
+    requestTimeoutNanos =
+        MILLISECONDS.toNanos(config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG));
     buffers = new ResponseBufferPool(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
     String clientId = config.getString(CommonClientConfigs.CLIENT_ID_CONFIG);
     var logContext = new LogContext("[Source clientId=" + clientId + "] ");
@@ -73,19 +94,7 @@ final class BrokerConnections implements AutoCloseable {
     ChannelBuilder channelBuilder = ClientUtils.createChannelBuilder(config, TIME, logContext);
     try {
       metrics = ConsumerUtils.createMetrics(config, TIME);
-      selector =
-          new Selector(
-              NetworkReceive.UNLIMITED, // The buffer pool checks the size.
-              config.getLong(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG),
-              metrics,
-              TIME,
-              ConsumerUtils.CONSUMER_METRIC_GROUP_PREFIX,
-              Map.of(),
-              /* metricsPerConnection= */ false,
-              /* recordTimePerConnection= */ false,
-              channelBuilder,
-              buffers,
-              logContext);
+      selector = new DirectSelector(config, metrics, channelBuilder, buffers, logContext);
     } catch (KafkaException e) {
       channelBuilder.close();
       throw e;
@@ -117,7 +126,7 @@ final class BrokerConnections implements AutoCloseable {
             bootstrap,
             config.getBoolean(CommonClientConfigs.METADATA_CLUSTER_CHECK_ENABLE_CONFIG));
     pairs = new ConnectionPairs(client);
-    prober = new MetadataProber(client, pairs, metadata, createMetadataRequest());
+    prober = new MetadataProber(client, selector, pairs, metadata, createMetadataRequest());
   }
 
   ConnectionPairs getPairs() {
@@ -125,7 +134,7 @@ final class BrokerConnections implements AutoCloseable {
   }
 
   void connectNextSpare() {
-    pairs.connectNextSpare(metadata.fetch().partitionsForTopic(topicName));
+    hasPendingIo |= pairs.connectNextSpare(metadata.fetch().partitionsForTopic(topicName));
   }
 
   Metadata getMetadata() {
@@ -155,8 +164,10 @@ final class BrokerConnections implements AutoCloseable {
     if (NetworkClientUtils.isUnavailable(client, broker, TIME)) {
       NetworkClientUtils.maybeThrowAuthFailure(client, broker);
     }
-    hasPendingIo = true;
-    return client.ready(broker, TIME.milliseconds());
+    boolean isReady = client.ready(broker, TIME.milliseconds());
+    hasPendingIo |= !isReady;
+    Long throttleEndNanos = throttleEndNanosByConnection.get(broker.idString());
+    return isReady && (throttleEndNanos == null || System.nanoTime() - throttleEndNanos >= 0);
   }
 
   /** Returns true from a disconnection or a timeout until the next attempt to connect. */
@@ -169,11 +180,14 @@ final class BrokerConnections implements AutoCloseable {
     return requireNonNull(apiVersions.get(broker.idString())).latestUsableVersion(ApiKeys.FETCH);
   }
 
-  /** Queues a request, which the next {@link #pollResponses} writes. */
+  /** Requires that {@link #prepareConnection} has returned true. */
   void sendRequest(Node broker, AbstractRequest.Builder<?> request) {
-    long nowMillis = TIME.milliseconds();
-    client.send(client.newClientRequest(broker.idString(), request, nowMillis, true), nowMillis);
-    hasPendingIo = true;
+    short version =
+        requireNonNull(apiVersions.get(broker.idString()))
+            .latestUsableVersion(
+                request.apiKey(), request.oldestAllowedVersion(), request.latestAllowedVersion());
+    selector.sendRequest(broker.idString(), request.build(version));
+    hasPendingIo |= !selector.canReceiveDirectly();
   }
 
   /** Returns whether a caller that needs no response yet should poll nevertheless. */
@@ -181,34 +195,63 @@ final class BrokerConnections implements AutoCloseable {
     return hasPendingIo || System.nanoTime() - lastPollNanos > MAX_POLL_INTERVAL_NANOS;
   }
 
-  /**
-   * Performs I/O, and passes each completed or failed request to {@code receiver} with the buffer
-   * that backs its response. The receiver must pass that buffer to {@link #releaseBuffer}.
-   */
-  void pollResponses(long timeoutMillis, BiConsumer<ClientResponse, ByteBuffer> receiver) {
+  /** Performs I/O, and passes each completed or failed call to {@code receiver}. */
+  void pollResponses(long timeoutMillis, ResponseReceiver receiver) {
     buffers.clearRefusal();
     prober.sendRequests();
+    if (needsClientPoll()) {
+      pollClient(timeoutMillis);
+    } else if (!selector.receiveDirectly(timeoutMillis)) {
+      pollClient(0);
+    }
+    lastPollNanos = System.nanoTime();
+    for (Iterator<Call> calls = selector.getCalls().iterator(); calls.hasNext(); ) {
+      Call call = calls.next();
+      String connectionId = call.channel.id();
+      ByteBuffer buffer = call.response;
+      if (buffer != null) {
+        calls.remove();
+        receiver.handleResponse(connectionId, parseResponse(call, buffer), buffer);
+      } else if (call.hasIoFailed
+          || selector.isDisconnected(call)
+          || lastPollNanos - call.sendNanos > requestTimeoutNanos) {
+        calls.remove();
+        if (!selector.isDisconnected(call)) {
+          client.disconnect(connectionId);
+        }
+        metadata.requestUpdate(false);
+        receiver.handleResponse(connectionId, null, NO_BUFFER);
+      }
+    }
+    metadata.maybeThrowAnyException();
+  }
+
+  private boolean needsClientPoll() {
+    return hasPendingIo
+        || System.nanoTime() - lastClientPollNanos > CLIENT_POLL_INTERVAL_NANOS
+        || client.inFlightRequestCount() > 0
+        || metadata.updateRequested()
+        || !selector.canReceiveDirectly();
+  }
+
+  private void pollClient(long timeoutMillis) {
     List<ClientResponse> responses = client.poll(timeoutMillis, TIME.milliseconds());
     hasPendingIo = false;
-    lastPollNanos = System.nanoTime();
-    // A selector completes at most one receive per connection and poll.
-    Map<String, ByteBuffer> buffersByBroker = new HashMap<>();
-    for (NetworkReceive receive : selector.completedReceives()) {
-      buffersByBroker.put(receive.source(), receive.payload());
-    }
-    selector.clearCompletedReceives();
-    for (ClientResponse response : responses) {
-      if (response.requestHeader().apiKey() == ApiKeys.METADATA) {
-        prober.handleResponse(response);
-        continue;
-      }
-      ByteBuffer buffer =
-          response.hasResponse() ? buffersByBroker.remove(response.destination()) : null;
-      receiver.accept(response, buffer == null ? NO_BUFFER : buffer);
-    }
+    lastClientPollNanos = System.nanoTime();
     // Metadata and version responses were parsed into copies.
-    buffersByBroker.values().forEach(buffers::release);
-    metadata.maybeThrowAnyException();
+    selector.completedReceives().forEach(receive -> buffers.release(receive.payload()));
+    selector.clearCompletedReceives();
+    responses.forEach(prober::handleResponse);
+  }
+
+  /** A broker that enforces a quota expects no request on the connection for the stated time. */
+  private AbstractResponse parseResponse(Call call, ByteBuffer buffer) {
+    var response = NetworkClient.parseResponse(buffer, call.header);
+    if (response.throttleTimeMs() > 0 && response.shouldClientThrottle(call.header.apiVersion())) {
+      throttleEndNanosByConnection.put(
+          call.channel.id(), lastPollNanos + MILLISECONDS.toNanos(response.throttleTimeMs()));
+    }
+    return response;
   }
 
   /** Describes a response that the latest poll refused for its size, or returns null. */
@@ -228,6 +271,7 @@ final class BrokerConnections implements AutoCloseable {
   /** Cancels the requests to a broker without responses. The next connection has no backoff. */
   void closeConnection(String brokerId) {
     client.close(brokerId);
+    selector.getCalls().removeIf(call -> call.channel.id().equals(brokerId));
   }
 
   void wakeUp() {

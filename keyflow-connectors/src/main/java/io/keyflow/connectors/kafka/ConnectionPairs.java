@@ -75,11 +75,11 @@ final class ConnectionPairs {
     nextConnectNanos = System.nanoTime() + RECOVERY_NANOS;
   }
 
-  /** Starts to open at most one missing spare connection. */
-  void connectNextSpare(Iterable<PartitionInfo> partitions) {
+  /** Starts to open at most one missing spare connection, and returns whether it has. */
+  boolean connectNextSpare(Iterable<PartitionInfo> partitions) {
     long nowNanos = System.nanoTime();
     if (nowNanos - nextConnectNanos < 0) {
-      return;
+      return false;
     }
     nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
     long nowMillis = System.currentTimeMillis();
@@ -94,9 +94,10 @@ final class ConnectionPairs {
         Node spare = getSpareConnection(leader);
         if (client.connectionDelay(spare, nowMillis) == 0) {
           client.ready(spare, nowMillis);
-          return;
+          return true;
         }
       }
     }
+    return false;
   }
 }

@@ -20,6 +20,7 @@ import org.apache.kafka.common.requests.MetadataResponse;
  */
 final class MetadataProber {
   private final NetworkClient client;
+  private final DirectSelector selector;
   private final ConnectionPairs pairs;
   private final Metadata metadata;
   private final MetadataRequest.Builder request;
@@ -29,9 +30,11 @@ final class MetadataProber {
 
   MetadataProber(
       NetworkClient client,
+      DirectSelector selector,
       ConnectionPairs pairs,
       Metadata metadata,
       MetadataRequest.Builder request) {
+    this.selector = selector;
     this.pairs = pairs;
     this.client = client;
     this.metadata = metadata;
@@ -50,7 +53,9 @@ final class MetadataProber {
     for (int count = 0; count < brokers.size(); count++) {
       brokerIndex = (brokerIndex + 1) % brokers.size();
       Node broker = selectConnection(brokers.get(brokerIndex));
-      if (!connectingBrokers.contains(broker) && !client.hasInFlightRequests(broker.idString())) {
+      if (!connectingBrokers.contains(broker)
+          && !client.hasInFlightRequests(broker.idString())
+          && selector.findCall(broker.idString()) == null) {
         if (!sendRequest(broker)) {
           connectingBrokers.add(broker);
         }

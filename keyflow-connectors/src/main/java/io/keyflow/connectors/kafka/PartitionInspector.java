@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.IsolationLevel;
@@ -38,6 +37,7 @@ import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochRequest;
 import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Blocking requests to a partition's leader, for what Kafka's admin client cannot ask. Each throws
@@ -203,24 +203,26 @@ final class PartitionInspector implements AutoCloseable {
     waitUntil(() -> connections.prepareConnection(leader.broker()));
     connections.sendRequest(leader.broker(), request);
     List<T> results = new ArrayList<>();
-    while (results.isEmpty()) { // The client ends the request after its timeout.
+    while (results.isEmpty()) { // The request ends after its timeout.
       checkInterrupt();
       connections.pollResponses(
-          POLL_MILLIS, (response, buffer) -> results.add(parseResponse(response, buffer, parser)));
+          POLL_MILLIS,
+          (brokerId, response, buffer) ->
+              results.add(parseResponse(brokerId, response, buffer, parser)));
     }
     return results.getFirst();
   }
 
   private <T> T parseResponse(
-      ClientResponse response, ByteBuffer buffer, Function<AbstractResponse, T> parser) {
+      String brokerId,
+      @Nullable AbstractResponse response,
+      ByteBuffer buffer,
+      Function<AbstractResponse, T> parser) {
     try {
-      if (response.versionMismatch() != null) {
-        throw response.versionMismatch();
+      if (response == null) {
+        throw new DisconnectException("broker " + brokerId + " did not reply");
       }
-      if (!response.hasResponse()) {
-        throw new DisconnectException("broker " + response.destination() + " did not reply");
-      }
-      return parser.apply(response.responseBody());
+      return parser.apply(response);
     } finally {
       connections.releaseBuffer(buffer);
     }
@@ -233,7 +235,7 @@ final class PartitionInspector implements AutoCloseable {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new TimeoutException();
       }
-      connections.pollResponses(POLL_MILLIS, (_, buffer) -> connections.releaseBuffer(buffer));
+      connections.pollResponses(POLL_MILLIS, (_, _, buffer) -> connections.releaseBuffer(buffer));
     }
   }
 

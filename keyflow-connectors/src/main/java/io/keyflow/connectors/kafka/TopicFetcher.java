@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SequencedSet;
-import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.internals.FetchConfig;
@@ -27,6 +26,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.jspecify.annotations.Nullable;
@@ -392,15 +392,16 @@ final class TopicFetcher implements AutoCloseable {
     delayed.values().forEach(partition -> partition.getHealth().recordDelay(cause));
   }
 
-  private void handleResponse(ClientResponse response, ByteBuffer buffer) {
-    Request request = requireNonNull(requestsByBroker.remove(response.destination()));
+  private void handleResponse(
+      String connectionId, @Nullable AbstractResponse response, ByteBuffer buffer) {
+    Request request = requireNonNull(requestsByBroker.remove(connectionId));
     Map<Integer, PartitionState> current = new HashMap<>(request.partitions());
     current
         .values()
         .removeIf(partition -> !partition.endFetch() || !partitions.contains(partition));
     Queue<FetchQueue.Batch> batches = new ArrayDeque<>();
-    if (!(response.responseBody() instanceof FetchResponse body)) {
-      handleMissingResponse(request, current, response);
+    if (!(response instanceof FetchResponse body)) {
+      handleMissingResponse(request, current);
     } else if (body.error() != Errors.NONE) {
       for (PartitionState partition : current.values()) {
         responseHandler.handleError(partition, body.error(), request.broker());
@@ -423,19 +424,16 @@ final class TopicFetcher implements AutoCloseable {
         }
       }
     }
-    queue.addResponse(response.destination(), buffer, batches);
+    queue.addResponse(connectionId, buffer, batches);
   }
 
   /** After a disconnection the client refreshes the metadata. */
-  private void handleMissingResponse(
-      Request request, Map<Integer, PartitionState> current, ClientResponse response) {
+  private void handleMissingResponse(Request request, Map<Integer, PartitionState> current) {
     current.values().forEach(responseHandler::retryFetch);
     recordSilence(request.broker(), current);
     String refusal = connections.getSizeRefusal();
     for (PartitionState partition : current.values()) {
-      if (response.versionMismatch() != null) {
-        partition.getHealth().recordFailure(response.versionMismatch().toString(), null);
-      } else if (refusal != null && partition.isFetchedAlone()) {
+      if (refusal != null && partition.isFetchedAlone()) {
         partition.getReplicas().delayFetch(OVERSIZED_RESPONSE_BACKOFF_MILLIS);
         partition
             .getHealth()

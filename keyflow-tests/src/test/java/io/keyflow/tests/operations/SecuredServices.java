@@ -54,6 +54,7 @@ final class SecuredServices {
                         "listener.security.protocol.map",
                         "CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_SSL:SASL_SSL"),
                     entry("sasl.enabled.mechanisms", "PLAIN"),
+                    entry("connections.max.reauth.ms", "5000"),
                     entry(
                         "listener.name.sasl_ssl.plain.sasl.jaas.config",
                         LOGIN_MODULE + "user_keyflow=\"%s\";".formatted(KAFKA_PASSWORD)),

@@ -144,9 +144,31 @@ class DataflowFlowControlTest {
         cluster.advanceMillis(1);
       }
 
-      assertThat(cluster.network.getFrameCount() - initialMessageCount).isBetween(2 * 9L, 2 * 13L);
-      cluster.advanceMillis(400);
+      assertThat(cluster.network.getFrameCount() - initialMessageCount).isBetween(2 * 6L, 2 * 9L);
+      cluster.advanceMillis(460);
       assertThat(cluster.sumCounts(0)).isEqualTo(16_000);
+    }
+  }
+
+  /** Each of three hops would otherwise wait for up to a round of 320 ms. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void passesAllGatewayHopsInOneRoundAlthoughClocksDiffer(long seed) {
+    var settings = Map.of("shuffle.exchange", "gateway", "shuffle.message-budget", "50");
+    try (var cluster =
+        new TestCluster(11, seed).startJob(CountingJob::defineOneStage, 11, settings)) {
+      for (TestWorker worker : cluster.workers) {
+        worker.environment.getClock().setWallOffset(Duration.ofMillis(cluster.random.nextInt(320)));
+      }
+      cluster.waitUntilCaughtUp();
+
+      for (int step = 1; step <= 300; step++) {
+        appendEvents(cluster, 110);
+        cluster.advanceMillis(10);
+        if (step > 100) {
+          assertThat(cluster.sumCounts(0)).isGreaterThanOrEqualTo(110L * (step - 47));
+        }
+      }
     }
   }
 
