@@ -12,7 +12,8 @@ final class DetectionTimeouts {
   /** Two heartbeats must be missing, by half an interval, before a probe is sent. */
   private static final double PROBE_DELAY_RENEWAL_INTERVALS = 2.5;
 
-  private static final int PROBES_PER_TIMEOUT = 7;
+  /** By default a probe is sent every 25 ms, which is also the resolution of a machine's gaps. */
+  private static final double PROBES_PER_TIMEOUT = 7.4;
 
   /** Above this, the probe timeout grows with the square root of the worker count. */
   private static final double MAX_UNSCALED_WORKER_COUNT = 256;
@@ -47,7 +48,7 @@ final class DetectionTimeouts {
   }
 
   long getProbeIntervalNanos() {
-    return probeTimeoutNanos / PROBES_PER_TIMEOUT;
+    return Math.round((double) probeTimeoutNanos / PROBES_PER_TIMEOUT);
   }
 
   long getProbeTimeoutNanos() {

@@ -157,6 +157,8 @@ public final class WorkerLiveness {
           isDisconnected && probes.isOpen() && probes.getUnansweredCount() == 0
               ? nowNanos + REFUSAL_POLL_NANOS
               : probes.getLastSendNanos() + timeouts.getProbeIntervalNanos();
+      long lossNanos = probes.getStartNanos() + timeouts.getProbeTimeoutNanos();
+      nextNanos = lossNanos > nowNanos ? Math.min(nextNanos, lossNanos) : nextNanos;
     }
     nextNanos = Math.min(nextNanos, findDeadlineNanos(timeouts.getProbeDelayNanos(), nowNanos));
     nextNanos =
@@ -197,8 +199,7 @@ public final class WorkerLiveness {
       unansweredCount = probes.getUnansweredCount();
       if (state == LivenessState.MACHINE_LOST
           || (unansweredCount >= MIN_UNANSWERED_PROBE_COUNT
-              && probes.getLastSendNanos() - probes.getStartNanos()
-                  >= timeouts.getProbeTimeoutNanos() - timeouts.getProbeIntervalNanos() / 2)) {
+              && nowNanos - probes.getStartNanos() >= timeouts.getProbeTimeoutNanos())) {
         return LivenessState.MACHINE_LOST;
       }
     }

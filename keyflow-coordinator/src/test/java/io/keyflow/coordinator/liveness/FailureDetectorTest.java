@@ -17,7 +17,7 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** One coordinator's states with a probe timeout of 175 ms. All times are virtual. */
+/** One coordinator's states with the default settings. All times are virtual. */
 public class FailureDetectorTest {
   private static final Duration RENEWAL_INTERVAL = ofMillis(50);
   private static final WorkerDescriptor WORKER =
@@ -39,7 +39,7 @@ public class FailureDetectorTest {
             coordinator,
             transport,
             transport.getScheduler(),
-            Settings.bind(Sections.class, Map.of("recovery.probe-timeout", "175ms")).recovery(),
+            Settings.bind(Sections.class, Map.of()).recovery(),
             RENEWAL_INTERVAL,
             () -> {});
     worker
@@ -52,13 +52,13 @@ public class FailureDetectorTest {
   }
 
   @Test
-  void suspectsLostMachineAfter150MillisAndGivesItUpAfter300() {
+  void suspectsLostMachineAfter150MillisAndGivesItUpAfter310() {
     sendHeartbeats();
 
     worker.loseMachine();
 
     assertThat(waitForState(LivenessState.SUSPECTED)).isEqualTo(ofMillis(150));
-    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(150));
+    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(160));
     assertThat(detector.findResponsiveWorkers()).isEmpty();
   }
 
@@ -108,7 +108,7 @@ public class FailureDetectorTest {
 
     network.rejectProbesFrom(coordinator.getHost());
 
-    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(300));
+    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(310));
   }
 
   @Test
@@ -122,7 +122,7 @@ public class FailureDetectorTest {
     sendHeartbeatsFor(Duration.ofSeconds(10));
     worker.loseMachine();
 
-    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(300));
+    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(310));
   }
 
   @Test
@@ -167,7 +167,7 @@ public class FailureDetectorTest {
 
     sendHeartbeatsFor(Duration.ofMinutes(10).plusSeconds(1));
 
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(300));
+    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(310));
   }
 
   @Test
@@ -176,7 +176,7 @@ public class FailureDetectorTest {
 
     interruptMachine(ofMillis(700));
     interruptMachine(ofMillis(700));
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(600));
+    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(620));
 
     interruptMachine(ofMillis(700));
     assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(1050));
@@ -202,7 +202,7 @@ public class FailureDetectorTest {
     events.runFor(ofMillis(280));
     sendHeartbeats();
 
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(300));
+    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(310));
   }
 
   @Test
@@ -225,12 +225,12 @@ public class FailureDetectorTest {
       recordHeartbeat(WORKER.toBuilder().setIncarnation(incarnation).build(), 1);
       if (incarnation == 200) {
         events.runFor(RENEWAL_INTERVAL);
-        assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(300));
+        assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(310));
       }
     }
     events.runFor(RENEWAL_INTERVAL);
 
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(475));
+    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(495));
   }
 
   @Test
