@@ -10,9 +10,11 @@ import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.BalanceStatus;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.LoadReport;
 import io.keyflow.protocol.control.WorkerStatistics;
+import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
@@ -74,6 +76,7 @@ public final class LoadMonitor implements LeaderComponent {
   private double nanosPerRecord;
   private int loadRetentionCount;
   private OwnershipEpoch epoch = OwnershipEpoch.NONE;
+  private AttemptId attempt = AttemptId.NONE;
   private long epochStartNanos;
   private long servingSinceNanos;
 
@@ -153,7 +156,12 @@ public final class LoadMonitor implements LeaderComponent {
       former = context.getAssignment();
     }
     sampleNanosByWorker.clear();
-    reportedIncarnations.clear();
+    // A handoff does not restart the round of reports (S2).
+    reportedIncarnations.retainAll(
+        attempt.equals(context.getAttemptNumber())
+            ? AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet()
+            : Set.of());
+    attempt = context.getAttemptNumber();
     detector.resetOverloads();
     rebalancing = Optional.empty();
     usages = Map.of();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.coordinator.status.BalanceStatus;
 import io.keyflow.coordinator.status.BalanceStatus.State;
 import java.time.Duration;
+import java.util.DoubleSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 class BalanceScenarioTest extends SimulationScenario {
@@ -43,6 +44,25 @@ class BalanceScenarioTest extends SimulationScenario {
     assertThat(getBalance().state()).isEqualTo(State.LOW_LOAD);
     assertThat(getBalance().sizeRatio()).isGreaterThanOrEqualTo(1);
     assertThat(getAssignmentCount()).isOne();
+  }
+
+  /** S2. */
+  @Test
+  void measuresLoadsAlthoughEveryEpochIsShorterThanTheReportInterval() {
+    startCluster(12);
+    cluster.getProducer().setHotKeyFraction(0.5);
+    cluster.getProducer().raiseRate();
+    var ratios = new DoubleSummaryStatistics();
+    pollStatus(Duration.ofMillis(100), status -> ratios.accept(status.balance().loadRatio()));
+
+    for (int index = 0; index < 9; index++) {
+      var _ = getWorker(index).getController().requestDrain();
+      runForSeconds(3);
+    }
+
+    assertThat(getAssignmentCount()).isEqualTo(10);
+    assertThat(ratios.getMax()).isGreaterThan(1.25);
+    assertNoRollback();
   }
 
   private BalanceStatus getBalance() {

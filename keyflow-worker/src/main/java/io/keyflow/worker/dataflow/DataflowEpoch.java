@@ -7,20 +7,12 @@ import io.keyflow.worker.shuffle.EpochChannels;
 /**
  * The channels of one worker in one ownership epoch, and the tasks' connections to them.
  *
- * @param shareEpoch the epoch of this attempt since which the worker has had the same key groups
- *     and splits
  * @param readsReplays whether the worker's replay task runs
  */
 record DataflowEpoch(
     OwnershipEpoch number,
-    OwnershipEpoch shareEpoch,
     EpochTracker tracker,
     EpochChannels channels,
     TaskLauncher launcher,
     MemoryQuota memoryQuota,
-    boolean readsReplays) {
-  DataflowEpoch withShareEpoch(OwnershipEpoch firstEpoch) {
-    return new DataflowEpoch(
-        number, firstEpoch, tracker, channels, launcher, memoryQuota, readsReplays);
-  }
-}
+    boolean readsReplays) {}

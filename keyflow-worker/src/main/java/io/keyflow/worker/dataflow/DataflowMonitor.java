@@ -116,7 +116,7 @@ final class DataflowMonitor {
     WorkerStatistics.Builder sample =
         statistics.sampleTasks(
             epoch == null ? OwnershipEpoch.NONE : epoch.number(),
-            epoch == null ? OwnershipEpoch.NONE : epoch.shareEpoch(),
+            epoch == null ? null : current,
             clock.getElapsedNanos());
     if (isWarmingUp) {
       sample.clearSourceLagRecords().clearSourceLagEpoch(); // Other workers own these splits.

@@ -92,7 +92,6 @@ final class EpochFactory {
                 tracker,
                 isRecovery));
     launcher.connectTasks(channels);
-    return new DataflowEpoch(
-        plan.epoch(), plan.epoch(), tracker, channels, launcher, memoryQuota, readsReplays);
+    return new DataflowEpoch(plan.epoch(), tracker, channels, launcher, memoryQuota, readsReplays);
   }
 }

@@ -128,7 +128,7 @@ final class HandoffRun implements Handoff {
             .filter(move -> move.receiver().getIncarnation() == incarnation)
             .filter(Move::hasInput)
             .count();
-    DataflowEpoch created =
+    next =
         host.createEpoch(
             isLeaving
                 ? plan.withAssignment(Assignment.newBuilder().addWorkers(share).build())
@@ -136,14 +136,6 @@ final class HandoffRun implements Handoff {
             workerIndex == 0,
             new NextEpochListener(),
             () -> runIfOpen(() -> reportIfPrepared(Condition.CONNECTED)));
-    boolean keepsShare =
-        input.getSplitsCount() == 0
-            && moves.stream()
-                .noneMatch(
-                    move ->
-                        move.sender().getIncarnation() == incarnation
-                            || move.receiver().getIncarnation() == incarnation);
-    next = previous != null && keepsShare ? created.withShareEpoch(previous.shareEpoch()) : created;
     streams = host.startStreams(plan.epoch(), moves, new StreamListener());
     next.launcher()
         .planStages(

@@ -2,7 +2,6 @@ package io.keyflow.worker.dataflow;
 
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.LoadReport;
-import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.worker.task.keyed.KeyGroupLoad;
 import io.keyflow.worker.task.keyed.KeyedTask;
@@ -21,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the records and the state of each key group, and the records of each split, between two
- * samples. An interval continues through a handoff that changes nothing on this worker.
+ * samples. An interval continues through handoffs (S2). Its report omits what has moved, for which
+ * the leader keeps the previous rates.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -31,7 +31,7 @@ final class LoadSampler {
 
   /** The tasks' answers to one request. An answer is empty if the task was not running. */
   private record Sample(
-      OwnershipEpoch epoch,
+      DataflowAttempt attempt,
       long timeNanos,
       List<CompletableFuture<Optional<List<KeyGroupLoad>>>> keyedAnswers,
       List<CompletableFuture<Optional<SourceProgress>>> sourceAnswers) {
@@ -45,6 +45,10 @@ final class LoadSampler {
           && sourceAnswers.stream().allMatch(answer -> answer.join().isPresent());
     }
 
+    Stream<KeyGroupLoad> streamKeyGroups() {
+      return keyedAnswers.stream().flatMap(answer -> answer.join().orElseThrow().stream());
+    }
+
     SourceProgress getProgress(int taskIndex) {
       return sourceAnswers.get(taskIndex).join().orElseThrow();
     }
@@ -52,37 +56,42 @@ final class LoadSampler {
 
   private final List<SourceTask<?>> sourceTasks;
   private final List<KeyedTask<?>> keyedTasks;
+
+  /** By source task, from the latest interval in which it kept its splits; 0 if unknown. */
+  private final double[] recordsPerOffset;
+
   private @Nullable Sample pending;
   private @Nullable Sample previous;
 
   LoadSampler(Tasks tasks) {
     sourceTasks = tasks.listSourceTasks();
     keyedTasks = tasks.listKeyedTasks();
+    recordsPerOffset = new double[sourceTasks.size()];
   }
 
   /**
    * Returns a report, without its epoch, if an interval has ended.
    *
-   * @param epoch the one since which the worker has had its key groups and splits; 0 without tasks
+   * @param attempt null while the tasks do not run
    */
-  Optional<LoadReport> pollReport(OwnershipEpoch epoch, long nowNanos) {
+  Optional<LoadReport> pollReport(@Nullable DataflowAttempt attempt, long nowNanos) {
     Optional<LoadReport> report = Optional.empty();
     if (pending != null && pending.isDone()) {
-      boolean isValid = pending.epoch().equals(epoch) && pending.isComplete();
-      if (isValid && previous != null && previous.epoch().equals(epoch)) {
+      boolean isValid = pending.attempt().equals(attempt) && pending.isComplete();
+      if (isValid && previous != null && previous.attempt().equals(attempt)) {
         report = Optional.of(createReport(previous, pending));
       }
       previous = isValid ? pending : null;
       pending = null;
     }
     if (pending == null
-        && epoch.value() != 0
+        && attempt != null
         && (previous == null
-            || !previous.epoch().equals(epoch)
+            || !previous.attempt().equals(attempt)
             || nowNanos - previous.timeNanos() >= INTERVAL_NANOS)) {
       pending =
           new Sample(
-              epoch,
+              attempt,
               nowNanos,
               keyedTasks.stream().map(KeyedTask::sampleLoad).toList(),
               sourceTasks.stream().map(SourceTask::sampleProgress).toList());
@@ -92,8 +101,10 @@ final class LoadSampler {
 
   private LoadReport createReport(Sample start, Sample end) {
     SortedMap<Integer, KeyGroupLoad> totals = new TreeMap<>();
-    end.keyedAnswers().stream()
-        .flatMap(answer -> answer.join().orElseThrow().stream())
+    var initialKeyGroups = new BitSet();
+    start.streamKeyGroups().forEach(load -> initialKeyGroups.set(load.keyGroup()));
+    end.streamKeyGroups()
+        .filter(load -> initialKeyGroups.get(load.keyGroup()))
         .forEach(load -> totals.merge(load.keyGroup(), load, LoadSampler::addLoads));
     LoadReport.Builder report =
         LoadReport.newBuilder().setDurationNanos(end.timeNanos() - start.timeNanos());
@@ -104,7 +115,7 @@ final class LoadSampler {
       report.addRecordCounts(total.recordCount()).addStateBytes(total.stateBytes());
     }
     for (int index = 0; index < sourceTasks.size(); index++) {
-      addSplitLoads(start.getProgress(index), end.getProgress(index), report);
+      addSplitLoads(index, start.getProgress(index), end.getProgress(index), report);
     }
     return report.setKeyGroups(KeyGroupSets.encode(keyGroups)).build();
   }
@@ -117,8 +128,8 @@ final class LoadSampler {
   }
 
   /** Divides a task's records by the advance of each offset, whose unit depends on the source. */
-  private static void addSplitLoads(
-      SourceProgress start, SourceProgress end, LoadReport.Builder report) {
+  private void addSplitLoads(
+      int taskIndex, SourceProgress start, SourceProgress end, LoadReport.Builder report) {
     Map<SplitId, Long> advances = new LinkedHashMap<>();
     end.offsetBySplit()
         .forEach(
@@ -126,14 +137,19 @@ final class LoadSampler {
                 advances.put(
                     split,
                     Math.max(0, offset - start.offsetBySplit().getOrDefault(split, offset))));
-    double recordsPerOffset =
-        (end.recordCount() - start.recordCount())
-            / Math.max(1, advances.values().stream().mapToDouble(Long::doubleValue).sum());
+    advances.keySet().retainAll(start.offsetBySplit().keySet());
+    if (start.offsetBySplit().keySet().equals(end.offsetBySplit().keySet())) {
+      recordsPerOffset[taskIndex] =
+          (end.recordCount() - start.recordCount())
+              / Math.max(1, advances.values().stream().mapToDouble(Long::doubleValue).sum());
+    } else if (recordsPerOffset[taskIndex] == 0) {
+      return;
+    }
     advances.forEach(
         (split, advance) ->
             report
                 .addSplitsBuilder()
                 .setId(split)
-                .setRecordCount(Math.round(recordsPerOffset * advance)));
+                .setRecordCount(Math.round(recordsPerOffset[taskIndex] * advance)));
   }
 }

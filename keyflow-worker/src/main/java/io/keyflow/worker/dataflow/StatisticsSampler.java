@@ -11,6 +11,7 @@ import io.keyflow.worker.task.source.SourceTask;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sums the statistics of a worker's tasks, from which the leader detects stragglers and hot keys.
@@ -34,7 +35,7 @@ final class StatisticsSampler {
 
   /** Returns the tasks' statistics. State sizes date from the previous call. */
   WorkerStatistics.Builder sampleTasks(
-      OwnershipEpoch epoch, OwnershipEpoch shareEpoch, long nowNanos) {
+      OwnershipEpoch epoch, @Nullable DataflowAttempt attempt, long nowNanos) {
     keyedTasks.forEach(KeyedTask::refreshStatistics);
     keyedTasks.forEach(task -> task.postProbe(nowNanos));
     sourceTasks.forEach(task -> task.postProbe(nowNanos));
@@ -47,7 +48,7 @@ final class StatisticsSampler {
     if (sourceTasks.stream().allMatch(SourceTask::isLagCurrent)) {
       sample.setSourceLagEpoch(epoch.value());
     }
-    load.pollReport(shareEpoch, nowNanos)
+    load.pollReport(attempt, nowNanos)
         .ifPresent(report -> sample.setLoad(report.toBuilder().setEpoch(epoch.value())));
     return sample
         .setSampleTimeNanos(nowNanos)
