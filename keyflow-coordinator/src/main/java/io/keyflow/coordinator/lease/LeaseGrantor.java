@@ -232,6 +232,7 @@ public final class LeaseGrantor {
                         .setDurationNanos(durationNanos)
                         .setIncarnation(request.incarnation())
                         .setAttempt(request.attempt())
+                        .setUptimeNanos(request.receiptNanos() - startNanos)
                         .setCoordinatorName(name)
                         .setCoordinatorCount(coordinatorCount))
                 .build());

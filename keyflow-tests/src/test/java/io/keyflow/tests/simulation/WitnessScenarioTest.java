@@ -56,6 +56,24 @@ class WitnessScenarioTest extends SimulationScenario {
     assertNoRollback();
   }
 
+  /** Q3. The slow function keeps the input of the pause unapplied after the lease has returned. */
+  @ParameterizedTest
+  @CsvSource({"1, false", "3, true"})
+  void lagIncludesAPauseThatNoWorkerWasReplacedFor(int workerCount, boolean isClientWitness) {
+    startCluster(workerCount, workerCount, Map.of());
+    LongSummaryStatistics latencies = startQueries(getWorker(0), isClientWitness);
+    new FaultInjector(cluster).pauseVirtualMachine(0, ofSeconds(8));
+    cluster.getWorkers().forEach(worker -> worker.getSlowdown().activateFor(ofSeconds(10)));
+    runForSeconds(8);
+    long answerCount = latencies.getCount();
+
+    runForSeconds(1);
+
+    assertThat(latencies.getCount()).isGreaterThan(answerCount);
+    assertNoRollback();
+    driver.verifyFinalState();
+  }
+
   /** The resumed workers reach other workers, but no coordinator tells them of the new attempt. */
   private void pauseFirstMachine(Duration duration) {
     Duration totalDuration = duration.plus(ofSeconds(1));

@@ -16,7 +16,8 @@ import java.util.function.BinaryOperator;
  * This incarnation's lease for its current attempt.
  *
  * <p>Thread ownership: the liveness thread requests and applies grants, and the control thread
- * releases. They share no lock (S1). Any thread may call {@link #isHeld} and {@link #getTerm}.
+ * releases. They share no lock (S1). Any thread may call {@link #isHeld}, {@link
+ * #sumClockStopsSince} and {@link #getTerm}.
  *
  * <p>Invariants: a grant runs from the time at which its request was sent, and the lease lasts
  * while the grants of a majority of coordinators do (L1). The attempt never decreases, and a grant
@@ -46,6 +47,7 @@ public final class OwnershipLease {
   private final Map<String, Grant> grantsByCoordinator = new LinkedHashMap<>();
   private final Map<String, Long> latestRequestNanosByCoordinator = new LinkedHashMap<>();
   private final GapHistory gaps = new GapHistory(GAP_WINDOW);
+  private final ClockStops clockStops = new ClockStops();
   private long renewalRequestNanos;
   private long lastSequence;
   private long firstSequenceOfAttempt = 1;
@@ -95,6 +97,10 @@ public final class OwnershipLease {
       return;
     }
     long requestNanos = requestTimesNanos[(int) (sequence % TRACKED_REQUEST_COUNT)];
+    clockStops.addReading(
+        grant.getCoordinatorName(),
+        new ClockStops.Reading(
+            sequence, requestNanos, grant.getUptimeNanos(), clock.getElapsedNanos()));
     grantsByCoordinator.merge(
         grant.getCoordinatorName(),
         new Grant(requestNanos, requestNanos + grant.getDurationNanos()),
@@ -106,6 +112,14 @@ public final class OwnershipLease {
       renewLease(
           grantsByCoordinator.values().stream().sorted(LATEST_FIRST).limit(majorityCount).toList());
     }
+  }
+
+  /**
+   * Returns for how long the grants show this machine's clock to have been stopped since {@code
+   * timeNanos}.
+   */
+  public long sumClockStopsSince(long timeNanos) {
+    return clockStops.sumStopsSince(timeNanos);
   }
 
   /** Returns how long repeated late renewals have recently needed the lease to last, or 0. */

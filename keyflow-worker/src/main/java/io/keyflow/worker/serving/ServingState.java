@@ -105,9 +105,9 @@ public final class ServingState {
 
   /** Returns the {@code lag_ms} of a value that reflects all input up to {@code readUpToNanos}. */
   long computeLagMillis(long readUpToNanos) {
+    long timeNanos = readUpToNanos == Progress.UNKNOWN_TIME ? restoredReadUpToNanos : readUpToNanos;
     return Progress.computeLagMillis(
-        readUpToNanos == Progress.UNKNOWN_TIME ? restoredReadUpToNanos : readUpToNanos,
-        clock.getElapsedNanos());
+        timeNanos - lease.sumClockStopsSince(timeNanos), clock.getElapsedNanos());
   }
 
   public boolean hasRecentLeaderContact() {

@@ -72,7 +72,10 @@ public final class AnswerChecker {
     return activatedAttempt;
   }
 
-  /** A lag omits the time for which a worker's clock was stopped. */
+  /**
+   * The lag of input that passes between machines can omit the time for which one's clock was
+   * stopped.
+   */
   public void recordClockStop(Duration duration) {
     clockStopMillisByEnd.merge(
         events.getWallMillis() + duration.toMillis(), duration.toMillis(), Math::max);

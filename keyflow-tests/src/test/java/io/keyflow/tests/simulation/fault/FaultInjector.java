@@ -252,7 +252,11 @@ public record FaultInjector(SimulatedCluster cluster) {
   /** Freezes a machine with its clocks. Its wall clock is corrected a second after it resumes. */
   public void pauseVirtualMachine(int machineIndex, Duration duration) {
     freezeMachine(machineIndex, duration);
-    cluster.getAnswerChecker().recordClockStop(duration);
+
+    if (cluster.getWorkers().stream()
+        .anyMatch(worker -> worker.getMachineIndex() != machineIndex)) {
+      cluster.getAnswerChecker().recordClockStop(duration);
+    }
     cluster.getAnswerChecker().recordWallClockJump();
     for (SimulatedWorker worker : cluster.getWorkers()) {
       if (worker.getMachineIndex() == machineIndex) {

@@ -1,0 +1,75 @@
+package io.keyflow.worker.lease;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Finds the periods in which this machine's clock was stopped, from the coordinators' uptimes in
+ * their grants. After a stop that outlasts the lease, no answer precedes the next grant (L11), so
+ * {@code lag_ms} can include the stop (Q3).
+ *
+ * <p>Thread ownership: the liveness thread. Any thread may call {@link #sumStopsSince}.
+ */
+final class ClockStops {
+  /** Two clocks may diverge by one part in this many, and by the constant below. */
+  private static final int DRIFT_DIVISOR = 20;
+
+  private static final long MIN_STOP_NANOS = Duration.ofMillis(20).toNanos();
+  private static final int MAX_STOP_COUNT = 16;
+
+  /** A coordinator read {@code uptimeNanos} between the two local times. */
+  record Reading(long sequence, long requestNanos, long uptimeNanos, long replyNanos) {}
+
+  private record Stop(long detectionNanos, long durationNanos) {}
+
+  private final Map<String, Reading> readingsByCoordinator = new HashMap<>();
+  private final Map<String, List<Stop>> stopsByCoordinator = new ConcurrentHashMap<>();
+  private volatile long lastDetectionNanos = Long.MIN_VALUE;
+
+  void addReading(String coordinator, Reading reading) {
+    Reading previous = readingsByCoordinator.getOrDefault(coordinator, reading);
+    if (reading.sequence() < previous.sequence()) {
+      return;
+    }
+    readingsByCoordinator.put(coordinator, reading);
+
+    long elapsedNanos = reading.uptimeNanos() - previous.uptimeNanos();
+    long maxLocalNanos = reading.replyNanos() - previous.requestNanos();
+    if (elapsedNanos > maxLocalNanos + maxLocalNanos / DRIFT_DIVISOR + MIN_STOP_NANOS) {
+      long minLocalNanos = reading.requestNanos() - previous.replyNanos();
+      addStop(coordinator, new Stop(reading.replyNanos(), elapsedNanos - minLocalNanos));
+    }
+  }
+
+  /** Returns an upper bound on the time that the local clock has missed since {@code timeNanos}. */
+  long sumStopsSince(long timeNanos) {
+    if (timeNanos > lastDetectionNanos) {
+      return 0;
+    }
+    return stopsByCoordinator.values().stream()
+        .mapToLong(
+            stops ->
+                stops.stream()
+                    .filter(stop -> stop.detectionNanos() >= timeNanos)
+                    .mapToLong(Stop::durationNanos)
+                    .sum())
+        .max()
+        .orElse(0);
+  }
+
+  private void addStop(String coordinator, Stop stop) {
+    List<Stop> stops = new ArrayList<>(stopsByCoordinator.getOrDefault(coordinator, List.of()));
+    stops.add(stop);
+    if (stops.size() > MAX_STOP_COUNT) {
+      long oldestNanos = stops.removeFirst().durationNanos();
+      Stop next = stops.getFirst();
+      stops.set(0, new Stop(next.detectionNanos(), oldestNanos + next.durationNanos()));
+    }
+    stopsByCoordinator.put(coordinator, List.copyOf(stops));
+    lastDetectionNanos = stop.detectionNanos();
+  }
+}
