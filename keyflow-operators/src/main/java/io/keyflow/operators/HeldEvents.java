@@ -1,6 +1,7 @@
 package io.keyflow.operators;
 
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The held keys of one {@link KeyedOperator}. A key is held from the failure of one of its events
@@ -21,9 +22,11 @@ public interface HeldEvents {
    * What status and metrics report.
    *
    * @param example names one held key and its cause; empty if there is none
+   * @param returnedItemIds the latest items whose abandoned calls have returned, wherever their
+   *     keys are now
    */
-  record Summary(int keyCount, long sizeBytes, String example) {
-    public static final Summary NONE = new Summary(0, 0, "");
+  record Summary(int keyCount, long sizeBytes, String example, List<String> returnedItemIds) {
+    public static final Summary NONE = new Summary(0, 0, "", List.of());
   }
 
   /** Sets the time on which retries are scheduled. */
@@ -41,11 +44,17 @@ public interface HeldEvents {
   /** Returns the greatest watermark that may be forwarded without making held output late. */
   long getWatermarkLimit();
 
-  /** Sets the wall-clock time up to which the stage has received all input, or 0 if unknown. */
-  void setReadUpToMillis(long wallMillis);
+  /**
+   * Sets the time up to which the stage has received all input. {@code wallMillis} is 0 if it is
+   * unknown.
+   */
+  void setReadUpTo(long wallMillis, long timeNanos);
 
   /** Returns the time up to which no input is held, or {@code Long.MAX_VALUE} if none is. */
   long getReadUpToLimitMillis();
+
+  /** Returns the same for the keys that failed in this process, unaffected by its wall clock. */
+  long getLocalReadUpToLimitNanos();
 
   /** Makes the items that threw an exception due, because a restart may have removed the cause. */
   void retryExceptions();
@@ -53,12 +62,21 @@ public interface HeldEvents {
   /** Schedules retries of the abandoned calls, because they have returned after all. */
   void scheduleAbandonedItems();
 
+  /** Does the same for one item, whose call has returned on a previous owner. */
+  void scheduleAbandonedItem(String id);
+
   long getSizeBytes();
 
   Summary getSummary();
 
   /** Returns the failed items with the lowest IDs after {@code afterId}, in order. */
   List<HeldEventDescription> listFailedItems(String afterId, int limit);
+
+  /**
+   * Passes the origin and the source offset of every event that has failed, or waits behind a
+   * failure, to {@code visitor}.
+   */
+  void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor);
 
   /** Retries the item with {@code id} at once. Returns false if it is not a failed item. */
   boolean retryItem(String id);

@@ -12,6 +12,7 @@ import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.HeldEntries;
 import io.keyflow.state.store.KeyedStore;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the keyed task.
  */
 final class HeldKeys<O> implements HeldEvents {
+  private static final int MAX_ABANDONED_ITEM_COUNT = 16;
+
   /** A held item whose call is in progress. */
   private record Call(GroupedKey key, HeldKey header, HeldItem item) {}
 
@@ -46,8 +50,9 @@ final class HeldKeys<O> implements HeldEvents {
   private final RetrySchedule schedule = new RetrySchedule();
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
   private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
-  private final NavigableMap<Long, Integer> keyCountsByReadUpToMillis = new TreeMap<>();
-  private long readUpToMillis;
+  private final HeldInputTimes inputTimes = new HeldInputTimes();
+  private final List<String> abandonedItemIds = new ArrayList<>();
+  private List<String> returnedItemIds = List.of();
   private int keyCount;
   private boolean areIndexesValid;
   private long nowNanos;
@@ -99,7 +104,7 @@ final class HeldKeys<O> implements HeldEvents {
     var header = new HeldKey();
     HeldItem.Clocks clocks = operator.getClocks();
     header.sourceTime = clocks.sourceTime();
-    header.readUpToMillis = readUpToMillis;
+    header.readUpToMillis = inputTimes.getPresentMillis();
     long firstTimer =
         store.getFirstTimerTimestamp(FunctionContext.getDomainId(TimeDomain.EVENT_TIME));
     header.watermarkLimit =
@@ -112,6 +117,7 @@ final class HeldKeys<O> implements HeldEvents {
     storeItem(key, header, item);
     scheduleRetry(key, header);
     indexKey(key, header);
+    inputTimes.retainPresentTime();
   }
 
   /** Completes the call of a held item as failed. Returns false if none is in progress. */
@@ -170,14 +176,20 @@ final class HeldKeys<O> implements HeldEvents {
   }
 
   @Override
-  public void setReadUpToMillis(long wallMillis) {
-    readUpToMillis = wallMillis;
+  public void setReadUpTo(long wallMillis, long timeNanos) {
+    inputTimes.setPresentTime(wallMillis, timeNanos);
   }
 
   @Override
   public long getReadUpToLimitMillis() {
     rebuildIndexesIfInvalid();
-    return keyCount == 0 ? Long.MAX_VALUE : keyCountsByReadUpToMillis.firstKey();
+    return inputTimes.getMinMillis();
+  }
+
+  @Override
+  public long getLocalReadUpToLimitNanos() {
+    rebuildIndexesIfInvalid();
+    return inputTimes.getMinLocalNanos();
   }
 
   @Override
@@ -188,14 +200,23 @@ final class HeldKeys<O> implements HeldEvents {
   @Override
   public void scheduleAbandonedItems() {
     rebuildIndexesIfInvalid();
-    for (GroupedKey key : keysByFailedItemId.values()) {
-      HeldKey header = readHeader(key);
-      if (header.failureKind == HeldKey.FailureKind.ABANDONED_CALL
-          && header.retryJobMillis != HeldKey.RETRY_NOW
-          && !header.isFailedItemRejected) {
-        header.failureKind = HeldKey.FailureKind.TIMEOUT;
-        scheduleRetry(key, header);
-      }
+    keysByFailedItemId.keySet().forEach(this::scheduleAbandonedItem);
+    returnedItemIds = List.copyOf(abandonedItemIds);
+  }
+
+  @Override
+  public void scheduleAbandonedItem(String id) {
+    rebuildIndexesIfInvalid();
+    GroupedKey key = keysByFailedItemId.get(id);
+    if (key == null) {
+      return;
+    }
+    HeldKey header = readHeader(key);
+    if (header.failureKind == HeldKey.FailureKind.ABANDONED_CALL
+        && header.retryJobMillis != HeldKey.RETRY_NOW
+        && !header.isFailedItemRejected) {
+      header.failureKind = HeldKey.FailureKind.TIMEOUT;
+      scheduleRetry(key, header);
     }
   }
 
@@ -210,13 +231,14 @@ final class HeldKeys<O> implements HeldEvents {
     long sizeBytes = getSizeBytes();
     Map.Entry<String, GroupedKey> first = keysByFailedItemId.firstEntry();
     return first == null
-        ? new Summary(keyCount, sizeBytes, "")
+        ? new Summary(keyCount, sizeBytes, "", returnedItemIds)
         : new Summary(
             keyCount,
             sizeBytes,
             "key '%.200s' of stage '%s': %s"
                 .formatted(
-                    first.getValue().text(), stage.name(), readHeader(first.getValue()).cause));
+                    first.getValue().text(), stage.name(), readHeader(first.getValue()).cause),
+            returnedItemIds);
   }
 
   @Override
@@ -226,6 +248,20 @@ final class HeldKeys<O> implements HeldEvents {
         .limit(limit)
         .map(this::describeFailedItem)
         .toList();
+  }
+
+  @Override
+  public void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor) {
+    rebuildIndexesIfInvalid();
+    for (GroupedKey key : keysByFailedItemId.values()) {
+      HeldKey header = readHeader(key);
+      for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
+        var event = HeldItem.Event.fromBytes(requireNonNull(getEntries().readEvent(key, sequence)));
+        if (event.origin() != null) {
+          visitor.accept(event.origin(), event.sourceOffset());
+        }
+      }
+    }
   }
 
   @Override
@@ -343,11 +379,11 @@ final class HeldKeys<O> implements HeldEvents {
     getEntries().deleteHeader(key);
     keyCount--;
     decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);
-    decrementCount(keyCountsByReadUpToMillis, header.readUpToMillis);
+    inputTimes.removeKey(header.readUpToMillis);
     return Outcome.PROGRESS;
   }
 
-  private static void decrementCount(Map<Long, Integer> counts, long value) {
+  static void decrementCount(Map<Long, Integer> counts, long value) {
     counts.compute(value, (_, count) -> count == null || count == 1 ? null : count - 1);
   }
 
@@ -367,6 +403,12 @@ final class HeldKeys<O> implements HeldEvents {
     header.cause = HeldKey.describeFailure(failure);
     header.failureKind = HeldKey.FailureKind.of(failure);
     header.jobFingerprint = jobFingerprint;
+    if (header.failureKind == HeldKey.FailureKind.ABANDONED_CALL) {
+      abandonedItemIds.add(header.id);
+      if (abandonedItemIds.size() > MAX_ABANDONED_ITEM_COUNT) {
+        abandonedItemIds.removeFirst();
+      }
+    }
   }
 
   private void storeItem(GroupedKey key, HeldKey header, HeldItem item) {
@@ -510,7 +552,7 @@ final class HeldKeys<O> implements HeldEvents {
     schedule.clear();
     keysByFailedItemId.clear();
     keyCountsByWatermarkLimit.clear();
-    keyCountsByReadUpToMillis.clear();
+    inputTimes.clearKeys();
     keyCount = 0;
     for (GroupedKey key : store.getHeldEntries().scanKeys()) {
       HeldKey header = readHeader(key);
@@ -526,11 +568,12 @@ final class HeldKeys<O> implements HeldEvents {
         schedule.scheduleRetry(key, nowNanos, computeRemainingDelayNanos(header));
       }
     }
+    inputTimes.removeUnusedTimes();
   }
 
   private void indexKey(GroupedKey key, HeldKey header) {
     keyCount++;
-    keyCountsByReadUpToMillis.merge(header.readUpToMillis, 1, Integer::sum);
+    inputTimes.addKey(header.readUpToMillis);
     keyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
     if (header.failureCount > 0) {
       keysByFailedItemId.put(header.id, key);

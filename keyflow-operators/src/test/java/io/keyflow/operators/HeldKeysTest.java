@@ -31,6 +31,8 @@ class HeldKeysTest {
       context.get(EVENTS).add(event);
       if (event.equals("timer")) {
         context.registerTimer(TimeDomain.EVENT_TIME, context.getTimestamp());
+      } else if (event.equals("hangs") && !isFixed) {
+        throw new CallTimeoutException(Duration.ofSeconds(1), new StackTraceElement[0], true);
       } else if (event.startsWith("bad")) {
         failUnlessFixed();
       }
@@ -99,6 +101,54 @@ class HeldKeysTest {
       assertThat(test.readView("key")).isEqualTo("[\"good-1\",\"good-2\"]");
       test.sendEvents("key", 0, "bad-4");
       assertThat(test.listFailedItems()).hasSize(1);
+    }
+  }
+
+  @Test
+  void newOwnerRetriesAnAbandonedCallOnlyOnceItHasReturnedOnTheOldOwner() {
+    try (TestOperator oldOwner = createOperator(FailurePolicy.HOLD);
+        TestOperator newOwner = createOperator(FailurePolicy.HOLD)) {
+      oldOwner.sendEvents("key", 0, "hangs");
+      newOwner.sendEvents("key", 0, "hangs");
+      isFixed = true;
+      oldOwner.operator.dropKeyGroup(0);
+      advanceTime(newOwner, 100_000);
+      assertThat(oldOwner.listFailedItems()).isEmpty();
+      assertThat(oldOwner.operator.getHeldEvents().getSummary().returnedItemIds()).isEmpty();
+      assertThat(newOwner.listFailedItems()).hasSize(1);
+
+      oldOwner.operator.getHeldEvents().scheduleAbandonedItems();
+      oldOwner
+          .operator
+          .getHeldEvents()
+          .getSummary()
+          .returnedItemIds()
+          .forEach(newOwner.operator.getHeldEvents()::scheduleAbandonedItem);
+      advanceTime(newOwner, 61_000);
+
+      assertThat(newOwner.readView("key")).isEqualTo("[\"hangs\"]");
+    }
+  }
+
+  /** Q3. The wall clock is ahead when the first key fails. */
+  @Test
+  void remembersTheMonotonicInputTimeOfEachKeyUntilItIsReleased() {
+    try (TestOperator test = createOperator(FailurePolicy.HOLD)) {
+      HeldEvents held = test.operator.getHeldEvents();
+      held.setReadUpTo(9_000_000, 1);
+      test.sendEvents("first", 0, "bad");
+      String firstId = test.listFailedItems().getFirst().id();
+      held.setReadUpTo(2000, 2);
+      test.sendEvents("second", 0, "bad");
+      held.retryExceptions();
+      assertThat(held.getLocalReadUpToLimitNanos()).isEqualTo(1);
+
+      held.rejectItem(firstId, false);
+      advanceTime(test, 1000);
+      assertThat(held.getLocalReadUpToLimitNanos()).isEqualTo(2);
+
+      test.rejectFailedItems(false);
+      assertThat(held.getLocalReadUpToLimitNanos()).isEqualTo(Long.MAX_VALUE);
     }
   }
 

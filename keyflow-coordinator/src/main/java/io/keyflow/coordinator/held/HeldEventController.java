@@ -12,9 +12,11 @@ import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsResponse;
 import io.keyflow.protocol.control.HeldStatistics;
+import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.metadata.Handoff;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,9 +51,12 @@ public final class HeldEventController implements LeaderComponent {
     }
   }
 
+  private record ReturnedCalls(AttemptId attempt, List<String> eventIds) {}
+
   private final LeaderContext context;
   private final Membership membership;
   private final Map<Long, PendingRequest> requestsById = new TreeMap<>();
+  private final Map<WorkerSession, ReturnedCalls> forwardedCalls = new HashMap<>();
 
   public HeldEventController(LeaderContext context, Membership membership) {
     this.context = context;
@@ -94,6 +99,8 @@ public final class HeldEventController implements LeaderComponent {
 
   @Override
   public void advance() {
+    forwardedCalls.keySet().removeIf(worker -> !membership.isMember(worker));
+    membership.getMembers().forEach(this::forwardReturnedCalls);
     // Completing a future can add a request.
     for (PendingRequest pending : List.copyOf(requestsById.values())) {
       advanceRequest(pending);
@@ -141,6 +148,31 @@ public final class HeldEventController implements LeaderComponent {
                           .filter(example -> !example.isEmpty())
                           .findFirst()
                           .orElse("one whose events are being applied"))));
+    }
+  }
+
+  /**
+   * Has the keys' present owners retry them. A rollback can undo that, so each attempt repeats it.
+   */
+  private void forwardReturnedCalls(WorkerSession member) {
+    List<String> eventIds = member.getStatistics().getHeld().getReturnedEventIdsList();
+    if (eventIds.isEmpty()) {
+      return;
+    }
+    var calls = new ReturnedCalls(context.getAttemptNumber(), eventIds);
+    if (!calls.equals(forwardedCalls.put(member, calls))) {
+      HeldEventsRequest request =
+          HeldEventsRequest.newBuilder()
+              .setAction(HeldEventsRequest.Action.ACTION_SCHEDULE_RETRY)
+              .addAllIds(eventIds)
+              .build();
+      var _ =
+          submitRequest(request)
+              .exceptionally(
+                  _ -> {
+                    forwardedCalls.remove(member, calls);
+                    return List.of();
+                  });
     }
   }
 

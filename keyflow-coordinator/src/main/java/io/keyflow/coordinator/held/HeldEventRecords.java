@@ -12,6 +12,7 @@ import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsRequest.Action;
+import io.keyflow.protocol.rejected.ReplayRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -55,6 +56,17 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
   @Override
   public Outcome rejectRecords(RecordSelection selection) throws IOException {
     return resolveRecords(selection, Action.ACTION_REJECT);
+  }
+
+  @Override
+  public long countQueuedRecords(List<ReplayRecord> sourceRecords) {
+    HeldEventsRequest.Builder request =
+        HeldEventsRequest.newBuilder()
+            .setAction(Action.ACTION_FIND_ORIGINS)
+            .setLimit(sourceRecords.size());
+    sourceRecords.forEach(
+        record -> request.addIds(record.getPartition() + ":" + record.getOffset()));
+    return operations.submitHeldEventsRequest(request.build()).join().size();
   }
 
   private Outcome resolveRecords(RecordSelection selection, Action action) throws IOException {

@@ -5,8 +5,11 @@ import io.keyflow.checkpoint.Replays;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.ReplayRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import tools.jackson.databind.JsonNode;
 
@@ -20,12 +23,16 @@ import tools.jackson.databind.JsonNode;
  * <p>Thread ownership: confined to the command's thread.
  */
 final class FailureTracker {
+  /** Each lookup makes the workers read all their held events. */
+  private static final int RECORDS_PER_LOOKUP = 4096;
+
   private final ClusterMetadata startMetadata;
   private final Set<String> splitNames = new HashSet<>();
   private final Set<String> earlierIds = new HashSet<>();
   private final Set<Long> selectedQueues = new HashSet<>();
   private final Set<Long> blockedQueues = new HashSet<>();
   private final LongStream.Builder failedOrigins = LongStream.builder();
+  private boolean hasHeldKeys;
   private long rejectedHeldCount;
   private long outputCount;
 
@@ -56,6 +63,7 @@ final class FailureTracker {
     }
     ReplayRecord record = RecordJson.createReplayRecord(listed, 0);
     blockedQueues.add(identifyQueue(record));
+    hasHeldKeys |= !record.getStage().isEmpty();
     if (!earlierIds.contains(listed.path("id").asString())) {
       failedOrigins.add(identifyOrigin(record));
     }
@@ -82,10 +90,17 @@ final class FailureTracker {
     return outputCount;
   }
 
-  /** Counts the records of a replay that have failed, or wait behind a held event. Call it last. */
-  long countFailedRecords(CheckpointObjectReader replay) throws IOException {
+  /**
+   * Counts the records of a replay that have failed, or wait behind a held event. Call it last.
+   *
+   * @param queuedRecordCounter asks the workers about source records, whose keys only the job knows
+   */
+  long countFailedRecords(
+      CheckpointObjectReader replay, ToLongFunction<List<ReplayRecord>> queuedRecordCounter)
+      throws IOException {
     var failures = new DigestMultiset(failedOrigins.build());
     long[] failedCount = {0};
+    List<ReplayRecord> sourceRecords = new ArrayList<>();
     replay.readBlocks(
         replay.readIndex(),
         (_, entry, content) -> {
@@ -94,10 +109,21 @@ final class FailureTracker {
                 || (!record.getStage().isEmpty()
                     && blockedQueues.contains(identifyQueue(record)))) {
               failedCount[0]++;
+            } else if (hasHeldKeys && record.getStage().isEmpty() && record.getSink().isEmpty()) {
+              sourceRecords.add(
+                  ReplayRecord.newBuilder()
+                      .setPartition(record.getPartition())
+                      .setOffset(record.getOffset())
+                      .build());
+            }
+            if (sourceRecords.size() == RECORDS_PER_LOOKUP) {
+              failedCount[0] += queuedRecordCounter.applyAsLong(sourceRecords);
+              sourceRecords.clear();
             }
           }
         });
-    return failedCount[0];
+    return failedCount[0]
+        + (sourceRecords.isEmpty() ? 0 : queuedRecordCounter.applyAsLong(sourceRecords));
   }
 
   /** Omits the source's name, which an upgrade can have changed. */

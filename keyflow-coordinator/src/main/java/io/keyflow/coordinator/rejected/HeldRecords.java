@@ -1,6 +1,8 @@
 package io.keyflow.coordinator.rejected;
 
+import io.keyflow.protocol.rejected.ReplayRecord;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,4 +38,9 @@ public interface HeldRecords {
 
   /** Moves the selected records to the rejected records, and waits for the outcome. */
   Outcome rejectRecords(RecordSelection selection) throws IOException;
+
+  /** Returns how many of {@code sourceRecords} have an event that waits at a held key. */
+  default long countQueuedRecords(List<ReplayRecord> sourceRecords) {
+    return 0;
+  }
 }

@@ -121,7 +121,10 @@ public final class RejectedRecordService {
         retried.recordCount(),
         removal.recordCount() == 0
             ? 0
-            : failures.countFailedRecords(Replays.openReplay(store, replay)),
+            : failures.countFailedRecords(
+                Replays.openReplay(store, replay),
+                records ->
+                    heldRecords.stream().mapToLong(held -> held.countQueuedRecords(records)).sum()),
         // A failure policy can reject an event after its retry, which also ends its holding.
         Math.min(retried.recordCount(), retried.failedCount() + failures.getRejectedHeldCount()),
         !isApplied || retried.pendingCount() > 0);

@@ -9,6 +9,7 @@ import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.StartAttempt;
@@ -27,6 +28,35 @@ class ReplicatedRecoveryTest {
   void waitUntilProtected() {
     leader.workers.forEach(worker -> worker.hasOutput = true);
     leader.waitUntil(() -> leader.getReplicatedId() > 2);
+  }
+
+  @Test
+  void tellsEveryMemberOfAReturnedCallOnceInEachAttempt() {
+    survivors
+        .getFirst()
+        .heartbeat
+        .getStatisticsBuilder()
+        .setSampleTimeNanos(leader.events.getNowNanos())
+        .getHeldBuilder()
+        .addReturnedEventIds("held-1");
+    leader.events.runFor(Duration.ofSeconds(3));
+
+    lost.process.loseMachine();
+    waitUntilPlanned(2);
+    leader.events.runFor(Duration.ofSeconds(3));
+
+    assertThat(
+            survivors
+                .getLast()
+                .listReceived(
+                    CoordinatorMessage::hasHeldEventsRequest,
+                    CoordinatorMessage::getHeldEventsRequest)
+                .stream()
+                .distinct())
+        .map(
+            request ->
+                request.getAttempt() + " " + request.getAction() + " " + request.getIdsList())
+        .containsExactly("1 ACTION_SCHEDULE_RETRY [held-1]", "2 ACTION_SCHEDULE_RETRY [held-1]");
   }
 
   @Test

@@ -10,8 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Counts each key's events without decoding them. While {@code job.parameters.failure-file} exists,
- * event 1 fails in the stage and event 2 in the source task.
+ * Counts each key's events without decoding them. Event 1 fails in the stage and event 2 in the
+ * source task, each while its failure file exists.
  */
 public final class DependentCounterJob implements Job {
   private static final ValueStateDescriptor<Long> COUNT =
@@ -21,15 +21,16 @@ public final class DependentCounterJob implements Job {
 
   @Override
   public void define(JobBuilder job) {
-    Path failureFile = Path.of(job.getParameter("failure-file", ""));
+    Path sourceFailureFile = Path.of(job.getParameter("source-failure-file", ""));
+    Path stageFailureFile = Path.of(job.getParameter("stage-failure-file", ""));
     job.readJson("events", Event.class)
-        .map(event -> callDependency(failureFile, event, 2))
+        .map(event -> callDependency(sourceFailureFile, event, 2))
         .keyBy(Event.class, Event::key)
         .withoutDecoding()
         .process(
             "counters",
             (EncodedEvent<Event> event, KeyedContext<Void> context) -> {
-              callDependency(failureFile, event.decode(), 1);
+              callDependency(stageFailureFile, event.decode(), 1);
               context.get(COUNT).set(context.get(COUNT).getOrDefault(0L) + 1);
             })
         .withState(COUNT)

@@ -1,6 +1,7 @@
 package io.keyflow.tests.operations;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.keyflow.cli.local.NodeRole;
 import io.keyflow.server.Json;
@@ -13,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Two failing records survive every repair, and each command reports what became of them. */
 class RecordRepairIT {
@@ -35,14 +37,7 @@ class RecordRepairIT {
             {"key":"other","id":3}
             """);
     Path jar = CounterCluster.writeJobJar(directory, DependentCounterJob.class);
-    Map<String, String> settings =
-        Map.of(
-            "job.jar", jar.toString(),
-            "job.class-name", DependentCounterJob.class.getName(),
-            "job.parameters.failure-file", failureFile.toString(),
-            "sources.events", input.toUri().toString(),
-            "source.hold-delay", "1s");
-    try (var started = new CounterCluster(directory.resolve("cluster"), 1, 1, settings)) {
+    try (var started = startCluster(jar, input, failureFile, failureFile)) {
       cluster = started;
       cluster.awaitStatus(
           status ->
@@ -70,6 +65,66 @@ class RecordRepairIT {
       Files.delete(jar);
       assertFailedStartsAreReported();
     }
+  }
+
+  @Test
+  void reportsASourceRecordWhoseEventWaitsAtAHeldKey() throws Exception {
+    Path failureFile = Files.createFile(directory.resolve("failing"));
+    Path stageFailureFile = Files.createFile(directory.resolve("stage-failing"));
+    Path input =
+        Files.writeString(
+            directory.resolve("input.jsonl"),
+            """
+            {"key":"held","id":1}
+            {"key":"held","id":2}
+            {"key":"other","id":2}
+            {"key":"other","id":3}
+            """);
+    try (var started =
+        startCluster(
+            CounterCluster.writeJobJar(directory, DependentCounterJob.class),
+            input,
+            failureFile,
+            stageFailureFile)) {
+      cluster = started;
+      await()
+          .atMost(CounterCluster.TIMEOUT)
+          .ignoreExceptions()
+          .until(
+              () ->
+                  cluster
+                          .getProcesses()
+                          .getAdminClient()
+                          .getJson("/v1/rejected/records")
+                          .path("records")
+                          .size()
+                      == 3);
+      for (JsonNode record :
+          cluster.getProcesses().getAdminClient().getJson("/v1/rejected/records").path("records")) {
+        if (!record.has("stage")) {
+          cluster.runCommand("rejected", "set-aside", record.path("id").asString()).assertSuccess();
+        }
+      }
+      Files.delete(failureFile);
+
+      assertThat(cluster.runCommand("rejected", "replay", "--kind", "rejected").assertFailure())
+          .contains("replayed: 1. Failed again: 1.");
+    }
+  }
+
+  private CounterCluster startCluster(
+      Path jar, Path input, Path sourceFailureFile, Path stageFailureFile) throws IOException {
+    return new CounterCluster(
+        directory.resolve("cluster"),
+        1,
+        1,
+        Map.of(
+            "job.jar", jar.toString(),
+            "job.class-name", DependentCounterJob.class.getName(),
+            "job.parameters.source-failure-file", sourceFailureFile.toString(),
+            "job.parameters.stage-failure-file", stageFailureFile.toString(),
+            "sources.events", input.toUri().toString(),
+            "source.hold-delay", "1s"));
   }
 
   private void assertTextIsEscaped() throws Exception {

@@ -50,6 +50,7 @@ final class HeldEventCollector {
       sum.setKeyCount(sum.getKeyCount() + summary.keyCount())
           .setSizeBytes(sum.getSizeBytes() + summary.sizeBytes())
           .setExample(sum.getExample().isEmpty() ? summary.example() : sum.getExample())
+          .addAllReturnedEventIds(summary.returnedItemIds())
           .setInputPaused(sum.getInputPaused() || task.isAtHeldLimit(summary.sizeBytes()));
     }
     return sum.build();

@@ -4,7 +4,10 @@ import io.keyflow.operators.HeldEventDescription;
 import io.keyflow.operators.HeldEvents;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Applies an operator's requests to the held keys of a keyed task. */
 public final class HeldEventMessages {
@@ -12,7 +15,8 @@ public final class HeldEventMessages {
 
   private HeldEventMessages() {}
 
-  public static List<HeldEvent> handleRequest(HeldEvents heldEvents, HeldEventsRequest request) {
+  public static List<HeldEvent> handleRequest(
+      HeldEvents heldEvents, HeldEventsRequest request, int abandonedThreadCount) {
     switch (request.getAction()) {
       case ACTION_LIST -> {
         return heldEvents.listFailedItems(request.getAfterId(), request.getLimit()).stream()
@@ -24,6 +28,15 @@ public final class HeldEventMessages {
           request
               .getIdsList()
               .forEach(id -> heldEvents.rejectItem(id, request.getRejectsLaterFailures()));
+      case ACTION_SCHEDULE_RETRY -> {
+        // Otherwise the call may hang here too, and its return schedules the retry.
+        if (abandonedThreadCount == 0) {
+          request.getIdsList().forEach(heldEvents::scheduleAbandonedItem);
+        }
+      }
+      case ACTION_FIND_ORIGINS -> {
+        return findOrigins(heldEvents, new HashSet<>(request.getIdsList()));
+      }
       case UNRECOGNIZED -> {}
     }
     return List.of();
@@ -33,6 +46,18 @@ public final class HeldEventMessages {
     return message
         .setValue(value.substring(0, Math.min(value.length(), MAX_VALUE_LENGTH)))
         .setTruncated(value.length() > MAX_VALUE_LENGTH);
+  }
+
+  private static List<HeldEvent> findOrigins(HeldEvents heldEvents, Set<String> remainingIds) {
+    List<HeldEvent> matches = new ArrayList<>();
+    heldEvents.visitEventOrigins(
+        (origin, offset) -> {
+          String id = origin.partition() + ":" + offset;
+          if (remainingIds.remove(id)) {
+            matches.add(HeldEvent.newBuilder().setId(id).build());
+          }
+        });
+    return matches;
   }
 
   private static HeldEvent createMessage(HeldEventDescription item) {

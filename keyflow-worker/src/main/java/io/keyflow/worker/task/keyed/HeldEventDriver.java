@@ -40,16 +40,17 @@ final class HeldEventDriver {
   HeldEventDriver(HeldEvents heldEvents, Clock clock) {
     this.heldEvents = heldEvents;
     this.clock = clock;
-    heldEvents.setReadUpToMillis(0);
+    heldEvents.setReadUpTo(0, Progress.UNKNOWN_TIME);
   }
 
   /** Sets the {@link Progress#readUpToNanos} of the task's input. */
   void setReadUpToNanos(long readUpToNanos) {
-    heldEvents.setReadUpToMillis(
+    heldEvents.setReadUpTo(
         readUpToNanos == Progress.UNKNOWN_TIME
             ? 0
             : clock.getWallMillis()
-                - Progress.computeLagMillis(readUpToNanos, clock.getElapsedNanos()));
+                - Progress.computeLagMillis(readUpToNanos, clock.getElapsedNanos()),
+        readUpToNanos);
   }
 
   /** Returns the time for the next stage, which lacks the output of held events (Q3). */
@@ -64,10 +65,9 @@ final class HeldEventDriver {
       lastLimitMillis = limitMillis;
       limitNanos = clock.convertToElapsedNanos(limitMillis);
     }
+    long minNanos = Math.min(limitNanos, heldEvents.getLocalReadUpToLimitNanos());
     // An unknown time stands for that of the restored checkpoint, which follows its held events.
-    return readUpToNanos == Progress.UNKNOWN_TIME
-        ? limitNanos
-        : Math.min(readUpToNanos, limitNanos);
+    return readUpToNanos == Progress.UNKNOWN_TIME ? minNanos : Math.min(readUpToNanos, minNanos);
   }
 
   /** Applies or retries what is due, for one step or until the output is full. */

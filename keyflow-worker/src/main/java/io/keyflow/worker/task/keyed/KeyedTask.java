@@ -263,7 +263,8 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
                 current == null
                     ? Optional.empty()
                     : Optional.of(
-                        HeldEventMessages.handleRequest(operator.getHeldEvents(), request))));
+                        HeldEventMessages.handleRequest(
+                            operator.getHeldEvents(), request, getAbandonedThreadCount()))));
     return result;
   }
 
