@@ -104,7 +104,8 @@ public final class QueryWarmUp {
     return new WitnessedLease(
         CLOCK,
         () -> new LeaseTerm(CLOCK.getElapsedNanos(), Long.MAX_VALUE),
-        List.of(new Endpoint(LOOPBACK_HOST, witness.getPort())));
+        List.of(new Endpoint(LOOPBACK_HOST, witness.getPort())),
+        () -> {});
   }
 
   private boolean canContinue() {

@@ -11,5 +11,8 @@ import java.util.function.Supplier;
  * @param clock the clock of {@code term}
  * @param term returns the lease of the worker's current attempt
  * @param coordinators the RESP addresses of the lease's grantors
+ * @param grantRequester has the next grants applied when they arrive, because a query waits for
+ *     them
  */
-public record WitnessedLease(Clock clock, Supplier<LeaseTerm> term, List<Endpoint> coordinators) {}
+public record WitnessedLease(
+    Clock clock, Supplier<LeaseTerm> term, List<Endpoint> coordinators, Runnable grantRequester) {}

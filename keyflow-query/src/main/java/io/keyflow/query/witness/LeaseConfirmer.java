@@ -178,6 +178,7 @@ public final class LeaseConfirmer {
         Result.REFUSED);
     if (!waiters.isEmpty()
         && nowNanos - waiters.element().arrivalNanos >= RETRY_INTERVAL.toNanos()) {
+      lease.grantRequester().run();
       preferredWitness = null;
       sendRequest();
     }

@@ -141,7 +141,8 @@ class LeaseConfirmerTest {
             new WitnessedLease(
                 clock,
                 () -> term,
-                coordinatorHosts.stream().map(host -> new Endpoint(host, 8000)).toList()),
+                coordinatorHosts.stream().map(host -> new Endpoint(host, 8000)).toList(),
+                () -> {}),
             workers.getFirst(),
             'a',
             (node, listener) ->

@@ -163,7 +163,10 @@ class WitnessedQueryTest {
             BootId.LOCAL);
     var lease =
         new WitnessedLease(
-            clock, clock::getTerm, List.of(new Endpoint(COORDINATOR_HOST, coordinator.getPort())));
+            clock,
+            clock::getTerm,
+            List.of(new Endpoint(COORDINATOR_HOST, coordinator.getPort())),
+            () -> {});
     worker = new FakeNode(workerHost, lease, settings, NodeSecurity.DISABLED);
   }
 

@@ -59,6 +59,7 @@ final class LeaseRenewer {
   private Scheduler.Cancellable retryTimer = () -> {};
 
   private long previousDeadlineNanos;
+  private long eagerReadEndNanos;
 
   LeaseRenewer(
       NodeEnvironment environment,
@@ -126,6 +127,17 @@ final class LeaseRenewer {
   /** Tells every coordinator at once of the attempt that the lease has entered. */
   void requestHeartbeat() {
     scheduler.execute(this::sendHeartbeat);
+  }
+
+  /**
+   * Applies the grants of the next heartbeat when they arrive, for a query without a witness (L11).
+   */
+  void readGrantsEagerly() {
+    scheduler.execute(
+        () -> {
+          eagerReadEndNanos = clock.getElapsedNanos() + 2 * interval.toNanos();
+          readArrivedGrants();
+        });
   }
 
   /** Records that the control thread has made progress, with the state in {@code report}. */
@@ -202,8 +214,9 @@ final class LeaseRenewer {
   }
 
   private void updateArrivalListener() {
-    transport.setArrivalListener(
-        needsLease && endsWithin(EAGER_READ_INTERVAL_COUNT) ? this::readArrivedGrants : null);
+    boolean isEager =
+        endsWithin(EAGER_READ_INTERVAL_COUNT) || clock.getElapsedNanos() < eagerReadEndNanos;
+    transport.setArrivalListener(needsLease && isEager ? this::readArrivedGrants : null);
   }
 
   private void readArrivedGrants() {

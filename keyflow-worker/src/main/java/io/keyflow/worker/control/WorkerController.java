@@ -134,7 +134,7 @@ public final class WorkerController {
             serving,
             settings.lease().trustLocalClock()
                 ? null
-                : serving.createWitnessedLease(settings.coordinators()));
+                : serving.createWitnessedLease(settings.coordinators(), this::requestGrants));
     var context =
         new ControlContext(
             environment, scheduler, settings, link, reports, serving, lifecycle, dataflow);
@@ -277,6 +277,10 @@ public final class WorkerController {
     ownership.endHandoffOtherThan(new OwnershipEpoch(state.getHandoffEpoch()));
     attempts.applyClusterState(state);
     drain.applyDrainState(state.getDrainState());
+  }
+
+  private void requestGrants() {
+    renewer.readGrantsEagerly();
   }
 
   private void reportAcquiredLease() {

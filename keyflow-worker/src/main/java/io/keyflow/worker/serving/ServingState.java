@@ -123,9 +123,13 @@ public final class ServingState {
   }
 
   /** Returns the lease as the query server confirms it with a witness (L11). */
-  public WitnessedLease createWitnessedLease(List<NodeAddress> coordinators) {
+  public WitnessedLease createWitnessedLease(
+      List<NodeAddress> coordinators, Runnable grantRequester) {
     return new WitnessedLease(
-        clock, lease::getTerm, coordinators.stream().map(NodeAddress::getRespEndpoint).toList());
+        clock,
+        lease::getTerm,
+        coordinators.stream().map(NodeAddress::getRespEndpoint).toList(),
+        grantRequester);
   }
 
   public boolean isReady() {
