@@ -34,7 +34,7 @@ class ReplicatedRecoveryTest {
   void tellsEveryMemberOfAReturnedCallOnceInEachAttempt() {
     survivors
         .getFirst()
-        .heartbeat
+        .report
         .getStatisticsBuilder()
         .setSampleTimeNanos(leader.events.getNowNanos())
         .getHeldBuilder()
