@@ -8,7 +8,8 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
 
 /**
  * The stored form of a block: length-prefixed LZ4 chunks. Every chunk but the last holds {@link
- * #CHUNK_SIZE_BYTES} uncompressed bytes, so that writing needs bounded memory. Thread-safe.
+ * #CHUNK_SIZE_BYTES} uncompressed bytes, so that reading and writing need bounded memory.
+ * Thread-safe.
  */
 final class BlockCodec {
   static final int CHUNK_SIZE_BYTES = 256 << 10;
@@ -21,33 +22,26 @@ final class BlockCodec {
 
   private BlockCodec() {}
 
-  /** Decompresses all of {@code stored}, or throws {@link DecodeException}. */
-  static void decompressBlock(ByteReader stored, byte[] destination, int rawSizeBytes) {
-    for (int offset = 0; offset < rawSizeBytes; ) {
-      int expectedLength = Math.min(CHUNK_SIZE_BYTES, rawSizeBytes - offset);
-      int storedLength = stored.readInt();
-      int actualLength;
-      try {
-        actualLength =
-            DECOMPRESSOR.decompress(
-                stored.getArray(),
-                stored.skipBytes(storedLength),
-                storedLength,
-                destination,
-                offset,
-                expectedLength);
-      } catch (LZ4Exception e) {
-        throw new DecodeException("The LZ4 chunk for block offset " + offset + " is malformed", e);
-      }
-      if (actualLength != expectedLength) {
-        throw new DecodeException(
-            "An LZ4 chunk has %d bytes, expected %d".formatted(actualLength, expectedLength));
-      }
-      offset += actualLength;
+  /** Decompresses the next chunk of {@code stored}, or throws {@link DecodeException}. */
+  static void decompressChunk(
+      ByteReader stored, byte[] destination, int offset, int expectedLength) {
+    int storedLength = stored.readInt();
+    int actualLength;
+    try {
+      actualLength =
+          DECOMPRESSOR.decompress(
+              stored.getArray(),
+              stored.skipBytes(storedLength),
+              storedLength,
+              destination,
+              offset,
+              expectedLength);
+    } catch (LZ4Exception e) {
+      throw new DecodeException("An LZ4 chunk of %d bytes is malformed".formatted(storedLength), e);
     }
-    if (stored.hasRemaining()) {
+    if (actualLength != expectedLength) {
       throw new DecodeException(
-          stored.getRemaining() + " bytes follow the last LZ4 chunk of a block");
+          "An LZ4 chunk has %d bytes, expected %d".formatted(actualLength, expectedLength));
     }
   }
 }

@@ -4,19 +4,19 @@ import static io.keyflow.checkpoint.CorruptCheckpointException.checkField;
 
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads blocks of one checkpoint object. Nearby blocks share one ranged read, and no block reaches
- * a consumer before its checksum is verified.
+ * Reads blocks of one checkpoint object. Nearby blocks share one ranged read, and every block is
+ * verified by its checksum.
  *
  * <p>Thread ownership: thread-safe. The first successful call reads and caches the index.
  */
@@ -72,9 +72,9 @@ public final class CheckpointObjectReader {
   /**
    * Reads the blocks of {@code keyGroups}, each of which must have exactly one in {@code stage}.
    */
-  public void readStateBlocks(String stage, BitSet keyGroups, BlockConsumer consumer)
+  public void readStateBlocks(String stage, BitSet keyGroups, BlockStreamConsumer consumer)
       throws IOException {
-    readBlocks(findStateBlocks(stage, keyGroups), consumer);
+    streamBlocks(findStateBlocks(stage, keyGroups), consumer);
   }
 
   /** Returns the index entries that {@link #readStateBlocks} reads. */
@@ -105,15 +105,36 @@ public final class CheckpointObjectReader {
         .toList();
   }
 
-  /** Reads {@code selected}, a subsequence of {@link #readIndex}. */
+  /** Like {@link #streamBlocks}, for blocks that are small enough for the heap. */
   public void readBlocks(List<BlockEntry> selected, BlockConsumer consumer) throws IOException {
-    var storedBuffer = new ByteWriter();
-    var rawBuffer = new ByteWriter();
+    var buffer = new ByteWriter();
+    streamBlocks(
+        selected,
+        (checkpointId, entry, block) -> {
+          byte[] content = buffer.ensureWritable(entry.rawSizeBytes());
+          block.readNBytes(content, 0, entry.rawSizeBytes());
+          consumer.acceptBlock(checkpointId, entry, content);
+        });
+  }
+
+  /** Reads {@code selected}, a subsequence of {@link #readIndex}, in bounded memory. */
+  public void streamBlocks(List<BlockEntry> selected, BlockStreamConsumer consumer)
+      throws IOException {
+    var buffers = new BlockInputStream.Buffers();
     streamStoredBlocks(
         selected,
-        (entry, input) ->
-            consumer.acceptBlock(
-                object.getCheckpointId(), entry, readBlock(input, entry, storedBuffer, rawBuffer)));
+        (entry, input) -> {
+          var block = new BlockInputStream(object.getName(), entry, input, buffers);
+          try {
+            consumer.acceptBlock(object.getCheckpointId(), entry, block);
+          } catch (UncheckedIOException e) {
+            throw e.getCause();
+          } catch (RuntimeException e) {
+            block.skipRemainder(); // A checksum failure is the cause of the consumer's.
+            throw e;
+          }
+          block.skipRemainder();
+        });
   }
 
   /** Reads exactly the stored bytes of one block. */
@@ -146,28 +167,5 @@ public final class CheckpointObjectReader {
       end++;
     }
     return end;
-  }
-
-  private byte[] readBlock(
-      InputStream input, BlockEntry entry, ByteWriter storedBuffer, ByteWriter rawBuffer)
-      throws IOException {
-    int sizeBytes = entry.storedSizeBytes();
-    byte[] stored = storedBuffer.ensureWritable(sizeBytes);
-    if (input.readNBytes(stored, 0, sizeBytes) != sizeBytes) {
-      throw new CorruptCheckpointException(
-          object.getName(), entry.describeBlock() + " is truncated");
-    }
-    if (Checksums.computeCrc32c(stored, sizeBytes) != entry.checksum()) {
-      throw new CorruptCheckpointException(
-          object.getName(), entry.describeBlock() + " fails its checksum");
-    }
-    byte[] content = rawBuffer.ensureWritable(entry.rawSizeBytes());
-    try {
-      BlockCodec.decompressBlock(
-          new ByteReader(stored).wrap(stored, 0, sizeBytes), content, entry.rawSizeBytes());
-    } catch (DecodeException e) {
-      throw new CorruptCheckpointException(object.getName(), e);
-    }
-    return content;
   }
 }

@@ -78,7 +78,8 @@ public final class CheckpointReader {
    * Reads each key group's blocks in the order in which they apply. A key group without a block is
    * empty.
    */
-  public void readState(String stage, BitSet keyGroups, BlockConsumer consumer) throws IOException {
+  public void readState(String stage, BitSet keyGroups, BlockStreamConsumer consumer)
+      throws IOException {
     for (ChainLink link : resolveChains(stage, keyGroups)) {
       getObjectReader(link.object).readStateBlocks(stage, link.keyGroups, consumer);
     }

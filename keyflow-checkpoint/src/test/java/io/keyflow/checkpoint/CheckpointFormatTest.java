@@ -169,9 +169,7 @@ class CheckpointFormatTest {
     IntStream.of(keyGroups).forEach(selected::set);
     List<byte[]> blocks = new ArrayList<>();
     reader.readStateBlocks(
-        "stage",
-        selected,
-        (_, entry, content) -> blocks.add(Arrays.copyOf(content, entry.rawSizeBytes())));
+        "stage", selected, (_, _, content) -> blocks.add(content.readAllBytes()));
     return blocks;
   }
 }

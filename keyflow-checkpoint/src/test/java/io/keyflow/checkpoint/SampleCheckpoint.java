@@ -82,7 +82,7 @@ final class SampleCheckpoint {
                           entry.kind(),
                           entry.name(),
                           entry.keyGroup(),
-                          new String(content, 0, entry.rawSizeBytes(), UTF_8))));
+                          new String(content.readAllBytes(), UTF_8))));
     }
     reader.readOutput(
         "alerts",

@@ -1,5 +1,6 @@
 package io.keyflow.state;
 
+import java.io.InputStream;
 import java.util.List;
 
 /** Creates the backup copies of one stage's key groups, and keeps them up to date. Thread-safe. */
@@ -11,10 +12,11 @@ public interface CopyLoader {
    * Like {@link DetachedKeyGroup#applyBlock} for each of {@code copies}, which must be distinct,
    * but faster for small blocks.
    *
-   * @param blocks has the block of copy {@code i} from {@code offsets[i]} to {@code offsets[i + 1]}
+   * @param blocks has one block for each copy, in order, with the sizes {@code sizesBytes}
    * @throws CorruptBlockException if a block is malformed; all copies must then be closed
    */
-  void applyBlocks(long checkpointId, List<DetachedKeyGroup> copies, byte[] blocks, int[] offsets);
+  void applyBlocks(
+      long checkpointId, List<DetachedKeyGroup> copies, InputStream blocks, int[] sizesBytes);
 
   /**
    * Does a bounded step of the compaction and the relocation that a store does for its own key

@@ -1,5 +1,8 @@
 package io.keyflow.state;
 
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+
 /**
  * A key group that is being restored and belongs to no store yet. It starts empty.
  *
@@ -11,12 +14,18 @@ public interface DetachedKeyGroup extends AutoCloseable {
 
   /**
    * Applies the whole block that checkpoint {@code checkpointId} holds for this key group. A
-   * self-contained block replaces the contents, and a delta advances them. The array is not
-   * retained.
+   * self-contained block replaces the contents, and a delta advances them. It reads {@code
+   * sizeBytes} bytes of {@code block}, in chunks of bounded size (B3).
    *
    * @throws CorruptBlockException if the block is malformed; the instance must then be closed
+   * @throws java.io.UncheckedIOException if the stream fails; likewise
    */
-  void applyBlock(long checkpointId, byte[] block, int offset, int length);
+  void applyBlock(long checkpointId, InputStream block, int sizeBytes);
+
+  /** Like {@link #applyBlock(long, InputStream, int)}. The array is not retained. */
+  default void applyBlock(long checkpointId, byte[] block, int offset, int length) {
+    applyBlock(checkpointId, new ByteArrayInputStream(block, offset, length), length);
+  }
 
   /** Returns the off-heap memory that the key group holds. */
   long getSizeBytes();

@@ -2,6 +2,7 @@ package io.keyflow.state;
 
 import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.Memory;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -16,6 +17,15 @@ public final class SharedBytes {
   public SharedBytes(byte[] source, int length) {
     this(Allocator.INSTANCE.allocateChunk(length), length, length);
     Memory.putBytes(address, source, 0, length);
+  }
+
+  /** Like {@link #SharedBytes(byte[], int)}, for the remaining bytes of {@code source}. */
+  public SharedBytes(ByteBuffer source) {
+    this(
+        Allocator.INSTANCE.allocateChunk(source.remaining()),
+        source.remaining(),
+        source.remaining());
+    Memory.putBytes(address, source);
   }
 
   /** Takes over a chunk whose first {@code length} bytes are the string. */
@@ -38,9 +48,10 @@ public final class SharedBytes {
     }
   }
 
-  /** Copies all bytes to off-heap memory. The caller must own a reference. */
-  public void copyTo(long destinationAddress) {
-    Memory.copyBytes(address, destinationAddress, length);
+  /** Like {@link #copyTo(int, byte[], int, int)}, to off-heap memory. */
+  public void copyTo(int offset, long destinationAddress, int byteCount) {
+    Objects.checkFromIndexSize(offset, byteCount, length);
+    Memory.copyBytes(address + offset, destinationAddress, byteCount);
   }
 
   public void retain() {

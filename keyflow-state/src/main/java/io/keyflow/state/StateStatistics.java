@@ -11,6 +11,7 @@ package io.keyflow.state;
  * @param unstoredBytes what the next stored snapshot holds besides: the changes of earlier barriers
  *     since the last one, and the key groups that it cannot store as deltas
  * @param undoLogBytes memory held for in-memory rollback
+ * @param largestKeyGroupBytes the largest part of {@code stateBytes} that one key group has
  */
 public record StateStatistics(
     long keyCount,
@@ -19,4 +20,5 @@ public record StateStatistics(
     long allocatedBytes,
     long dirtyBytes,
     long unstoredBytes,
-    long undoLogBytes) {}
+    long undoLogBytes,
+    long largestKeyGroupBytes) {}

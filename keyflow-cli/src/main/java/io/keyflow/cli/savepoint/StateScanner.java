@@ -60,7 +60,7 @@ final class StateScanner {
             storedBytes += entry.storedSizeBytes();
             keyGroups
                 .computeIfAbsent(entry.keyGroup(), exporter::createDetachedKeyGroup)
-                .applyBlock(checkpointId, content, 0, entry.rawSizeBytes());
+                .applyBlock(checkpointId, content, entry.rawSizeBytes());
           });
       OutputStream output = export;
       if (output != null) {

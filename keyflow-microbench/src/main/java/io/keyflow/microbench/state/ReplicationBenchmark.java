@@ -10,6 +10,7 @@ import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateMemory;
 import io.keyflow.state.StateSnapshot;
+import java.io.ByteArrayInputStream;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
@@ -153,20 +154,16 @@ public final class ReplicationBenchmark {
 
   private void applyBlocks(List<SnapshotBlock> blocks) {
     buffer.reset();
-    var offsets = new int[blocks.size() + 1];
-    measurePhase(
-        Phase.COPY,
-        () -> {
-          for (int index = 0; index < blocks.size(); index++) {
-            appendBlock(blocks.get(index));
-            offsets[index + 1] = buffer.getPosition();
-          }
-        });
+    measurePhase(Phase.COPY, () -> blocks.forEach(this::appendBlock));
+    int[] sizes = blocks.stream().mapToInt(SnapshotBlock::getSizeBytes).toArray();
     changedBytes += buffer.getPosition();
     List<DetachedKeyGroup> targets =
         blocks.stream().map(block -> copies.get(block.getKeyGroup())).toList();
     measurePhase(
-        Phase.APPLY, () -> loader.applyBlocks(checkpointId, targets, buffer.getArray(), offsets));
+        Phase.APPLY,
+        () ->
+            loader.applyBlocks(
+                checkpointId, targets, new ByteArrayInputStream(buffer.getArray()), sizes));
   }
 
   private String storeBlocks(List<SnapshotBlock> blocks) {

@@ -196,6 +196,7 @@ final class BlockBuilder {
             keptLength,
             length - keptLength);
       }
+      output.endRecord(); // A block's segments may end here, so a large cell is not moved again.
     }
     RecordWriter.endUpdate(output);
     output.endRecord();

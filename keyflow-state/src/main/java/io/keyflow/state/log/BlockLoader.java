@@ -1,14 +1,12 @@
 package io.keyflow.state.log;
 
-import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.state.CorruptBlockException;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.Prefetcher;
 import io.keyflow.state.table.TableSchema;
-import java.util.ArrayList;
+import java.io.InputStream;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Applies snapshot blocks to key groups that no reader can see. Records are applied in prefetched
@@ -17,94 +15,121 @@ import java.util.List;
  * <p>Thread ownership: one thread at a time. An instance that has thrown must not be used again.
  */
 public final class BlockLoader {
-  private record AddedBlock(KeyGroup group, int expectedEntryCount) {}
 
   private final Prefetcher prefetcher;
-  private final ByteReader input = new ByteReader();
+  private final RecordInput input = new RecordInput();
+  private final TableSchema schema;
   private final ChangeRecord[] records = new ChangeRecord[Prefetcher.BATCH_SIZE];
   private final KeyGroup[] recordGroups = new KeyGroup[Prefetcher.BATCH_SIZE];
-  private final List<AddedBlock> addedBlocks = new ArrayList<>();
+
   private int recordCount;
   private long checkpointId;
 
   public BlockLoader(TableSchema schema) {
+    this.schema = schema;
     prefetcher = new Prefetcher(schema);
     Arrays.setAll(records, _ -> new ChangeRecord(schema));
   }
 
-  /** Loads up to {@link Prefetcher#BATCH_SIZE} key groups whose blocks will be added next. */
-  public void prefetchKeyGroups(KeyGroup[] groups, int startIndex) {
-    prefetcher.prefetchKeyGroups(
-        groups, startIndex, Math.min(groups.length, startIndex + Prefetcher.BATCH_SIZE));
-  }
-
   /**
-   * Starts to apply a block. Until {@link #finishBlocks}, the array must not change, and all blocks
-   * must be of one checkpoint and of different key groups.
+   * Applies one block of one checkpoint to each of {@code groups}, which must be distinct.
    *
-   * @return whether the block is self-contained
+   * @param blocks has the blocks in the order of {@code groups} and {@code sizesBytes}
+   * @return whether the last block is self-contained
    * @throws CorruptBlockException if a block is malformed or does not fit its key group
    */
-  public boolean addBlock(
-      KeyGroup group, long blockCheckpointId, byte[] array, int offset, int length) {
+  public boolean applyBlocks(
+      long blockCheckpointId, KeyGroup[] groups, InputStream blocks, int[] sizesBytes) {
     checkpointId = blockCheckpointId;
-    input.wrap(array, offset, length);
+    long totalBytes = 0;
+    for (int sizeBytes : sizesBytes) {
+      totalBytes += sizeBytes;
+    }
+    var entryCounts = new int[groups.length];
+    boolean isSelfContained = false;
+    try (input) {
+      input.openStream(blocks, totalBytes);
+      for (int index = 0; index < groups.length; index++) {
+        if (index % Prefetcher.BATCH_SIZE == 0) {
+          prefetcher.prefetchKeyGroups(
+              groups, index, Math.min(groups.length, index + Prefetcher.BATCH_SIZE));
+        }
+        BlockHeader header = readBlock(groups[index], sizesBytes[index]);
+        entryCounts[index] = header.entryCount();
+        isSelfContained = header.isSelfContained();
+      }
+      applyRecords(true);
+    }
+    for (int index = 0; index < groups.length; index++) {
+      checkEntryCount(groups[index], entryCounts[index]);
+    }
+    return isSelfContained;
+  }
+
+  /** The last records of a delta may remain in the batch. */
+  private BlockHeader readBlock(KeyGroup group, int sizeBytes) {
     try {
-      BlockHeader header = BlockHeader.readFrom(input);
+      input.startBlock(sizeBytes);
+      if (input.isRefillDue()) {
+        refillInput(true);
+      }
+      BlockHeader header = BlockHeader.readFrom(input.getReader());
       if (header.keyGroup() != group.getId()) {
         throw new DecodeException("The block belongs to key group " + header.keyGroup());
       }
       if (header.isSelfContained()) {
         applyRecords(true);
         group.clear();
-        group.setExpectedBytes(length);
+        group.setExpectedBytes(sizeBytes);
       }
       // A delta lists entries in hash order, which would form one long cluster in a smaller index.
-      group.reserveEntries(Math.clamp(header.entryCount() - group.getEntryCount(), 0, length));
+      group.reserveEntries(Math.clamp(header.entryCount() - group.getEntryCount(), 0, sizeBytes));
       readRecords(group, !header.isSelfContained());
       if (header.isSelfContained()) {
         applyRecords(false);
         group.setExpectedBytes(0);
       }
-      addedBlocks.add(new AddedBlock(group, header.entryCount()));
-      return header.isSelfContained();
+      return header;
     } catch (DecodeException | IllegalStateException e) {
       throw createFailure(group, e);
     }
   }
 
-  /**
-   * Applies the rest of the added blocks.
-   *
-   * @throws CorruptBlockException if a block does not fit its key group
-   */
-  public void finishBlocks() {
-    applyRecords(true);
-    for (AddedBlock block : addedBlocks) {
-      if (block.group.getEntryCount() != block.expectedEntryCount) {
-        throw createFailure(
-            block.group,
-            new DecodeException(
-                "The result has %d entries, expected %d"
-                    .formatted(block.group.getEntryCount(), block.expectedEntryCount)));
-      }
+  private void checkEntryCount(KeyGroup group, int expectedCount) {
+    if (group.getEntryCount() != expectedCount) {
+      throw createFailure(
+          group,
+          new DecodeException(
+              "The result has %d entries, expected %d"
+                  .formatted(group.getEntryCount(), expectedCount)));
     }
-    addedBlocks.clear();
   }
 
   private void readRecords(KeyGroup group, boolean isDelta) {
     while (input.hasRemaining()) {
-      ChangeRecord record = records[recordCount];
-      record.readFrom(input, false);
-      if (record.isVersionFloor()) {
-        record.applyTo(group, 0);
-      } else {
-        recordGroups[recordCount++] = group;
-        if (recordCount == records.length) {
-          applyRecords(isDelta);
-        }
+      if (input.isRefillDue()) {
+        refillInput(isDelta);
+      }
+      int index = recordCount;
+      records[index].readFrom(input, false);
+      if (records[index].isVersionFloor()) {
+        records[index].applyTo(group, 0);
+        continue;
+      }
+      recordGroups[recordCount++] = group;
+      if (input.isInOverflowArray()) {
+        // Neither the batch nor an idle loader may accumulate such arrays.
+        applyRecords(isDelta);
+        records[index] = new ChangeRecord(schema);
+      } else if (recordCount == records.length) {
+        applyRecords(isDelta);
       }
     }
+  }
+
+  private void refillInput(boolean isDelta) {
+    applyRecords(isDelta);
+    input.refillBuffer();
   }
 
   private void applyRecords(boolean isDelta) {

@@ -79,6 +79,10 @@ final class BlockRun {
     }
   }
 
+  boolean isReleased() {
+    return referenceCount.get() == 0;
+  }
+
   void retain() {
     referenceCount.incrementAndGet();
   }

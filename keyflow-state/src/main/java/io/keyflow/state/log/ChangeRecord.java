@@ -12,7 +12,7 @@ import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
 
 /**
- * A reusable, decoded record of a block or an undo log. It refers to the array it was read from.
+ * A reusable, decoded record of a block or an undo log. It refers to its {@link RecordInput}.
  * Decoding and applying check everything that determines where bytes are written.
  */
 final class ChangeRecord {
@@ -45,7 +45,9 @@ final class ChangeRecord {
    * @param isUndo whether the record's lists prepend their added elements
    * @throws DecodeException if it is malformed
    */
-  void readFrom(ByteReader input, boolean isUndo) {
+  void readFrom(RecordInput records, boolean isUndo) {
+    records.bufferBytes(0);
+    ByteReader input = records.getReader();
     tag = input.readByte();
     if (tag == VERSION_FLOOR_TAG) {
       versionFloor = input.readVarLong();
@@ -61,9 +63,13 @@ final class ChangeRecord {
       throw new DecodeException("Unknown record tag " + tag);
     }
     int keyLength = input.readVarInt();
+    if (keyLength < 0 || keyLength > EntryKey.MAX_BYTES) {
+      throw createKeyFailure(keyLength);
+    }
+    records.bufferBytes(keyLength);
     change.getKey().wrapBytes(kind, input.getArray(), input.skipBytes(keyLength), keyLength);
     if (!change.getKey().isWellFormed()) {
-      throw new DecodeException("Malformed key of %d bytes with tag %d".formatted(keyLength, tag));
+      throw createKeyFailure(keyLength);
     }
     if (hasOnlyCells) {
       change.keepVersionAndTimestamp();
@@ -71,7 +77,7 @@ final class ChangeRecord {
       change.setVersionAndTimestamp(input.readVarLong(), input.readVarLong());
     }
     if (tag == updateTag) {
-      readCells(input, isUndo);
+      readCells(records, isUndo);
     }
   }
 
@@ -109,10 +115,15 @@ final class ChangeRecord {
     return group.applyChange(entry, change);
   }
 
-  private void readCells(ByteReader input, boolean isUndo) {
+  private DecodeException createKeyFailure(int keyLength) {
+    return new DecodeException("Malformed key of %d bytes with tag %d".formatted(keyLength, tag));
+  }
+
+  private void readCells(RecordInput records, boolean isUndo) {
+    ByteReader input = records.getReader();
     change.clearCells();
     for (int slotTag = input.readVarInt(); slotTag != END_OF_CELLS; slotTag = input.readVarInt()) {
-      readCell(input, getUnchangedCell(slotTag - 1), isUndo);
+      readCell(records, getUnchangedCell(slotTag - 1), isUndo);
     }
   }
 
@@ -126,7 +137,8 @@ final class ChangeRecord {
         "The stage has no value or list state %d, or a record repeats it".formatted(slot));
   }
 
-  private static void readCell(ByteReader input, CellChange cellChange, boolean isUndo) {
+  private static void readCell(RecordInput records, CellChange cellChange, boolean isUndo) {
+    ByteReader input = records.getReader();
     Cell cell = cellChange.getCell();
     int keptCount = 0;
     int keptLength = 0;
@@ -149,8 +161,13 @@ final class ChangeRecord {
               .formatted(cell.getSlot(), keptCount, keptLength, addedCount, addedLength));
     }
     cellChange.setKeptElements(isUndo, keptCount, keptLength);
-    cellChange.setAddedElements(
-        addedCount, input.getArray(), input.skipBytes(addedLength), addedLength);
+    if (addedLength > RecordInput.READ_BYTES) {
+      cellChange.setAddedElements(addedCount, records.readOffHeap(addedLength), addedLength);
+    } else {
+      records.bufferBytes(addedLength);
+      cellChange.setAddedElements(
+          addedCount, input.getArray(), input.skipBytes(addedLength), addedLength);
+    }
   }
 
   private static boolean isValidLength(int elementCount, int length) {

@@ -3,6 +3,7 @@ package io.keyflow.state.log;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.state.SharedBytes;
+import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.ChangedEntries;
 import io.keyflow.state.table.KeyGroup;
@@ -40,6 +41,9 @@ final class CheckpointChain {
 
   private @Nullable BlockBuilder builder;
   private @Nullable SegmentBuffer deletions;
+
+  /** Holds the latest seed, if that was huge. */
+  private @Nullable BlockRun hugeSeedRun;
 
   CheckpointChain(KeyGroup group, ChainSummary durable, long adoptionCheckpointId) {
     this.group = group;
@@ -103,6 +107,9 @@ final class CheckpointChain {
     if (durable.baseCheckpointId() < 0) {
       return hasDeltas(deltaBytes) || durable.equals(ChainSummary.UNUSABLE);
     }
+    if (hugeSeedRun != null && !hugeSeedRun.isReleased()) {
+      return false; // The memory limit has room for one copy of the key group, not for two (L9).
+    }
     int maxAge = MIN_FORCED_BASE_AGE + group.getId() / KEY_GROUPS_PER_AGE % MIN_FORCED_BASE_AGE;
     return checkpoints.countAfter(durable.baseCheckpointId()) + 1 >= maxAge
         || durable.deltaBytes() + 2 * deltaBytes > group.getEntryBytes() * 3 / 2;
@@ -160,6 +167,10 @@ final class CheckpointChain {
       builder.discardBlock();
       builder = null;
     }
+  }
+
+  void recordSeed(BlockRun run) {
+    hugeSeedRun = run.getKeyGroupBytes(group.getId()) >= Allocator.MIN_HUGE_BYTES ? run : null;
   }
 
   void setPendingBlock(long checkpointId, boolean isSelfContained, int sizeBytes) {

@@ -42,14 +42,20 @@ final class SegmentBuffer {
     recordStart = position;
   }
 
-  /** Appends a copy of segments of whole records, and releases them. */
+  /** Appends segments of whole records, and takes them over. Only small ones are copied. */
   void moveSegments(List<SharedBytes> sources) {
     for (int index = 0; index < sources.size(); index++) {
       SharedBytes source = sources.get(index);
-      source.copyTo(ensureWritable(source.getLength()));
-      position += source.getLength();
-      endRecord();
-      source.release();
+      if (source.getLength() > MAX_CHUNK_BYTES) {
+        cutSegment();
+        segments.add(source);
+        segmentBytes += source.getLength();
+      } else {
+        source.copyTo(0, ensureWritable(source.getLength()), source.getLength());
+        position += source.getLength();
+        endRecord();
+        source.release();
+      }
     }
   }
 

@@ -116,6 +116,7 @@ final class SnapshotBuild {
         changedBlocks.add(createBlock(part, false, deltaRuns, deltaBytes));
       }
       if (part.isSeed) {
+        part.chain.recordSeed(baseRun);
         changedBlocks.add(createBlock(part, true, baseRuns, baseRun.getKeyGroupBytes(keyGroup)));
       }
       long intervalBytes = part.earlierBytes + deltaBytes;

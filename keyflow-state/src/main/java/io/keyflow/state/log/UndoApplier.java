@@ -1,7 +1,6 @@
 package io.keyflow.state.log;
 
-import io.keyflow.api.codec.ByteReader;
-import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.state.ByteQueue;
 import io.keyflow.state.SharedBytes;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
@@ -18,8 +17,7 @@ final class UndoApplier {
   private final TableSchema schema;
   private final IntFunction<@Nullable KeyGroup> groups;
   private final Prefetcher prefetcher;
-  private final ByteWriter segmentCopy = new ByteWriter();
-  private final ByteReader input = new ByteReader();
+  private final RecordInput input = new RecordInput();
   private final List<ChangeRecord> records = new ArrayList<>();
   private final List<KeyGroup> recordGroups = new ArrayList<>();
 
@@ -30,21 +28,27 @@ final class UndoApplier {
   }
 
   void undoSegment(SharedBytes segment) {
-    byte[] array = segmentCopy.ensureWritable(segment.getLength());
-    segment.copyTo(0, array, 0, segment.getLength());
-    input.wrap(array, 0, segment.getLength());
-    recordGroups.clear();
-    while (input.hasRemaining()) {
-      readRecord();
-    }
-    for (int end = recordGroups.size(); end > 0; end -= Prefetcher.BATCH_SIZE) {
-      undoBatch(Math.max(0, end - Prefetcher.BATCH_SIZE), end);
+    try (input;
+        var bytes = new ByteQueue()) {
+      segment.retain();
+      bytes.addChunk(segment);
+      input.openStream(bytes, segment.getLength());
+      input.startBlock(segment.getLength());
+      input.refillBuffer();
+      recordGroups.clear();
+      while (input.hasRemaining()) {
+        readRecord();
+      }
+      for (int end = recordGroups.size(); end > 0; end -= Prefetcher.BATCH_SIZE) {
+        undoBatch(Math.max(0, end - Prefetcher.BATCH_SIZE), end);
+      }
     }
   }
 
   /** Reads one record, and skips it if its key group has been dropped. */
   private void readRecord() {
-    KeyGroup group = groups.apply(input.readVarInt());
+    input.bufferBytes(0);
+    KeyGroup group = groups.apply(input.getReader().readVarInt());
     if (records.size() == recordGroups.size()) {
       records.add(new ChangeRecord(schema));
     }

@@ -12,6 +12,9 @@ import static io.keyflow.state.memory.Memory.PAGE_BYTES;
 public final class Allocator {
   public static final Allocator INSTANCE = new Allocator();
 
+  /** A huge chunk is too large to be resident twice while it is copied or replaced (L9). */
+  public static final int MIN_HUGE_BYTES = 16 << 20;
+
   private static final int SMALL_PAGE_BYTES = 4096;
   private static final int SPARE_PAGE_COUNT = 3;
 
@@ -40,7 +43,21 @@ public final class Allocator {
   }
 
   /** Returns the address of {@code size > 0} uninitialized bytes, aligned to a cache line. */
-  public synchronized long allocateChunk(long size) {
+  public long allocateChunk(long size) {
+    if (size < MIN_HUGE_BYTES) {
+      return takeChunk(size);
+    }
+    // The reserve is rarely contiguous, so it is exchanged for the pages of this chunk.
+    long residentBytes = getResidentBytes();
+    long address = takeChunk(size);
+    long excessBytes = getResidentBytes() - residentBytes;
+    while (excessBytes > 0 && releasePage()) {
+      excessBytes -= PAGE_BYTES;
+    }
+    return address;
+  }
+
+  private synchronized long takeChunk(long size) {
     long roundedSize = roundUpSize(size);
     if (roundedSize < PAGE_BYTES) {
       return allocateExtent((int) roundedSize, getCompactLimit());
@@ -70,6 +87,16 @@ public final class Allocator {
       pages.freePages(address, (int) (roundedSize / PAGE_BYTES), true);
     } else if (extents.addExtent(address, (int) roundedSize)) {
       pages.freePages(address, 1, true);
+    }
+  }
+
+  /** Frees a huge chunk, and returns its pages to the kernel. */
+  public void releaseChunk(long address, long size) {
+    long roundedSize = roundUpSize(size);
+    VirtualMemory.releaseRange(Memory.RANGE.asSlice(address, roundedSize));
+    synchronized (this) {
+      allocatedBytes -= roundedSize;
+      pages.freePages(address, (int) (roundedSize / PAGE_BYTES), false);
     }
   }
 
@@ -145,7 +172,7 @@ public final class Allocator {
   }
 
   /** Returns one page of the reserve to the kernel, or returns false if the reserve is empty. */
-  boolean releasePage() {
+  public boolean releasePage() {
     long address;
     synchronized (this) {
       if (pages.getReserveBytes() == 0) {

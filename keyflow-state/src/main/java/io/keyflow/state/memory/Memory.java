@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import org.agrona.UnsafeApi;
 
 /**
@@ -118,6 +119,27 @@ public final class Memory {
           source, toArrayOffset(source, offset, length), null, toPointer(address, length), length);
     } else {
       MemorySegment.copy(source, offset, RANGE, JAVA_BYTE, address, length);
+    }
+  }
+
+  /** Copies the remaining bytes of {@code source}, whose position stays. */
+  public static void putBytes(long address, ByteBuffer source) {
+    MemorySegment.copy(MemorySegment.ofBuffer(source), 0, RANGE, address, source.remaining());
+  }
+
+  /**
+   * Like {@link #copyBytes}, but returns each whole page of the source to the kernel once it is
+   * copied. The source's chunk must then be freed by {@link Allocator#releaseChunk}.
+   */
+  public static void moveBytes(long sourceAddress, long destinationAddress, long length) {
+    for (long offset = 0; offset < length; ) {
+      long address = sourceAddress + offset;
+      long byteCount = Math.min(length - offset, PAGE_BYTES - address % PAGE_BYTES);
+      copyBytes(address, destinationAddress + offset, byteCount);
+      if (byteCount == PAGE_BYTES) {
+        VirtualMemory.releaseRange(RANGE.asSlice(address, PAGE_BYTES));
+      }
+      offset += byteCount;
     }
   }
 

@@ -367,10 +367,13 @@ public final class KeyedStore implements AutoCloseable {
     long stateBytes = 0;
     long allocatedBytes = 0;
     long dirtyBytes = 0;
+    long largestKeyGroupBytes = 0;
     for (KeyGroup group : directory.listGroups()) {
       keyCount += group.getKeyCount();
       timerCount += group.getTimerCount(0) + group.getTimerCount(1);
-      stateBytes += group.getEntryBytes() + group.getIndexBytes();
+      long keyGroupBytes = group.getEntryBytes() + group.getIndexBytes();
+      stateBytes += keyGroupBytes;
+      largestKeyGroupBytes = Math.max(largestKeyGroupBytes, keyGroupBytes);
       allocatedBytes += group.getAllocatedBytes();
       dirtyBytes += group.getDirtyBytes();
     }
@@ -381,7 +384,8 @@ public final class KeyedStore implements AutoCloseable {
         allocatedBytes,
         dirtyBytes,
         snapshotter.estimateUnstoredBytes(),
-        undoLog.getSizeBytes());
+        undoLog.getSizeBytes(),
+        largestKeyGroupBytes);
   }
 
   /** Creates a reader for one other thread. Any thread may call this. */

@@ -5,7 +5,7 @@ import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.log.BlockLoader;
 import io.keyflow.state.memory.ResidentReserve;
 import io.keyflow.state.table.KeyGroup;
-import io.keyflow.state.table.Prefetcher;
+import java.io.InputStream;
 import java.util.List;
 
 /**
@@ -28,20 +28,13 @@ final class LiveCopyLoader implements CopyLoader {
 
   @Override
   public void applyBlocks(
-      long checkpointId, List<DetachedKeyGroup> copies, byte[] blocks, int[] offsets) {
+      long checkpointId, List<DetachedKeyGroup> copies, InputStream blocks, int[] sizesBytes) {
     var groups = new KeyGroup[copies.size()];
     for (int index = 0; index < groups.length; index++) {
       groups[index] = ((RestoredKeyGroup) copies.get(index)).getGroup();
     }
     BlockLoader loader = factory.takeLoader();
-    for (int index = 0; index < groups.length; index++) {
-      if (index % Prefetcher.BATCH_SIZE == 0) {
-        loader.prefetchKeyGroups(groups, index);
-      }
-      loader.addBlock(
-          groups[index], checkpointId, blocks, offsets[index], offsets[index + 1] - offsets[index]);
-    }
-    loader.finishBlocks();
+    loader.applyBlocks(checkpointId, groups, blocks, sizesBytes);
     factory.returnLoader(loader);
     for (KeyGroup group : groups) {
       Compaction.compactAfterLoad(group);

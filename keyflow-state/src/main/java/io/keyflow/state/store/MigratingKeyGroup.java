@@ -2,6 +2,7 @@ package io.keyflow.state.store;
 
 import io.keyflow.api.evolution.StageMigration;
 import io.keyflow.state.DetachedKeyGroup;
+import java.io.InputStream;
 
 /**
  * A detached key group whose blocks have an earlier layout. A delta counts bytes of that layout, so
@@ -25,8 +26,8 @@ final class MigratingKeyGroup implements DetachedKeyGroup {
   }
 
   @Override
-  public void applyBlock(long checkpointId, byte[] block, int offset, int length) {
-    stored.applyBlock(checkpointId, block, offset, length);
+  public void applyBlock(long checkpointId, InputStream block, int sizeBytes) {
+    stored.applyBlock(checkpointId, block, sizeBytes);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.state.BarrierSnapshot;
+import io.keyflow.state.ByteQueue;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotBlock;
@@ -11,6 +12,7 @@ import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateLayout;
 import io.keyflow.state.StateSnapshot;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -95,18 +97,13 @@ final class RecoveryWarmUp {
           changes.getBlocks().stream()
               .filter(block -> block.isSelfContained() == hasSeeds)
               .toList();
-      var bytes = new byte[blocks.stream().mapToInt(SnapshotBlock::getSizeBytes).sum()];
-      var offsets = new int[blocks.size() + 1];
-      for (int index = 0; index < blocks.size(); index++) {
-        SnapshotBlock block = blocks.get(index);
-        block.copyTo(0, bytes, offsets[index], block.getSizeBytes());
-        offsets[index + 1] = offsets[index] + block.getSizeBytes();
-      }
+      var bytes = new ByteQueue();
+      blocks.forEach(block -> bytes.addBytes(ByteBuffer.wrap(block.toByteArray())));
       loader.applyBlocks(
           checkpointId,
           blocks.stream().map(block -> copies.get(block.getKeyGroup())).toList(),
           bytes,
-          offsets);
+          blocks.stream().mapToInt(SnapshotBlock::getSizeBytes).toArray());
     }
   }
 

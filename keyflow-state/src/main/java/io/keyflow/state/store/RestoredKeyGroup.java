@@ -5,6 +5,7 @@ import io.keyflow.state.log.BlockLoader;
 import io.keyflow.state.log.ChainSummary;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
+import java.io.InputStream;
 
 /** The {@link DetachedKeyGroup} that a {@link StoreFactory} creates and its stores adopt. */
 final class RestoredKeyGroup implements DetachedKeyGroup {
@@ -24,11 +25,11 @@ final class RestoredKeyGroup implements DetachedKeyGroup {
   }
 
   @Override
-  public void applyBlock(long checkpointId, byte[] block, int offset, int length) {
+  public void applyBlock(long checkpointId, InputStream block, int sizeBytes) {
     BlockLoader loader = factory.takeLoader();
-    boolean isSelfContained = loader.addBlock(getGroup(), checkpointId, block, offset, length);
-    loader.finishBlocks();
-    chain = chain.withBlock(checkpointId, isSelfContained, length);
+    boolean isSelfContained =
+        loader.applyBlocks(checkpointId, new KeyGroup[] {getGroup()}, block, new int[] {sizeBytes});
+    chain = chain.withBlock(checkpointId, isSelfContained, sizeBytes);
     factory.returnLoader(loader);
     Compaction.compactAfterLoad(group);
   }

@@ -1,5 +1,6 @@
 package io.keyflow.state.table;
 
+import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.Memory;
 
 /**
@@ -159,8 +160,7 @@ public final class Cell {
       applyListChange(entry, change);
     } else {
       setField(entry, LENGTH, change.getAddedLength());
-      Memory.putBytes(
-          getDataAddress(entry), change.getArray(), change.getOffset(), change.getAddedLength());
+      change.writeAddedBytes(0, getDataAddress(entry), change.getAddedLength());
     }
   }
 
@@ -170,12 +170,20 @@ public final class Cell {
     setField(entry, CAPACITY, capacity);
   }
 
-  /** Fills the cell of {@code target} with the bytes of {@code source} that the change keeps. */
-  void copyKeptBytes(long source, long target, CellChange change) {
+  /** Moves the bytes of {@code source} that the change keeps to the cell of {@code target}. */
+  void moveKeptBytes(long source, long target, CellChange change) {
     int sourceLength = getLength(source);
     int length = change.isPresent() ? change.getKeptLength() : sourceLength;
     int position = change.isPrepend() ? 0 : sourceLength - length;
-    copyTo(source, position, length, getDataAddress(target));
+    if (length < Allocator.MIN_HUGE_BYTES) {
+      copyTo(source, position, length, getDataAddress(target));
+    } else {
+      long start = getAddress(source, position);
+      long firstLength = Math.min(length, getDataAddress(source) + getCapacity(source) - start);
+      Memory.moveBytes(start, getDataAddress(target), firstLength);
+      Memory.moveBytes(
+          getDataAddress(source), getDataAddress(target) + firstLength, length - firstLength);
+    }
     setField(target, LENGTH, length);
     if (isList) {
       setField(target, HEAD, 0);
@@ -199,10 +207,9 @@ public final class Cell {
     setField(entry, COUNT, change.getResultCount());
     setField(entry, LENGTH, change.getResultLength());
     int firstLength = Math.min(addedLength, capacity - start);
-    Memory.putBytes(data + start, change.getArray(), change.getOffset(), firstLength);
+    change.writeAddedBytes(0, data + start, firstLength);
     if (firstLength < addedLength) {
-      Memory.putBytes(
-          data, change.getArray(), change.getOffset() + firstLength, addedLength - firstLength);
+      change.writeAddedBytes(firstLength, data, addedLength - firstLength);
     }
   }
 

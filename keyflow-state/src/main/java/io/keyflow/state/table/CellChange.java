@@ -1,5 +1,6 @@
 package io.keyflow.state.table;
 
+import io.keyflow.state.ByteQueue;
 import io.keyflow.state.memory.Memory;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ public final class CellChange {
   private int addedLength;
   private byte[] array = new byte[0];
   private int offset;
+  private @Nullable ByteQueue queue;
 
   CellChange(Cell cell, EntryChange owner) {
     this.owner = owner;
@@ -43,6 +45,16 @@ public final class CellChange {
     this.addedLength = length;
   }
 
+  /**
+   * Sets elements that applying the change takes from {@code queue}. Valid until the cells are
+   * cleared.
+   */
+  public void setAddedElements(int count, ByteQueue queue, int length) {
+    this.addedCount = count;
+    this.queue = queue;
+    this.addedLength = length;
+  }
+
   /** Makes this change remove every element. */
   public void setEmpty() {
     setKeptElements(false, 0, 0);
@@ -51,6 +63,9 @@ public final class CellChange {
 
   void clear() {
     isPresent = false;
+    if (queue != null) {
+      queue = null; // Conditional, because a store has a write barrier.
+    }
   }
 
   /** Returns the next in the list of {@link EntryChange#getFirstChangedCell}. */
@@ -102,11 +117,12 @@ public final class CellChange {
     return isPrepend;
   }
 
-  byte[] getArray() {
-    return array;
-  }
-
-  int getOffset() {
-    return offset;
+  /** Writes the added bytes from {@code position}. Each byte is written once, in order. */
+  void writeAddedBytes(int position, long address, int length) {
+    if (queue == null) {
+      Memory.putBytes(address, array, offset + position, length);
+    } else {
+      queue.moveTo(address, length);
+    }
   }
 }

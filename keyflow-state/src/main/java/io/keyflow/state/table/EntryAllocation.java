@@ -53,7 +53,7 @@ final class EntryAllocation {
       int capacity = chooseCapacity(oldEntry, cellChange, contentBytes);
       cellChange.getCell().setDataRange(entry, dataOffset, capacity);
       if (oldEntry != Memory.NULL) {
-        cellChange.getCell().copyKeptBytes(oldEntry, entry, cellChange);
+        cellChange.getCell().moveKeptBytes(oldEntry, entry, cellChange);
       }
       dataOffset += capacity;
     }

@@ -7,7 +7,7 @@ import java.util.function.LongConsumer;
 /**
  * The memory of one key group's entries: a queue of chunks that are filled sequentially. Compaction
  * moves the live entries of the oldest chunk to the newest, so memory follows the live size
- * whatever the history of entry sizes.
+ * whatever the history of entry sizes. A huge entry has a chunk of its own, and is never compacted.
  *
  * <p>Thread ownership: the key group's writer.
  */
@@ -50,6 +50,9 @@ final class EntryArena {
       }
       entry = position;
       position += size;
+      if (size >= Allocator.MIN_HUGE_BYTES) {
+        closeChunk();
+      }
     }
     liveBytes += size;
     Entry.setSize(entry, size);
@@ -94,7 +97,7 @@ final class EntryArena {
   }
 
   /**
-   * Frees the oldest chunk and returns its size.
+   * Frees the oldest chunk and returns its size, or returns 0 if it holds a live huge entry.
    *
    * @param mover moves a live entry: allocates a new one and frees the old one
    */
@@ -102,6 +105,12 @@ final class EntryArena {
     reusableEntry = Memory.NULL;
     if (fullChunks.getSize() == 0) {
       closeChunk();
+    }
+    if (Entry.getSize(fullChunks.getStart(0)) >= Allocator.MIN_HUGE_BYTES) {
+      closeChunk();
+      fullChunks.addLast(fullChunks.getStart(0), fullChunks.getEnd(0), fullChunks.getLimit(0));
+      fullChunks.removeFirst();
+      return 0;
     }
     visitRange(fullChunks.getStart(0), fullChunks.getEnd(0), mover);
     freedBytes -= fullChunks.getEnd(0) - fullChunks.getStart(0);
@@ -173,7 +182,11 @@ final class EntryArena {
   private long freeOldestChunk() {
     long size = fullChunks.getLimit(0) - fullChunks.getStart(0);
     allocatedBytes -= size;
-    Allocator.INSTANCE.freeChunk(fullChunks.getStart(0), size);
+    if (size >= Allocator.MIN_HUGE_BYTES) {
+      Allocator.INSTANCE.releaseChunk(fullChunks.getStart(0), size);
+    } else {
+      Allocator.INSTANCE.freeChunk(fullChunks.getStart(0), size);
+    }
     fullChunks.removeFirst();
     return size;
   }

@@ -19,6 +19,7 @@ public final class EntryKey {
   public static final int MAX_SUFFIX_BYTES = 1 << 24;
   public static final int TIME_DOMAIN_COUNT = 2;
   static final int CHILD_TRAILER_BYTES = 4;
+  public static final int MAX_BYTES = MAX_ROOT_KEY_BYTES + MAX_SUFFIX_BYTES + CHILD_TRAILER_BYTES;
 
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final VarHandle NATIVE_INT64 =

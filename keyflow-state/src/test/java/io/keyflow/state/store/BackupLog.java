@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.store.TestStore.Block;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,7 +67,7 @@ final class BackupLog {
       List<Block> blocks,
       Map<Integer, DetachedKeyGroup> copies) {
     var bytes = new ByteArrayOutputStream();
-    var offsets = new int[blocks.size() + 1];
+    IntStream.Builder sizes = IntStream.builder();
     var targets = new ArrayList<DetachedKeyGroup>();
     // A holder that has a copy takes the delta, or the seed if its owner has given up that copy.
     Set<Integer> seeds =
@@ -81,10 +82,14 @@ final class BackupLog {
           : !block.isSelfContained() && copies.containsKey(block.keyGroup())) {
         targets.add(copies.computeIfAbsent(block.keyGroup(), loader::createCopy));
         bytes.writeBytes(block.bytes());
-        offsets[targets.size()] = bytes.size();
+        sizes.add(block.bytes().length);
       }
     }
-    loader.applyBlocks(checkpointId, targets, bytes.toByteArray(), offsets);
+    loader.applyBlocks(
+        checkpointId,
+        targets,
+        new ByteArrayInputStream(bytes.toByteArray()),
+        sizes.build().toArray());
     targets.forEach(loader::maintainCopy);
   }
 }

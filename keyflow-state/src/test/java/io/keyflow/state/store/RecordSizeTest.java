@@ -21,7 +21,7 @@ class RecordSizeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {120, 16_376, 32_700, (2 << 20) - 320, 5 << 20})
+  @ValueSource(ints = {120, 4_090, 16_376, 32_700, (256 << 10) - 8, (2 << 20) - 320, 5 << 20})
   void valuesSurviveRollbackAndRestore(int minLength) {
     for (int length = minLength; length < minLength + 8; length++) {
       test.addElement("key-" + length, TestStore.VALUE, "v".repeat(length));

@@ -104,6 +104,7 @@ final class BackupHolder {
       session.close();
     }
     sessions.clear();
+    measureBackups();
   }
 
   /** A lost machine does not close its connections. */
@@ -190,6 +191,7 @@ final class BackupHolder {
       if (session.isObsolete()) {
         sessions.remove(session);
         session.close();
+        measureBackups();
       } else {
         session.maintainCopies();
       }
@@ -202,6 +204,10 @@ final class BackupHolder {
       droppedBytesByOwner.clear();
     }
     enforceMemoryLimit();
+    measureBackups();
+  }
+
+  private void measureBackups() {
     memory.setBackupBytes(
         memory.isMeasurementNeeded()
             ? sessions.stream().mapToLong(BackupSession::computeSizeBytes).sum()
@@ -227,6 +233,7 @@ final class BackupHolder {
     }
     if (memory.isCritical()) {
       sessions.stream().filter(BackupSession::isEnded).forEach(BackupSession::close);
+      measureBackups();
     }
     if (memory.isCritical()) {
       freeRestoredCopies();

@@ -6,6 +6,7 @@ import io.keyflow.protocol.backup.BlocksHeader;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -79,18 +80,20 @@ final class KeyGroupCopies {
     stages = loaders.stream().map(Stage::new).toList();
   }
 
-  /** See {@link CopyLoader#applyBlocks}. The blocks are those of {@code header} from an index. */
-  void applyBlocks(BlocksHeader header, int startIndex, byte[] blocks, int[] offsets) {
+  /** See {@link CopyLoader#applyBlocks}. */
+  void applyBlocks(BlocksHeader header, InputStream blocks) {
     Stage stage = stages.get(header.getStageIndex());
-    var copies = new ArrayList<DetachedKeyGroup>(offsets.length);
-    for (int index = 0; index < offsets.length - 1; index++) {
-      int keyGroup = header.getKeyGroups(startIndex + index);
+    var sizesBytes = new int[header.getKeyGroupsCount()];
+    var copies = new ArrayList<DetachedKeyGroup>(sizesBytes.length);
+    for (int index = 0; index < sizesBytes.length; index++) {
+      sizesBytes[index] = header.getSizesBytes(index);
+      int keyGroup = header.getKeyGroups(index);
       if (!stage.keyGroups.get(keyGroup)) {
         stage.addCopy(stage.loader.createCopy(keyGroup));
       }
       copies.add(stage.getCopy(keyGroup));
     }
-    stage.loader.applyBlocks(header.getCheckpointId(), copies, blocks, offsets);
+    stage.loader.applyBlocks(header.getCheckpointId(), copies, blocks, sizesBytes);
   }
 
   /** Does a bounded step of compaction and relocation. */

@@ -37,7 +37,7 @@ final class OutputCopy {
   }
 
   void addContent(ByteString content) {
-    chunks.add(PendingBlocks.copyOffHeap(content));
+    chunks.add(new SharedBytes(content.asReadOnlyByteBuffer()));
     receivedBytes += content.size();
   }
 

@@ -70,7 +70,10 @@ public final class BackupMemory {
 
   private long computeExcessBytes(double share) {
     MemoryQuota quota = runningQuota;
-    long peakBytes = quota == null ? memory.getAllocatedBytes() : quota.estimatePeakBytes();
+    long peakBytes =
+        quota == null
+            ? memory.getAllocatedBytes()
+            : Math.max(quota.estimatePeakBytes(), quota.estimateLargestCopyPeakBytes());
     return peakBytes - (long) (memory.getLimits().allocatableBytes() * share);
   }
 }

@@ -28,6 +28,9 @@ public final class MemoryQuota {
 
   private static final int STATE_BYTES_PER_ROLLING_BASE_BYTE = 10;
 
+  /** The headroom of {@link MemoryLimits} covers a seed of this size. */
+  private static final long MAX_UNCHECKED_SEED_BYTES = 16 << 20;
+
   /** The growth of the state per byte of input that is assumed unless more has been measured. */
   private static final double MIN_GROWTH_RATIO = 32;
 
@@ -44,9 +47,11 @@ public final class MemoryQuota {
   private final AtomicLong stateBytes = new AtomicLong();
   private final AtomicLong dirtyBytes = new AtomicLong();
   private final AtomicLong unstoredBytes = new AtomicLong();
+  private final AtomicLong largestKeyGroupBytes = new AtomicLong();
   private final BackupMemory backupMemory;
   private final AtomicInteger restoringTaskCount;
   private volatile double growthRatio = MIN_GROWTH_RATIO;
+  private volatile boolean hasBackups;
 
   public MemoryQuota(WorkerMemory memory, int keyedTaskCount) {
     this(memory, new BackupMemory(memory), keyedTaskCount);
@@ -76,6 +81,7 @@ public final class MemoryQuota {
     private long taskStateBytes;
     private long taskDirtyBytes;
     private long taskUnstoredBytes;
+    private long taskLargestKeyGroupBytes;
     private long unmeasuredInputBytes;
     private long minAllocatedBytes;
     private long pauseStateBytes = NOT_PAUSED;
@@ -111,6 +117,9 @@ public final class MemoryQuota {
           unmeasuredInputBytes = 0;
         }
         stateBytes.addAndGet(growthBytes);
+        largestKeyGroupBytes.addAndGet(
+            statistics.largestKeyGroupBytes() - taskLargestKeyGroupBytes);
+        taskLargestKeyGroupBytes = statistics.largestKeyGroupBytes();
         dirtyBytes.addAndGet(statistics.dirtyBytes() - taskDirtyBytes);
         taskStateBytes = statistics.stateBytes();
         taskDirtyBytes = statistics.dirtyBytes();
@@ -171,6 +180,18 @@ public final class MemoryQuota {
     return memory.getLimits().stateCapacityBytes() / CAPACITY_BYTES_PER_REPLAY_BYTE;
   }
 
+  /** With backups, a snapshot holds a key group's delta even if it also holds its base. */
+  public void setHasBackups(boolean hasBackups) {
+    this.hasBackups = hasBackups;
+  }
+
+  /** Returns whether a copy of a key group fits beside the next stored snapshot (B3). */
+  public boolean hasRoomForSeed(long keyGroupBytes) {
+    long excessBytes = keyGroupBytes - stateBytes.get() / STATE_BYTES_PER_ROLLING_BASE_BYTE;
+    return excessBytes <= MAX_UNCHECKED_SEED_BYTES
+        || estimatePeakBytes() + excessBytes <= memory.getLimits().allocatableBytes();
+  }
+
   /** Returns whether memory is tight and a checkpoint would free some. */
   public boolean isCheckpointRequested() {
     long retainedBytes = stateBytes.get() + backupMemory.getBackupBytes();
@@ -213,7 +234,13 @@ public final class MemoryQuota {
         dirtyBytes.get() * SNAPSHOT_BYTES_PER_DIRTY_BYTE
             + unstoredBytes.get()
             + state / STATE_BYTES_PER_ROLLING_BASE_BYTE;
-    return memory.getAllocatedBytes() + Math.min(state, snapshotBytes);
+    return memory.getAllocatedBytes()
+        + Math.min(state + (hasBackups ? dirtyBytes.get() : 0), snapshotBytes);
+  }
+
+  /** Estimates the allocated memory while each task seeds or stores its largest key group. */
+  long estimateLargestCopyPeakBytes() {
+    return stateBytes.get() + backupMemory.getBackupBytes() + largestKeyGroupBytes.get();
   }
 
   private long computeMeasurementStepBytes() {

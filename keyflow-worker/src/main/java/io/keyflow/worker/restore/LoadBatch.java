@@ -85,7 +85,7 @@ final class LoadBatch {
       read.deliverBlocks(
           (checkpointId, entry, content) ->
               requireNonNull(states.get(entry.keyGroup()))
-                  .applyBlock(checkpointId, content, 0, entry.rawSizeBytes()));
+                  .applyBlock(checkpointId, content, entry.rawSizeBytes()));
     }
     return List.copyOf(states.values());
   }

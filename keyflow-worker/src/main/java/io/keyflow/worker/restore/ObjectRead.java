@@ -1,13 +1,13 @@
 package io.keyflow.worker.restore;
 
-import io.keyflow.checkpoint.BlockConsumer;
 import io.keyflow.checkpoint.BlockEntry;
+import io.keyflow.checkpoint.BlockStreamConsumer;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.protocol.id.CheckpointId;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -31,11 +31,13 @@ final class ObjectRead {
     try {
       entries = reader.findStateBlocks(stage, keyGroups);
       if (entries.stream().mapToLong(BlockEntry::rawSizeBytes).sum() <= maxBytes) {
-        reader.readBlocks(
+        reader.streamBlocks(
             entries,
             (blockCheckpointId, entry, content) -> {
               checkpointId = new CheckpointId(blockCheckpointId);
-              bufferedBlocks.add(Arrays.copyOf(content, entry.rawSizeBytes()));
+              var block = new byte[entry.rawSizeBytes()];
+              content.readNBytes(block, 0, block.length);
+              bufferedBlocks.add(block);
             });
       }
     } catch (IOException e) {
@@ -44,12 +46,15 @@ final class ObjectRead {
   }
 
   /** Passes every block to {@code consumer}. Requires {@link #readAhead}. */
-  void deliverBlocks(BlockConsumer consumer) {
+  void deliverBlocks(BlockStreamConsumer consumer) {
     try {
       for (int index = 0; index < bufferedBlocks.size(); index++) {
-        consumer.acceptBlock(checkpointId.value(), entries.get(index), bufferedBlocks.get(index));
+        consumer.acceptBlock(
+            checkpointId.value(),
+            entries.get(index),
+            new ByteArrayInputStream(bufferedBlocks.get(index)));
       }
-      reader.readBlocks(entries.subList(bufferedBlocks.size(), entries.size()), consumer);
+      reader.streamBlocks(entries.subList(bufferedBlocks.size(), entries.size()), consumer);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -13,6 +13,7 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -39,7 +40,7 @@ class CopyInheritancesTest {
     }
 
     @Override
-    public void applyBlock(long checkpointId, byte[] block, int offset, int length) {
+    public void applyBlock(long checkpointId, InputStream block, int sizeBytes) {
       checkpointIds.add(checkpointId);
     }
 
@@ -60,8 +61,8 @@ class CopyInheritancesTest {
 
     @Override
     public void applyBlocks(
-        long checkpointId, List<DetachedKeyGroup> copies, byte[] blocks, int[] offsets) {
-      copies.getFirst().applyBlock(checkpointId, blocks, 0, offsets[1]);
+        long checkpointId, List<DetachedKeyGroup> copies, InputStream blocks, int[] sizesBytes) {
+      copies.getFirst().applyBlock(checkpointId, blocks, sizesBytes[0]);
     }
 
     @Override

@@ -24,6 +24,9 @@ import io.keyflow.worker.dataflow.CatchUpSample;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowPlan;
 import io.keyflow.worker.dataflow.Handoff;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -206,8 +209,12 @@ final class FakeDataflow implements Dataflow {
     }
 
     @Override
-    public void applyBlock(long checkpointId, byte[] block, int offset, int length) {
-      state += new String(block, offset, length, UTF_8);
+    public void applyBlock(long checkpointId, InputStream block, int sizeBytes) {
+      try {
+        state += new String(block.readNBytes(sizeBytes), UTF_8);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
 
     @Override

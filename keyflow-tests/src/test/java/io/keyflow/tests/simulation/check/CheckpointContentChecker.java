@@ -134,7 +134,7 @@ record CheckpointContentChecker(EventQueue events, CheckpointStore store, InputP
           (checkpointId, entry, content) ->
               keyGroups
                   .computeIfAbsent(entry.keyGroup(), exporter::createDetachedKeyGroup)
-                  .applyBlock(checkpointId, content, 0, entry.rawSizeBytes()));
+                  .applyBlock(checkpointId, content, entry.rawSizeBytes()));
       for (DetachedKeyGroup keyGroup : keyGroups.values()) {
         exporter.exportKeyGroup(
             keyGroup,

@@ -6,6 +6,7 @@ import io.keyflow.operators.KeyedOperator;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateSnapshot;
+import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.task.BackupFeed;
 import java.util.BitSet;
@@ -51,8 +52,9 @@ final class BackupCapture {
     adoptedKeyGroups.andNot(previousKeyGroups);
   }
 
-  Capture planCapture(Barrier barrier, BackupFeed feed, BitSet keyGroups) {
+  Capture planCapture(Barrier barrier, BackupFeed feed, MemoryQuota quota, BitSet keyGroups) {
     boolean needsChanges = feed.hasBackups();
+    quota.setHasBackups(needsChanges);
     BitSet interruptedKeyGroups = needsChanges ? adoptedKeyGroups : keyGroups;
     BitSet continuedKeyGroups = needsChanges ? adoptedKeyGroups : new BitSet();
     adoptedKeyGroups = new BitSet();
@@ -66,6 +68,7 @@ final class BackupCapture {
             selectSeeds(
                 feed.getUnseededKeyGroups(stageIndex),
                 keyGroups,
+                quota,
                 feed.isInHandoff() ? HANDOFF_RATE_FACTOR : 1)),
         changes ->
             feed.sendChanges(
@@ -77,8 +80,8 @@ final class BackupCapture {
                     changes)));
   }
 
-  /** Returns at least one of the owned key groups that are unseeded, if there is any. */
-  private BitSet selectSeeds(BitSet unseeded, BitSet owned, int rateFactor) {
+  /** Returns at least one of the owned key groups that are unseeded, if any fits in memory. */
+  private BitSet selectSeeds(BitSet unseeded, BitSet owned, MemoryQuota quota, int rateFactor) {
     long nowNanos = definition.clock().getElapsedNanos();
     long intervalNanos = Math.clamp(nowNanos - previousBarrierNanos, 0, MAX_INTERVAL_NANOS);
     previousBarrierNanos = nowNanos;
@@ -88,7 +91,7 @@ final class BackupCapture {
     for (int keyGroup = unseeded.nextSetBit(0);
         keyGroup >= 0 && budgetBytes >= 0;
         keyGroup = unseeded.nextSetBit(keyGroup + 1)) {
-      if (owned.get(keyGroup)) {
+      if (owned.get(keyGroup) && quota.hasRoomForSeed(operator.getStateBytes(keyGroup))) {
         seeds.set(keyGroup);
         budgetBytes -= (double) operator.getStateBytes(keyGroup);
       }

@@ -241,7 +241,10 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
 
     KeyedTaskPlan currentPlan = requireNonNull(plan);
     return backupCapture.planCapture(
-        barrier, currentPlan.epoch().backups(), currentPlan.keyGroups());
+        barrier,
+        currentPlan.epoch().backups(),
+        currentPlan.epoch().memoryQuota(),
+        currentPlan.keyGroups());
   }
 
   void afterSnapshot(CheckpointId checkpointId, StageWatermark clocks) {
