@@ -29,11 +29,13 @@ final class BackupHolders {
     SAME_MACHINE_DRAINING_OR_FAILED
   }
 
-  /**
-   * Each holder costs its owner two messages per barrier, so no more are added while these have
-   * room.
-   */
-  static final int MAX_HOLDER_COUNT_PER_OWNER = 12;
+  /** The number of holders over which one worker's key groups are spread. */
+  private static final int SPREAD_COUNT = 8;
+
+  /** In a larger cluster the deltas are small, so their messages cost more than their content. */
+  private static final int MAX_SMALL_CLUSTER_SIZE = 24;
+
+  private static final int LARGE_CLUSTER_SPREAD_COUNT = 4;
 
   /** A backup is placed up to this fraction of the capacity, with the holder's own state (L6). */
   private static final double PLACEMENT_CAPACITY_FRACTION = 0.75;
@@ -124,6 +126,18 @@ final class BackupHolders {
             allocation.bytes));
   }
 
+  int getSpreadCount() {
+    return holders.size() > MAX_SMALL_CLUSTER_SIZE ? LARGE_CLUSTER_SPREAD_COUNT : SPREAD_COUNT;
+  }
+
+  /**
+   * Each holder costs its owner two messages per barrier, so no more are added while these have
+   * room.
+   */
+  int getMaxCountPerOwner() {
+    return getSpreadCount() * 3 / 2;
+  }
+
   int getCount() {
     return holders.size();
   }
@@ -177,7 +191,7 @@ final class BackupHolders {
     if (isEmptyZoneTier(owner, tier)) {
       return null;
     }
-    double newHolderCost = ownerHolderCount < MAX_HOLDER_COUNT_PER_OWNER ? 0 : EXCESS_HOLDER_COST;
+    double newHolderCost = ownerHolderCount < getMaxCountPerOwner() ? 0 : EXCESS_HOLDER_COST;
     Holder best = null;
     double bestCost = Double.POSITIVE_INFINITY;
     for (Holder holder : lightestFirst) {

@@ -22,13 +22,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Places one backup of each key group. A backup goes to the first {@link Tier} that has room (M9).
  * Moving it costs a seed, so within a tier it stays with its holder, unless that is nearly full or
- * the holders are rebalanced. The others are placed in ranges of an eighth of their owner's weight.
- * Deterministic.
+ * the holders are rebalanced. The others are placed in ranges of an eighth or a quarter of their
+ * owner's weight. Deterministic.
  */
 final class BackupPlanner {
-  /** The number of holders over which one worker's key groups are spread. */
-  private static final int SPREAD_COUNT = 8;
-
   /** After a join, a holder keeps this multiple of an even share of all backups. */
   private static final double TOTAL_TOLERANCE = 1.25;
 
@@ -101,7 +98,7 @@ final class BackupPlanner {
       if (limitsShares) {
         if (holder.getWeight() >= maxWeight
             || ownerWeights.getOrDefault(holder, 0.0) >= maxOwnerWeight
-            || (ownerWeights.size() >= BackupHolders.MAX_HOLDER_COUNT_PER_OWNER
+            || (ownerWeights.size() >= holders.getMaxCountPerOwner()
                 && !ownerWeights.containsKey(holder))) {
           continue;
         }
@@ -236,7 +233,7 @@ final class BackupPlanner {
 
   private double computeRangeWeight(WorkerAllocation owner, Tier tier) {
     return owner.keyGroups.stream().mapToDouble(this::getWeight).sum()
-        / Math.max(1, holders.countHolders(owner.worker, tier, SPREAD_COUNT));
+        / Math.max(1, holders.countHolders(owner.worker, tier, holders.getSpreadCount()));
   }
 
   /** Returns the mean of the key group's fractions of the load and of the state. */

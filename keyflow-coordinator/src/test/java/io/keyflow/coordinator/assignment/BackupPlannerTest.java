@@ -41,7 +41,7 @@ class BackupPlannerTest {
     for (WorkerAssignment owner : assignment.getWorkersList()) {
       List<BackupTarget> targets = placement.getTargets(owner.getWorker().getIncarnation());
       assertThat(targets.stream().map(target -> target.getHolder().getMachine()))
-          .hasSize(8)
+          .hasSize(4)
           .doesNotHaveDuplicates()
           .doesNotContain(owner.getWorker().getMachine());
       for (BackupTarget target : targets) {
@@ -52,10 +52,10 @@ class BackupPlannerTest {
       }
     }
     assertThat(Collections.max(promotedCounts.values()))
-        .isLessThanOrEqualTo((int) Math.ceil(shareCount / 8) + 1);
+        .isLessThanOrEqualTo((int) Math.ceil(shareCount / 4) + 1);
     assertThat(countHeldKeyGroups(assignment, placement).values())
         .hasSize(workerCount)
-        .allMatch(count -> count >= 0.8 * shareCount && count <= 1.2 * shareCount);
+        .allMatch(count -> Math.abs(count - shareCount) <= shareCount / 4 + 1);
   }
 
   @Test
@@ -203,7 +203,7 @@ class BackupPlannerTest {
         .hasSize(192)
         .allMatch(
             share ->
-                KeyGroupSets.countKeyGroups(share.getKeyGroups()) <= 1.15 * KeyGroups.COUNT / 200);
+                KeyGroupSets.countKeyGroups(share.getKeyGroups()) <= 1.275 * KeyGroups.COUNT / 200);
     assertComplete(promoted, after);
     var replicas = new ReplicaIndex(metadata);
     assertThat(
