@@ -24,6 +24,11 @@ public interface NodeEnvironment {
     return 1;
   }
 
+  /** Returns the number of cores of the whole machine, or 0 if that is unknown. */
+  default int getMachineCoreCount() {
+    return 0;
+  }
+
   Scheduler createScheduler(String name);
 
   /**

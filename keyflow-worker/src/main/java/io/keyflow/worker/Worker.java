@@ -42,7 +42,7 @@ public final class Worker {
       WorkerMemory memory) {
     var controlSettings =
         new ControlSettings(
-            settings.createDescriptor(incarnation),
+            settings.createDescriptor(incarnation, environment.getMachineCoreCount()),
             job.fingerprint(),
             settings.cluster().coordinators(),
             settings.lease(),

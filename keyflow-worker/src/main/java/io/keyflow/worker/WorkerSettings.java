@@ -19,13 +19,14 @@ public record WorkerSettings(
     WorkerConfig worker,
     ShuffleConfig shuffle,
     SourceConfig source) {
-  WorkerDescriptor createDescriptor(long incarnation) {
+  WorkerDescriptor createDescriptor(long incarnation, int machineCoreCount) {
     return WorkerDescriptor.newBuilder()
         .setIncarnation(incarnation)
         .setName(node.name())
         .setHost(node.advertisedHost())
         .setPort(node.port())
         .setMachine(worker.machine().isEmpty() ? node.advertisedHost() : worker.machine())
+        .setMachineCoreCount(machineCoreCount)
         .setZone(node.zone())
         .setKeyedTaskCount(worker.keyedTaskCount())
         .setSourceTaskCount(worker.sourceTaskCount())

@@ -132,9 +132,12 @@ public final class WorkerNotifier implements LeaderComponent {
               == worker.getIncarnation()) {
         state.addAllReplays(OutputQueries.listPendingReplays(metadata));
       }
-      var sent = new SentState(state.build(), worker.getConnectionCount());
+      ClusterState current = state.build();
+      // The next trigger or repetition is early enough for a replicated checkpoint.
+      var sent =
+          new SentState(state.clearReplicatedCheckpointId().build(), worker.getConnectionCount());
       if (worker.isConnected() && !sent.equals(sentStates.put(worker, sent))) {
-        worker.sendMessage(CoordinatorMessage.newBuilder().setClusterState(sent.state()));
+        worker.sendMessage(CoordinatorMessage.newBuilder().setClusterState(current));
       }
     }
   }

@@ -9,11 +9,15 @@ import io.keyflow.runtime.security.NodeSecurity;
 import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** The environment of a real node. Its threads are daemons that live as long as the process. */
 public final class ProcessEnvironment implements NodeEnvironment {
@@ -50,6 +54,15 @@ public final class ProcessEnvironment implements NodeEnvironment {
   @Override
   public int getProcessorCount() {
     return processorCount;
+  }
+
+  @Override
+  public int getMachineCoreCount() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+      return (int) lines.filter(line -> line.startsWith("cpu") && !line.startsWith("cpu ")).count();
+    } catch (IOException _) {
+      return 0;
+    }
   }
 
   @Override

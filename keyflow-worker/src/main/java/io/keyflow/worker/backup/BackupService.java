@@ -28,12 +28,20 @@ import java.util.function.Consumer;
 public final class BackupService implements Backups {
   private static final Duration MEMORY_CHECK_INTERVAL = Duration.ofMillis(200);
 
+  private record Completion(AttemptId attempt, CheckpointId completedId, CheckpointId durableId) {
+    static final Completion NONE =
+        new Completion(AttemptId.NONE, CheckpointId.NONE, CheckpointId.NONE);
+  }
+
   private final Scheduler scheduler;
   private final BackupSender sender;
   private final BackupHolder holder;
   private final OwnerAcceptor acceptor;
   private final long incarnation;
   private final List<CopyLoader> loaders;
+
+  /** Confined to the control thread. */
+  private Completion lastCompletion = Completion.NONE;
 
   /** Listens for owners on {@code port}. {@code loaders} are indexed by stage. */
   public BackupService(
@@ -81,6 +89,7 @@ public final class BackupService implements Backups {
       CheckpointId checkpointId,
       Assignment assignment,
       List<BackupTarget> continuedBackups) {
+    lastCompletion = Completion.NONE;
     scheduler.execute(
         () -> {
           holder.enterAttempt(attempt, checkpointId);
@@ -145,8 +154,23 @@ public final class BackupService implements Backups {
   @Override
   public void completeCheckpoints(
       AttemptId attempt, CheckpointId replicatedId, CheckpointId durableId) {
+    var completion = new Completion(attempt, CheckpointId.max(replicatedId, durableId), durableId);
+    // Triggers and cluster states repeat what is known, and the transfer thread need not wake.
+    if (attempt.equals(lastCompletion.attempt())) {
+      if (!completion.completedId().isAfter(lastCompletion.completedId())
+          && !durableId.isAfter(lastCompletion.durableId())) {
+        return;
+      }
+      completion =
+          new Completion(
+              attempt,
+              CheckpointId.max(completion.completedId(), lastCompletion.completedId()),
+              CheckpointId.max(durableId, lastCompletion.durableId()));
+    }
+    lastCompletion = completion;
+    Completion latest = completion;
     scheduler.execute(
-        () -> holder.advanceCopies(attempt, CheckpointId.max(replicatedId, durableId), durableId));
+        () -> holder.advanceCopies(attempt, latest.completedId(), latest.durableId()));
   }
 
   /** Ends this worker's own backups, when it has left the job. */

@@ -72,7 +72,7 @@ final class BarrierInjector {
     triggeredCheckpointId = checkpointId;
     attempt.snapshots().beginCheckpoint(checkpointId);
     // The new barrier could be queued behind an input that an abandoned alignment still blocks.
-    exchange.abortCheckpointsUpTo(checkpointId.previous());
+    exchange.abortCheckpointsBeforeNextStep(checkpointId.previous());
     completeCheckpoint(attempt, baseCheckpointId);
   }
 }

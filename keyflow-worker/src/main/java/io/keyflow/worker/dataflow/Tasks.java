@@ -29,7 +29,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The tasks of one worker, by source index and by stage index. */
 record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages) {
@@ -92,18 +91,10 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       }
     }
     JobMeters.registerMeters(environment.getMeterRegistry(), graph, tasks);
-    environment.startTasklet(
-        "call-supervisor",
-        new CallSupervisor(
-            Stream.<MailboxTask>concat(
-                    tasks.listSourceTasks().stream(), tasks.listKeyedTasks().stream())
-                .toList(),
-            environment.getClock(),
-            settings.failures().functionTimeout()));
     return tasks;
   }
 
-  /** Starts the task that passes replayed records to these stages. */
+  /** Starts the task that passes replayed records to these stages, and the supervisor of all. */
   ReplayTask startReplayTask(
       NodeEnvironment environment,
       DataflowSettings settings,
@@ -121,10 +112,13 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
                 environment,
                 getTables()));
     replayTask.startThread(environment, "replay");
+    List<MailboxTask> supervised = new ArrayList<>(listSourceTasks());
+    supervised.addAll(listKeyedTasks());
+    supervised.add(replayTask);
     environment.startTasklet(
-        "replay-supervisor",
+        "call-supervisor",
         new CallSupervisor(
-            List.of(replayTask), environment.getClock(), settings.failures().functionTimeout()));
+            supervised, environment.getClock(), settings.failures().functionTimeout()));
     return replayTask;
   }
 

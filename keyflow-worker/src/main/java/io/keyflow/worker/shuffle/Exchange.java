@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /**
@@ -33,6 +34,8 @@ public final class Exchange {
 
   private static final long PROMPT_NANOS_AFTER_BACKLOG = 200_000_000;
 
+  private static final long NO_ABORT = Long.MIN_VALUE;
+
   private record RunningEpoch(EpochChannels channels, FlushPolicy flushPolicy) {}
 
   private final ShuffleConfig config;
@@ -41,6 +44,7 @@ public final class Exchange {
   private final BatchPool pool = new BatchPool();
   private final PeerConnections connections;
   private final AtomicBoolean isStepScheduled = new AtomicBoolean();
+  private final AtomicLong pendingAbortId = new AtomicLong(NO_ABORT);
   private final Transport transport;
   private final RoundClock roundClock = new RoundClock();
 
@@ -140,6 +144,14 @@ public final class Exchange {
         });
   }
 
+  /**
+   * Like {@link #abortCheckpointsUpTo}, but without a wake-up, for a caller whose next barrier
+   * causes one.
+   */
+  public void abortCheckpointsBeforeNextStep(CheckpointId checkpointId) {
+    pendingAbortId.accumulateAndGet(checkpointId.value(), Math::max);
+  }
+
   /** Returns the peers of the current attempt that cannot be connected or do not answer. */
   public List<Long> getUnreachableIncarnations() {
     return connections.getUnreachableIncarnations();
@@ -189,7 +201,11 @@ public final class Exchange {
     isStepScheduled.set(false);
     long nowNanos = clock.getElapsedNanos();
     boolean hasBacklog = false;
+    long abortId = pendingAbortId.getAndSet(NO_ABORT);
     for (Router router : routers) {
+      if (abortId != NO_ABORT) {
+        router.abortCheckpointsUpTo(abortId);
+      }
       router.transferElements(nowNanos);
       hasBacklog |= router.isBusy();
     }

@@ -163,15 +163,12 @@ final class GatewayTopology implements Topology {
     return peers.stream().toArray();
   }
 
-  private static int computeGatewayCount(int memberCount, int taskCount) {
-    return Math.clamp(Math.ceilDiv(taskCount, TASKS_PER_GATEWAY), 1, memberCount);
-  }
-
   /** The workers of one machine, in ascending order. */
   private final class Machine {
     private final int nameHash;
     private final int[] members;
     private final int taskCount;
+    private final int coreCount;
     private final int gatewayCount;
 
     Machine(String name, List<Integer> members) {
@@ -179,7 +176,15 @@ final class GatewayTopology implements Topology {
       this.members = members.stream().mapToInt(Integer::intValue).toArray();
       taskCount =
           members.stream().mapToInt(member -> workers.get(member).getKeyedTaskCount()).sum();
+      int reportedCoreCount = workers.get(members.getFirst()).getMachineCoreCount();
+      coreCount = reportedCoreCount == 0 ? Integer.MAX_VALUE : reportedCoreCount;
       gatewayCount = computeGatewayCount(members.size(), taskCount);
+    }
+
+    /** Tasks beyond the machine's cores add no traffic. */
+    private int computeGatewayCount(int memberCount, int memberTaskCount) {
+      return Math.clamp(
+          Math.ceilDiv(Math.min(memberTaskCount, coreCount), TASKS_PER_GATEWAY), 1, memberCount);
     }
 
     int getMemberIndex(int worker) {

@@ -43,7 +43,10 @@ final class PeerConnections implements PeerConnection.Listener {
   /** A peer that is about to use a connection again sends something within this time. */
   private static final long UNUSED_TIMEOUT_NANOS = 10_000_000_000L;
 
-  /** Keeps the handshakes of spare connections out of a recovery. */
+  /**
+   * Keeps the handshakes of spare connections out of a recovery. Also the interval of their checks
+   * while none is missing.
+   */
   private static final long SPARE_CONNECT_DELAY_NANOS = 2_000_000_000;
 
   private static final long SPARE_PING_INTERVAL_NANOS = 30_000_000_000L;
@@ -57,6 +60,7 @@ final class PeerConnections implements PeerConnection.Listener {
   private OwnershipEpoch latestEpoch = OwnershipEpoch.NONE;
   private OwnershipEpoch enteredEpoch = OwnershipEpoch.NONE;
   private long attemptStartNanos;
+  private long nextSpareCheckNanos;
   private int spareIndex;
   private volatile List<Long> unreachableIncarnations = List.of();
 
@@ -89,6 +93,7 @@ final class PeerConnections implements PeerConnection.Listener {
     linksByEpoch.clear();
     latestEpoch = OwnershipEpoch.max(latestEpoch, epoch);
     attemptStartNanos = context.clock().getElapsedNanos();
+    nextSpareCheckNanos = attemptStartNanos + SPARE_CONNECT_DELAY_NANOS;
     unreachableIncarnations = List.of();
     enterEpoch(epoch);
     addEpoch(epoch, linksByIncarnation);
@@ -193,7 +198,8 @@ final class PeerConnections implements PeerConnection.Listener {
 
   /** Closes unused and broken connections, and opens at most one to a spare peer. */
   private void checkSpareConnections() {
-    if (context.clock().getElapsedNanos() - attemptStartNanos < SPARE_CONNECT_DELAY_NANOS) {
+    long nowNanos = context.clock().getElapsedNanos();
+    if (nowNanos < nextSpareCheckNanos) {
       return;
     }
     List<WorkerDescriptor> peers = sparePeers.get();
@@ -217,6 +223,7 @@ final class PeerConnections implements PeerConnection.Listener {
         return;
       }
     }
+    nextSpareCheckNanos = nowNanos + SPARE_CONNECT_DELAY_NANOS;
   }
 
   private void checkLinks() {

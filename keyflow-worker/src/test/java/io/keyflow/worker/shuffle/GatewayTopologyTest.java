@@ -51,6 +51,19 @@ class GatewayTopologyTest {
   }
 
   @Test
+  void hasOneGatewayOnAMachineWithManyMoreTasksThanCores() {
+    var worker =
+        WorkerDescriptor.newBuilder()
+            .setMachine("machine")
+            .setKeyedTaskCount(1)
+            .setMachineCoreCount(8)
+            .build();
+    var topology = new GatewayTopology(Collections.nCopies(20, worker));
+
+    assertThat(IntStream.range(0, 20).filter(topology::isGateway)).containsExactly(0);
+  }
+
+  @Test
   void hasOneLinkPerPairOfMachinesAndOnePerOtherWorker() {
     assertThat(listConnections(createWorkers(25, 8), false)).hasSize(25 * 24 / 2 + 25 * 7);
   }
