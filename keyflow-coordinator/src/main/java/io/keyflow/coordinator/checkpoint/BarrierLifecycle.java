@@ -214,10 +214,15 @@ final class BarrierLifecycle implements LeaderComponent {
   }
 
   private void continueAlignment(Barrier barrier) {
-    if (isHandoffCommitted()) {
-      return; // Only an attempt aborts a handoff's barrier (H3).
-    }
     Upload upload = barrier.getUpload();
+    // Only an attempt aborts a handoff's barrier (H3). The switch can precede the last
+    // acknowledgement, so the time until then must not count towards the upload's timeout.
+    if (isHandoffCommitted()) {
+      if (upload != null) {
+        upload.recordAlignment(context.getNowNanos());
+      }
+      return;
+    }
     if (upload == null) {
       findSkipCause(barrier).ifPresent(cause -> failBarrier(barrier, cause));
     } else if (!upload.getObjects().haveAllAnswered()) {
