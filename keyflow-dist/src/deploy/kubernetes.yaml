@@ -93,7 +93,7 @@ spec:
     metadata: {labels: {app: keyflow, role: worker}}
     spec:
       enableServiceLinks: false
-      terminationGracePeriodSeconds: 40
+      terminationGracePeriodSeconds: 600
       securityContext: {runAsNonRoot: true, fsGroup: 10001}
       topologySpreadConstraints:
         - maxSkew: 1

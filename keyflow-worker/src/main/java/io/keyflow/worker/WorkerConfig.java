@@ -45,7 +45,7 @@ public record WorkerConfig(
     @Setting(
             defaultValue = "25s",
             description =
-                "How long a worker waits for its key groups to move after SIGTERM, before it exits anyway.")
+                "After SIGTERM, how long the move of a worker's key groups may make no progress before the worker exits anyway.")
         Duration drainTimeout,
     @Setting(
             defaultValue = "5s",

@@ -1,6 +1,5 @@
 package io.keyflow.worker;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.query.QueryConfig;
@@ -109,13 +108,10 @@ public final class WorkerNode implements AutoCloseable {
 
   /**
    * Waits until other workers own this worker's key groups, none can take them, or {@code
-   * worker.drain-timeout} elapses. Then closes the clients' connections.
+   * worker.drain-timeout} elapses without progress. Then closes the clients' connections.
    */
   public void drain() {
-    if (controller
-        .requestDrain()
-        .completeOnTimeout(false, drainTimeout.toNanos(), NANOSECONDS)
-        .join()) {
+    if (controller.requestDrain(drainTimeout).join()) {
       LOG.info("Drained: this worker owns no key groups");
     } else {
       LOG.warn(

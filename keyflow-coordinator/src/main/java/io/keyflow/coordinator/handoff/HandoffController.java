@@ -52,6 +52,9 @@ public final class HandoffController implements LeaderComponent {
   /** A phase without progress for this long is reported, and a preparation is cancelled. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(15);
 
+  /** A handoff that is cancelled again and again must not extend a drain without limit. */
+  private static final int MAX_PROGRESSING_FAILURE_COUNT = 3;
+
   private final LeaderContext context;
   private final Membership membership;
   private final CheckpointController checkpoints;
@@ -63,6 +66,7 @@ public final class HandoffController implements LeaderComponent {
   private @Nullable Participants participants;
   private int missingCopyCount;
   private int failureCount;
+  private long progressCount;
   private long retryNanos;
   private String lastFailure = "";
 
@@ -84,6 +88,11 @@ public final class HandoffController implements LeaderComponent {
   /** Returns whether a handoff is in the log, or may be about to be. */
   public boolean isInProgress() {
     return context.getMetadata().hasHandoff() || writer.isWriting();
+  }
+
+  /** Returns a number that increases with each step of a worker and each copied key group. */
+  public long getProgressCount() {
+    return progressCount;
   }
 
   /** Proposes a handoff, unless the last one failed a moment ago. The job must be serving. */
@@ -145,7 +154,10 @@ public final class HandoffController implements LeaderComponent {
         handoff.getPhase() == Handoff.Phase.PHASE_PREPARING
             ? backups.countCopiesMissingForHandoff()
             : 0;
-    participants.recordProgress(missingCopyCount);
+    if (participants.recordProgress(missingCopyCount)
+        && failureCount < MAX_PROGRESSING_FAILURE_COUNT) {
+      progressCount++;
+    }
     switch (handoff.getPhase()) {
       case PHASE_PREPARING -> prepare(handoff, participants);
       case PHASE_COMMITTED -> {

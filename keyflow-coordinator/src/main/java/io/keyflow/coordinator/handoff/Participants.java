@@ -77,8 +77,8 @@ final class Participants {
     return epoch;
   }
 
-  /** Call it in every step. */
-  void recordProgress(int missingCopyCount) {
+  /** Call it in every step. Returns whether there is progress since the previous call. */
+  boolean recordProgress(int missingCopyCount) {
     long sum =
         workers.stream()
             .map(this::getStatus)
@@ -88,7 +88,9 @@ final class Participants {
       minMissingCopyCount = Math.min(minMissingCopyCount, missingCopyCount);
       progressSum = sum;
       progressNanos = context.getNowNanos();
+      return true;
     }
+    return false;
   }
 
   boolean isStalledFor(Duration duration) {

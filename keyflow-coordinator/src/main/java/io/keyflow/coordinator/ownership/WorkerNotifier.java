@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 
 /** Sends each worker the current attempt's plan and assignment, followed by the cluster state. */
 public final class WorkerNotifier implements LeaderComponent {
@@ -36,6 +37,7 @@ public final class WorkerNotifier implements LeaderComponent {
   private final Membership membership;
   private final LeaseMonitor leases;
   private final BooleanSupplier isDrainBlocked;
+  private final LongSupplier drainProgress;
   private final BooleanSupplier isRestartSafe;
   private final Set<WorkerSession> workersAwaitingReply = new LinkedHashSet<>();
   private final Map<WorkerSession, SentState> sentStates = new HashMap<>();
@@ -54,11 +56,13 @@ public final class WorkerNotifier implements LeaderComponent {
       Membership membership,
       LeaseMonitor leases,
       BooleanSupplier isDrainBlocked,
+      LongSupplier drainProgress,
       BooleanSupplier isRestartSafe) {
     this.context = context;
     this.membership = membership;
     this.leases = leases;
     this.isDrainBlocked = isDrainBlocked;
+    this.drainProgress = drainProgress;
     this.isRestartSafe = isRestartSafe;
     this.notified = context.getMetadata();
     this.assignments = new AssignmentSender(context, membership);
@@ -126,6 +130,9 @@ public final class WorkerNotifier implements LeaderComponent {
     for (WorkerSession worker : recipients) {
       assignments.sendAssignmentIfMissing(worker);
       ClusterState.Builder state = shared.toBuilder().setDrainState(getDrainState(worker));
+      if (state.getDrainState() == DrainState.DRAIN_STATE_IN_PROGRESS) {
+        state.setDrainProgress(drainProgress.getAsLong());
+      }
 
       if (context.getAssignment().getWorkersCount() > 0
           && context.getAssignment().getWorkers(0).getWorker().getIncarnation()

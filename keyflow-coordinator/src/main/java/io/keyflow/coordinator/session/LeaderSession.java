@@ -115,7 +115,12 @@ public final class LeaderSession implements ControlServer.Listener {
     var redundancy = new RedundancyMonitor(context, membership, followerViews, backups);
     notifier =
         new WorkerNotifier(
-            context, membership, leases, attempts::isDrainBlocked, redundancy::isRestartSafe);
+            context,
+            membership,
+            leases,
+            attempts::isDrainBlocked,
+            handoffs::getProgressCount,
+            redundancy::isRestartSafe);
     statusReporter =
         new StatusReporter(context, membership, redundancy, load, health, tracker, checkpoints);
 

@@ -114,6 +114,11 @@ final class BackupSession {
         + outputs.stream().mapToLong(OutputCopy::getSizeBytes).sum();
   }
 
+  /** Returns the size of the blocks, or parts of blocks, that have arrived and are not applied. */
+  long sumUnappliedBytes() {
+    return pendingBlocks.stream().mapToLong(PendingBlocks::getReceivedBytes).sum();
+  }
+
   void releaseOutput(CheckpointId durableCheckpointId) {
     takeOutputUpTo(durableCheckpointId).forEach(OutputCopy::close);
   }

@@ -65,7 +65,7 @@ public final class HandoffStreams {
     this.listener = listener;
   }
 
-  /** Returns how many incoming key groups, summed over the stages, have a copy. */
+  /** Returns a number that increases while incoming key groups are copied. */
   public long getCopiedCount() {
     return copiedCount;
   }

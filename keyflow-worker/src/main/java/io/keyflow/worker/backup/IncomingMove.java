@@ -23,6 +23,9 @@ final class IncomingMove {
   /** Checks are counted, not timed, so that a pause of this process is not the sender's silence. */
   private static final int MAX_SILENT_CHECK_COUNT = 12;
 
+  /** The seed of one large key group can take longer than the leader waits for progress. */
+  private static final int BYTES_PER_PROGRESS_STEP = 8 << 20;
+
   private final Move move;
   private final HandoffStreams.Listener listener;
   private final Runnable progressListener;
@@ -31,6 +34,7 @@ final class IncomingMove {
   private final BackupSession session;
   private @Nullable HolderConnection connection;
   private int copiedCount;
+  private long maxUnappliedBytes;
   private int silentCheckCount;
   private boolean isClosed;
 
@@ -64,9 +68,9 @@ final class IncomingMove {
     return Optional.of(handler);
   }
 
-  /** Returns the number of key groups that have been seeded, summed over the stages. */
-  int getCopiedCount() {
-    return copiedCount;
+  /** Returns the number of seeded key groups of all stages, plus steps within the largest seed. */
+  long getCopiedCount() {
+    return copiedCount + maxUnappliedBytes / BYTES_PER_PROGRESS_STEP;
   }
 
   /** A move of splits alone must also have its connection (H5). */
@@ -106,8 +110,10 @@ final class IncomingMove {
     if (session.isEnded() && !isClosed) {
       throw new IOException("A state block is corrupt");
     }
-    if (copies.countCopies() > copiedCount) {
-      copiedCount = copies.countCopies();
+    long previousCount = getCopiedCount();
+    copiedCount = Math.max(copiedCount, copies.countCopies());
+    maxUnappliedBytes = Math.max(maxUnappliedBytes, session.sumUnappliedBytes());
+    if (getCopiedCount() > previousCount) {
       progressListener.run();
     }
   }

@@ -34,6 +34,10 @@ final class PendingBlocks {
     return sizeBytes;
   }
 
+  long getReceivedBytes() {
+    return receivedBytes;
+  }
+
   boolean isComplete() {
     return receivedBytes >= sizeBytes;
   }

@@ -32,6 +32,7 @@ import io.keyflow.worker.serving.WarmUpServing;
 import io.keyflow.worker.serving.WorkerQueryBackend;
 import io.keyflow.worker.upload.SnapshotUploader;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -180,11 +181,16 @@ public final class WorkerController {
 
   /** Asks the leader to move this worker's key groups. The result tells whether they have moved. */
   public CompletableFuture<Boolean> requestDrain() {
+    return requestDrain(ChronoUnit.FOREVER.getDuration());
+  }
+
+  /** Like {@link #requestDrain()}, but fails once no handoff has progressed for {@code timeout}. */
+  public CompletableFuture<Boolean> requestDrain(Duration timeout) {
     scheduler.execute(
         () -> {
-          drain.startDrain();
+          drain.startDrain(timeout, clock.getElapsedNanos());
           reports.sendReport();
-          endDrainWithoutLeader();
+          endStalledDrain();
         });
     return drain.getOutcome();
   }
@@ -276,6 +282,7 @@ public final class WorkerController {
     checkpoints.completeCheckpoints(state);
     ownership.endHandoffOtherThan(new OwnershipEpoch(state.getHandoffEpoch()));
     attempts.applyClusterState(state);
+    drain.recordProgress(state.getDrainProgress(), clock.getElapsedNanos());
     drain.applyDrainState(state.getDrainState());
   }
 
@@ -294,13 +301,15 @@ public final class WorkerController {
         () -> {
           link.checkConnections(interval);
           reports.sendChanges();
-          endDrainWithoutLeader();
+          endStalledDrain();
           schedulePoll();
         });
   }
 
-  private void endDrainWithoutLeader() {
-    if (isStopped || !serving.hasRecentLeaderContact()) {
+  private void endStalledDrain() {
+    if (isStopped
+        || !serving.hasRecentLeaderContact()
+        || drain.hasTimedOut(clock.getElapsedNanos())) {
       drain.applyDrainState(DrainState.DRAIN_STATE_BLOCKED);
     }
   }

@@ -185,11 +185,16 @@ public final class MemoryQuota {
     this.hasBackups = hasBackups;
   }
 
-  /** Returns whether a copy of a key group fits beside the next stored snapshot (B3). */
-  public boolean hasRoomForSeed(long keyGroupBytes) {
-    long excessBytes = keyGroupBytes - stateBytes.get() / STATE_BYTES_PER_ROLLING_BASE_BYTE;
-    return excessBytes <= MAX_UNCHECKED_SEED_BYTES
-        || estimatePeakBytes() + excessBytes <= memory.getLimits().allocatableBytes();
+  /**
+   * Returns whether a copy of a key group fits beside the next stored snapshot (B3). With a
+   * configured capacity it may never fit. A handoff then waits only until no other copy exists.
+   */
+  public boolean hasRoomForSeed(long keyGroupBytes, boolean isInHandoff) {
+    long rollingBaseBytes = stateBytes.get() / STATE_BYTES_PER_ROLLING_BASE_BYTE;
+    long otherBytes = estimatePeakBytes() - rollingBaseBytes;
+    return keyGroupBytes <= rollingBaseBytes + MAX_UNCHECKED_SEED_BYTES
+        || otherBytes + keyGroupBytes <= memory.getLimits().allocatableBytes()
+        || (isInHandoff && otherBytes - stateBytes.get() < keyGroupBytes / 2);
   }
 
   /** Returns whether memory is tight and a checkpoint would free some. */

@@ -162,6 +162,25 @@ class WorkerMembershipTest {
   }
 
   @Test
+  void drainTimesOutOnlyWithoutProgress() {
+    worker.startServing(1);
+    Duration step = Duration.ofMillis(100);
+    CompletableFuture<Boolean> drained = worker.controller.requestDrain(step.multipliedBy(10));
+    ClusterState.Builder state =
+        ClusterState.newBuilder().setAttempt(1).setDrainState(DrainState.DRAIN_STATE_IN_PROGRESS);
+
+    for (int stepIndex = 1; stepIndex < 60; stepIndex++) {
+      if (stepIndex < 40) {
+        assertThat(drained).as("in step %d", stepIndex).isNotDone();
+      }
+      worker.sendClusterState(state.setDrainProgress(Math.min(stepIndex, 30)));
+      worker.advanceTime(step);
+    }
+
+    assertThat(drained).isCompletedWithValue(false);
+  }
+
+  @Test
   void abandonsADrainWithoutALeader() {
     worker.startServing(1);
     CompletableFuture<Boolean> drained = worker.controller.requestDrain();

@@ -113,6 +113,27 @@ class DataflowMemoryTest {
     assertThat(quota.getBackupMemory().getExcessBytes()).isNegative();
   }
 
+  /** B3, L9. */
+  @Test
+  void seedsALargeKeyGroupOnlyIfItsCopyFitsAndDropsBackupsForIt() {
+    long mib = 1 << 20;
+    var quota = new MemoryQuota(limited.memory, 1);
+    limited.memory.limits = new MemoryLimits(1200 * mib, 600 * mib, "the cgroup");
+    limited.memory.allocatedBytes = 450 * mib;
+    MemoryQuota.Account account =
+        quota.openAccount(new StateStatistics(1, 0, 450 * mib, 0, 0, 450 * mib, 0, 450 * mib));
+    assertThat(quota.hasRoomForSeed(450 * mib, true)).as("before its base is stored").isFalse();
+    assertThat(quota.hasRoomForSeed(mib, false)).as("for a small key group").isTrue();
+
+    account.setStatistics(new StateStatistics(1, 0, 450 * mib, 0, 0, 0, 0, 450 * mib));
+    assertThat(quota.hasRoomForSeed(450 * mib, false)).isTrue();
+
+    quota.getBackupMemory().setBackupBytes(400 * mib);
+    limited.memory.allocatedBytes = 850 * mib;
+    assertThat(quota.hasRoomForSeed(450 * mib, false)).as("beside backups").isFalse();
+    assertThat(quota.getBackupMemory().getExcessBytes()).isPositive();
+  }
+
   private void assertInputPauses() {
     cluster.advanceMillis(3000);
     CountingJob.appendEvents(cluster, EVENT_COUNT);

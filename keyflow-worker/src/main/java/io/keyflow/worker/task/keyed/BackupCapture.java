@@ -30,8 +30,10 @@ final class BackupCapture {
   /** Small workers share a machine, so the rate follows the size of the state. */
   private static final double SEED_STATE_SHARE_PER_SECOND = 0.1;
 
-  /** A drain must end within {@code worker.drain-timeout}, so a handoff's seeds are faster. */
+  /** An operator or a shutdown waits for a handoff, so its seeds are faster. */
   private static final int HANDOFF_RATE_FACTOR = 4;
+
+  private static final double MIN_HANDOFF_BYTES_PER_SECOND = 32 << 20;
 
   /** With the rates, bounds the memory of one barrier's seeds. */
   private static final long MAX_INTERVAL_NANOS = MILLISECONDS.toNanos(500);
@@ -66,10 +68,7 @@ final class BackupCapture {
             barrier.isUploaded() ? SnapshotMode.INCREMENTAL : SnapshotMode.NONE,
             needsChanges,
             selectSeeds(
-                feed.getUnseededKeyGroups(stageIndex),
-                keyGroups,
-                quota,
-                feed.isInHandoff() ? HANDOFF_RATE_FACTOR : 1)),
+                feed.getUnseededKeyGroups(stageIndex), keyGroups, quota, feed.isInHandoff())),
         changes ->
             feed.sendChanges(
                 new BackupFeed.TaskChanges(
@@ -81,17 +80,19 @@ final class BackupCapture {
   }
 
   /** Returns at least one of the owned key groups that are unseeded, if any fits in memory. */
-  private BitSet selectSeeds(BitSet unseeded, BitSet owned, MemoryQuota quota, int rateFactor) {
+  private BitSet selectSeeds(
+      BitSet unseeded, BitSet owned, MemoryQuota quota, boolean isInHandoff) {
     long nowNanos = definition.clock().getElapsedNanos();
     long intervalNanos = Math.clamp(nowNanos - previousBarrierNanos, 0, MAX_INTERVAL_NANOS);
     previousBarrierNanos = nowNanos;
     double budgetBytes =
-        unseeded.isEmpty() ? 0 : rateFactor * computeSeedBytesPerSecond() * intervalNanos / 1e9;
+        unseeded.isEmpty() ? 0 : computeSeedBytesPerSecond(isInHandoff) * intervalNanos / 1e9;
     var seeds = new BitSet();
     for (int keyGroup = unseeded.nextSetBit(0);
         keyGroup >= 0 && budgetBytes >= 0;
         keyGroup = unseeded.nextSetBit(keyGroup + 1)) {
-      if (owned.get(keyGroup) && quota.hasRoomForSeed(operator.getStateBytes(keyGroup))) {
+      if (owned.get(keyGroup)
+          && quota.hasRoomForSeed(operator.getStateBytes(keyGroup), isInHandoff)) {
         seeds.set(keyGroup);
         budgetBytes -= (double) operator.getStateBytes(keyGroup);
       }
@@ -99,10 +100,15 @@ final class BackupCapture {
     return seeds;
   }
 
-  private double computeSeedBytesPerSecond() {
-    return Math.clamp(
-        operator.getStatistics().stateBytes() * SEED_STATE_SHARE_PER_SECOND,
-        MIN_SEED_BYTES_PER_SECOND / definition.taskCount(),
-        MAX_SEED_BYTES_PER_SECOND / definition.taskCount());
+  private double computeSeedBytesPerSecond(boolean isInHandoff) {
+    double backupRate =
+        Math.clamp(
+            operator.getStatistics().stateBytes() * SEED_STATE_SHARE_PER_SECOND,
+            MIN_SEED_BYTES_PER_SECOND / definition.taskCount(),
+            MAX_SEED_BYTES_PER_SECOND / definition.taskCount());
+    return isInHandoff
+        ? Math.max(
+            backupRate * HANDOFF_RATE_FACTOR, MIN_HANDOFF_BYTES_PER_SECOND / definition.taskCount())
+        : backupRate;
   }
 }
