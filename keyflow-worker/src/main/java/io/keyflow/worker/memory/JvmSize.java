@@ -24,6 +24,11 @@ final class JvmSize {
     this.garbageCollector = garbageCollector;
   }
 
+  /** Returns whether the latest sample was far above the lasting size. */
+  boolean hasGrown() {
+    return grownSampleCount > 0;
+  }
+
   /** Returns the least size among the latest samples. */
   long recordSample(long jvmBytes) {
     recentSizes.add(Math.max(MemoryLimits.MIN_JVM_BYTES, jvmBytes));

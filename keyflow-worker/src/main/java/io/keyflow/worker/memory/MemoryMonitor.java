@@ -19,6 +19,10 @@ import org.slf4j.LoggerFactory;
 public final class MemoryMonitor implements WorkerMemory {
   private static final Logger LOG = LoggerFactory.getLogger(MemoryMonitor.class);
   private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
+
+  /** A process below a quarter of its limit takes only every fourth sample. */
+  private static final int HEADROOM_FACTOR = 4;
+
   private static final Duration WORKER_COUNT_INTERVAL = Duration.ofSeconds(5);
 
   /** With the JVM, this stays within the memory that {@code worker.state-capacity} asks for. */
@@ -31,6 +35,7 @@ public final class MemoryMonitor implements WorkerMemory {
   private final JvmSize jvmSize = new JvmSize(System::gc);
   private int workerCount;
   private boolean hasReadFailed;
+  private boolean hasHeadroom;
   private volatile MemoryLimits limits;
 
   private MemoryMonitor(WorkerConfig config, int workerCount) {
@@ -49,7 +54,7 @@ public final class MemoryMonitor implements WorkerMemory {
         monitor.limits.stateCapacityBytes() >> 20,
         monitor.limits.origin());
     Scheduler scheduler = environment.createScheduler("memory");
-    scheduler.scheduleRepeatedly(SAMPLE_INTERVAL, monitor::updateLimits);
+    monitor.scheduleSample(scheduler);
     scheduler.scheduleRepeatedly(
         WORKER_COUNT_INTERVAL, () -> monitor.workerCount = workerCounter.getAsInt());
     return monitor;
@@ -63,6 +68,15 @@ public final class MemoryMonitor implements WorkerMemory {
   @Override
   public long getAllocatedBytes() {
     return StateMemory.getAllocatedBytes();
+  }
+
+  private void scheduleSample(Scheduler scheduler) {
+    scheduler.schedule(
+        SAMPLE_INTERVAL.multipliedBy(hasHeadroom ? HEADROOM_FACTOR : 1),
+        () -> {
+          updateLimits();
+          scheduleSample(scheduler);
+        });
   }
 
   private void updateLimits() {
@@ -83,6 +97,10 @@ public final class MemoryMonitor implements WorkerMemory {
     allocatorBytes = Math.max(allocatorBytes, StateMemory.getResidentBytes());
     long jvmBytes = sample.residentBytes() - allocatorBytes;
     limits = computeLimits(config, sample, jvmBytes, jvmSize.recordSample(jvmBytes));
+    hasHeadroom =
+        sample.residentBytes() < sample.limitBytes() / HEADROOM_FACTOR
+            && config.memoryLimit().bytes() == 0
+            && !jvmSize.hasGrown();
     StateMemory.setMaxPrefaultedBytes(limits.stateCapacityBytes());
   }
 
