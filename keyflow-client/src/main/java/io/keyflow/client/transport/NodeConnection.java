@@ -12,12 +12,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.netty.handler.ssl.SslHandler;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.cert.CertificateException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +60,16 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     sendCommand(new ReplyHandler(reply -> {}, this::close), connector.getHelloCommand());
     offerClock();
     HostResolver.resolveHost(node.host())
-        .thenAcceptAsync(addresses -> connect(addresses, node.port(), connector), eventLoop);
+        .thenAcceptBothAsync(
+            connector.prepareTls(node),
+            (addresses, tls) -> connect(addresses, node.port(), tls, connector),
+            eventLoop)
+        .exceptionallyAsync(
+            failure -> {
+              closeAfterException(failure);
+              return null;
+            },
+            eventLoop);
   }
 
   PushSubscriptions getKeySubscriptions() {
@@ -148,13 +159,14 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
         CommandEncoder.encodeLong(System.nanoTime()));
   }
 
-  private void connect(List<InetAddress> addresses, int port, Connector connector) {
+  private void connect(
+      List<InetAddress> addresses, int port, Optional<SslHandler> tls, Connector connector) {
     if (addresses.isEmpty()) {
       close("the host name cannot be resolved", true);
     } else if (!closed) {
       var address = new InetSocketAddress(addresses.get(0), port);
       silence.setRemoteAddress(address);
-      ChannelFuture connecting = connector.connect(eventLoop, address, this);
+      ChannelFuture connecting = connector.connect(eventLoop, address, tls, this);
       channel = connecting.channel();
       connecting.addListener(
           result -> {
