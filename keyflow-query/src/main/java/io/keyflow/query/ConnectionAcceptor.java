@@ -99,10 +99,7 @@ final class ConnectionAcceptor {
         security
             .getTls()
             .ifPresent(
-                tls ->
-                    channel
-                        .pipeline()
-                        .addLast(DirectTlsHandler.create(tls.queryServer(), channel.alloc())));
+                tls -> channel.pipeline().addLast(tls.queryServer().newHandler(channel.alloc())));
         if (channel.pipeline().last() instanceof SslHandler tls) {
           tls.setCloseNotifyFlushTimeoutMillis(CLOSE_NOTIFY_TIMEOUT_MILLIS);
         }
