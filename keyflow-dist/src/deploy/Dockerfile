@@ -6,6 +6,7 @@ COPY conf /opt/keyflow/conf
 COPY examples /opt/keyflow/examples
 COPY lib /opt/keyflow/lib
 COPY tools /opt/keyflow/tools
+RUN /opt/keyflow/bin/keyflow train
 RUN useradd --uid 10001 --create-home --home-dir /var/lib/keyflow keyflow
 USER 10001
 ENV KEYFLOW_NODE_DATA_DIRECTORY=/var/lib/keyflow
