@@ -29,6 +29,15 @@ public interface NodeEnvironment {
     return 0;
   }
 
+  /**
+   * Returns zero for what the system does not report. Only one thread may call this method.
+   *
+   * @param includesCoreWait whether to measure that too, which reads a file for each thread
+   */
+  default CpuContention measureCpuContention(boolean includesCoreWait) {
+    return CpuContention.NONE;
+  }
+
   Scheduler createScheduler(String name);
 
   /**

@@ -92,7 +92,7 @@ final class FailureRecovery {
     if (workers.isEmpty()) {
       return decideJobStart(describeEviction());
     }
-    fault.ifPresent(unhealthy -> workers.remove(unhealthy.worker()));
+    fault.ifPresent(unhealthy -> workers.removeAll(unhealthy.workers()));
     JobDescriptor job = context.getMetadata().getJob();
     List<WorkerSession> standbys = membership.getAvailableStandbys(job);
     boolean needsMoreMemory =
@@ -129,7 +129,7 @@ final class FailureRecovery {
                   .map(
                       unhealthy ->
                           new AttemptCause(
-                              unhealthy.getMessage(),
+                              unhealthy.message(),
                               Math.min(unhealthy.sinceNanos(), detectionNanos),
                               detectionNanos))
               : failure

@@ -38,6 +38,8 @@ final class Rebalancer {
   /** A slow worker that makes the job lag gets this many unhealthy timeouts for its handoff. */
   private static final int STRAGGLER_TIMEOUT_COUNT = 3;
 
+  private static final int DEGRADED_MACHINE_TIMEOUT_COUNT = 12;
+
   private static final Duration MIN_EVICTION_LAG = Duration.ofSeconds(1);
 
   /** A handoff needs a job that serves. One that refuses queries loses nothing by an attempt. */
@@ -84,13 +86,13 @@ final class Rebalancer {
       return decideRebalancing();
     }
     moveStartNanos = OptionalLong.of(moveStartNanos.orElse(context.getNowNanos()));
-    boolean needsAttempt = needsAttempt(straggler.isPresent(), moveStartNanos.getAsLong());
+    boolean needsAttempt = needsAttempt(straggler, moveStartNanos.getAsLong());
     if ((handoffs.isInProgress() || membership.expectsFurtherDrains()) && !needsAttempt) {
       return Decision.NONE;
     }
     List<WorkerSession> workers = listOwners();
     workers.removeIf(membership::isDraining);
-    straggler.ifPresent(fault -> workers.remove(fault.worker()));
+    straggler.ifPresent(fault -> workers.removeAll(fault.workers()));
     workers.addAll(joining);
     // Workers that wait to join get a handoff once the straggler is gone.
     Optional<Assignment> promotions =
@@ -181,22 +183,22 @@ final class Rebalancer {
   }
 
   /** Returns whether a rollback is the better way to make a move that began at this time. */
-  private boolean needsAttempt(boolean hasStraggler, long startNanos) {
+  private boolean needsAttempt(Optional<WorkerFault> straggler, long startNanos) {
     if (!MetadataQueries.isServing(context.getMetadata())) {
       return context.getLoop().hasElapsed(startNanos, SERVING_TIMEOUT);
     }
     // A straggler can be too slow to hand over its state, and holds up the job meanwhile.
-    return hasStraggler
+    int timeoutCount =
+        straggler.filter(fault -> fault.kind() == WorkerFault.Kind.DEGRADED_MACHINE).isPresent()
+            ? DEGRADED_MACHINE_TIMEOUT_COUNT
+            : STRAGGLER_TIMEOUT_COUNT;
+    return straggler.isPresent()
         && membership.getJobLagMillis() >= MIN_EVICTION_LAG.toMillis()
         && context
             .getLoop()
             .hasElapsed(
                 startNanos,
-                context
-                    .getConfig()
-                    .recovery()
-                    .unhealthyTimeout()
-                    .multipliedBy(STRAGGLER_TIMEOUT_COUNT));
+                context.getConfig().recovery().unhealthyTimeout().multipliedBy(timeoutCount));
   }
 
   private List<WorkerSession> listOwners() {
@@ -211,7 +213,7 @@ final class Rebalancer {
   private String describeMove(
       Optional<WorkerFault> straggler, List<WorkerSession> draining, List<WorkerSession> joining) {
     List<String> reasons = new ArrayList<>();
-    straggler.ifPresent(fault -> reasons.add(fault.getMessage()));
+    straggler.ifPresent(fault -> reasons.add(fault.message()));
     if (!draining.isEmpty()) {
       reasons.add("drain " + AttemptCause.formatNames(draining));
     }

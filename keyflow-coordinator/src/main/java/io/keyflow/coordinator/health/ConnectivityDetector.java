@@ -1,5 +1,9 @@
 package io.keyflow.coordinator.health;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
@@ -7,7 +11,6 @@ import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.id.CheckpointId;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -15,21 +18,47 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
-/** Finds the member with the most broken links to other members. Confined to the control thread. */
+/**
+ * Finds the member with the most broken links to other members, and decides whether the fault is
+ * its own or its machine's (S4). Confined to the control thread.
+ */
 final class ConnectivityDetector {
   /** Bridges the time in which a new attempt has not yet found the link to be broken again. */
   private static final Duration REPORT_EXPIRY = Duration.ofSeconds(15);
 
-  private record Link(WorkerSession reporter, WorkerSession peer) {}
+  /**
+   * {@code isSilent} is false for a connection that was closed, which the processes may have done.
+   */
+  private record Link(WorkerSession reporter, WorkerSession peer, boolean isSilent) {
+    boolean isBetweenMachines() {
+      return isSilent && !getMachine(reporter).equals(getMachine(peer));
+    }
+
+    WorkerSession getOtherEnd(WorkerSession worker) {
+      return worker.equals(reporter) ? peer : reporter;
+    }
+
+    /** An outage between machines continues when other workers become their gateways. */
+    OutageKey getOutageKey() {
+      return isBetweenMachines()
+          ? new OutageKey(getMachine(reporter), getMachine(peer))
+          : new OutageKey(reporter.formatIncarnation(), peer.formatIncarnation());
+    }
+  }
+
+  private record OutageKey(String reporter, String peer) {}
 
   private record Outage(long startNanos, long lastReportNanos) {}
 
   private final Membership membership;
-  private final Map<Link, Outage> outages = new LinkedHashMap<>();
+  private final Predicate<WorkerFault> canRunWithout;
+  private final Map<OutageKey, Outage> outages = new LinkedHashMap<>();
   private CheckpointId checkpointId = CheckpointId.INITIAL;
 
-  ConnectivityDetector(Membership membership) {
+  ConnectivityDetector(Membership membership, Predicate<WorkerFault> canRunWithout) {
+    this.canRunWithout = canRunWithout;
     this.membership = membership;
   }
 
@@ -42,29 +71,75 @@ final class ConnectivityDetector {
     outages
         .values()
         .removeIf(outage -> nowNanos - outage.lastReportNanos() > REPORT_EXPIRY.toNanos());
-    Map<WorkerSession, List<Long>> outageStartsByWorker = new LinkedHashMap<>();
+    Map<WorkerSession, List<Link>> linksByWorker = new LinkedHashMap<>();
     for (Link link : findReportedLinks()) {
-      Outage previous = outages.get(link);
-      long startNanos = previous == null ? nowNanos : previous.startNanos();
-      outages.put(link, new Outage(startNanos, nowNanos));
-      outageStartsByWorker.computeIfAbsent(link.peer(), _ -> new ArrayList<>()).add(startNanos);
-      outageStartsByWorker.computeIfAbsent(link.reporter(), _ -> new ArrayList<>()).add(startNanos);
+      outages.merge(
+          link.getOutageKey(),
+          new Outage(nowNanos, nowNanos),
+          (previous, _) -> new Outage(previous.startNanos(), nowNanos));
+      linksByWorker.computeIfAbsent(link.peer(), _ -> new ArrayList<>()).add(link);
+      linksByWorker.computeIfAbsent(link.reporter(), _ -> new ArrayList<>()).add(link);
     }
+    if (linksByWorker.isEmpty()) {
+      return Optional.empty();
+    }
+    Map<String, Long> memberCounts =
+        membership.getMembers().stream()
+            .collect(groupingBy(ConnectivityDetector::getMachine, counting()));
     // A worker whose only link is broken ties with its gateway, which precedes it in the order.
-    return outageStartsByWorker.entrySet().stream()
+    return linksByWorker.entrySet().stream()
         .max(
-            Comparator.<Map.Entry<WorkerSession, List<Long>>>comparingInt(
+            Comparator.<Map.Entry<WorkerSession, List<Link>>>comparingInt(
                     entry -> entry.getValue().size())
+                .thenComparingLong(
+                    entry -> -memberCounts.getOrDefault(getMachine(entry.getKey()), 0L))
                 .thenComparing(
                     entry -> entry.getKey().getDescriptor(), AssignmentUpdates.WORKER_ORDER))
-        .map(
-            entry ->
-                new WorkerFault(
-                    entry.getKey(),
-                    WorkerFault.Kind.UNREACHABLE,
-                    "cannot exchange data with other workers (broken links: %d)"
-                        .formatted(entry.getValue().size()),
-                    Collections.min(entry.getValue())));
+        .map(entry -> createFault(entry.getKey(), entry.getValue(), linksByWorker.keySet()));
+  }
+
+  /**
+   * Blames the machine if the worker reaches its own machine's workers, and either they have broken
+   * links too or, like a gateway, it has only one to each other machine.
+   */
+  private WorkerFault createFault(
+      WorkerSession worker, List<Link> links, Set<WorkerSession> affectedWorkers) {
+    long sinceNanos =
+        links.stream()
+            .mapToLong(link -> requireNonNull(outages.get(link.getOutageKey())).startNanos())
+            .min()
+            .orElseThrow();
+    List<WorkerSession> peers =
+        links.stream().map(link -> link.getOtherEnd(worker)).distinct().toList();
+    List<String> peerMachines =
+        peers.stream().map(ConnectivityDetector::getMachine).distinct().toList();
+    WorkerFault machineFault =
+        WorkerFault.createForMachine(
+            worker,
+            membership.getMembers(),
+            WorkerFault.Kind.UNREACHABLE,
+            "cannot exchange data with "
+                + (peerMachines.size() == 1
+                    ? "machine " + peerMachines.getFirst()
+                    : peerMachines.size() + " other machines"),
+            sinceNanos);
+    boolean isMachineCut =
+        machineFault.workers().size() > 1
+            && links.stream().anyMatch(Link::isBetweenMachines)
+            && !peerMachines.contains(getMachine(worker))
+            && (peers.size() == peerMachines.size()
+                || machineFault.workers().stream().filter(affectedWorkers::contains).count() > 1);
+    return isMachineCut && canRunWithout.test(machineFault)
+        ? machineFault
+        : new WorkerFault(
+            worker,
+            WorkerFault.Kind.UNREACHABLE,
+            "cannot exchange data with other workers (broken links: %d)".formatted(links.size()),
+            sinceNanos);
+  }
+
+  private static String getMachine(WorkerSession worker) {
+    return worker.getDescriptor().getMachine();
   }
 
   private Set<Link> findReportedLinks() {
@@ -73,20 +148,25 @@ final class ConnectivityDetector {
       reporter
           .getStatistics()
           .getUnreachableIncarnationsList()
-          .forEach(peer -> addLink(links, reporter, peer));
+          .forEach(peer -> addLink(links, reporter, peer, true));
       AttemptFailure failure = reporter.getAttemptReport().getFailure();
-      if (failure.getKind() == AttemptFailure.Kind.KIND_CHANNEL) {
-        addLink(links, reporter, failure.getPeerIncarnation());
+      if (failure.getKind() == AttemptFailure.Kind.KIND_CHANNEL
+          && !reporter
+              .getStatistics()
+              .getUnreachableIncarnationsList()
+              .contains(failure.getPeerIncarnation())) {
+        addLink(links, reporter, failure.getPeerIncarnation(), false);
       }
     }
     return links;
   }
 
   /** A link to a suspected worker says nothing about its other end. */
-  private void addLink(Set<Link> links, WorkerSession reporter, long peerIncarnation) {
+  private void addLink(
+      Set<Link> links, WorkerSession reporter, long peerIncarnation, boolean isSilent) {
     membership
         .findSession(peerIncarnation)
         .filter(peer -> membership.isMember(peer) && !peer.isSuspected() && !reporter.isSuspected())
-        .ifPresent(peer -> links.add(new Link(reporter, peer)));
+        .ifPresent(peer -> links.add(new Link(reporter, peer, isSilent)));
   }
 }

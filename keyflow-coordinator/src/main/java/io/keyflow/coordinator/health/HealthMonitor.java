@@ -10,20 +10,23 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
-import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.config.RecoveryConfig;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Selects at most one member at a time for removal because it is hung, unreachable, slow or cut off
- * from the store.
+ * Selects at most one member or machine at a time for removal because it is hung, unreachable, slow
+ * or cut off from the store.
  *
  * <p>If the same fault appears soon after a removal on a worker that inherited key groups or
  * splits, it has followed the data. The monitor then only reports it, and tries again after an
@@ -36,8 +39,21 @@ public final class HealthMonitor implements LeaderComponent {
   /** A fault counts as inherited if it starts within this many unhealthy timeouts of a removal. */
   private static final int INHERITANCE_WINDOW_TIMEOUT_COUNT = 2;
 
+  /** One machine in this many, and at least one, may be drained as degraded (S4). */
+  private static final int MACHINES_PER_DRAINED_MACHINE = 10;
+
+  /** Up to this fraction of its state capacity, a worker also has memory for as many backups. */
+  private static final double MAX_PROTECTED_CAPACITY_FRACTION = 0.7;
+
+  /** Statistics arrive once a second, while a recovery has many steps in a few milliseconds. */
+  private static final Duration STRAGGLER_CHECK_INTERVAL = Duration.ofMillis(100);
+
   private record Removal(
-      WorkerFault fault, WorkerAssignment owned, long timeNanos, int repetitionCount) {}
+      WorkerFault fault,
+      BitSet keyGroups,
+      Set<SplitId> splits,
+      long timeNanos,
+      int repetitionCount) {}
 
   private final LeaderContext context;
   private final RecoveryConfig config;
@@ -47,6 +63,9 @@ public final class HealthMonitor implements LeaderComponent {
   private final ConnectivityDetector connectivity;
   private final LeaseLossDetector leaseLoss;
   private final StoreAccessDetector storeAccess;
+  private List<StragglerDetector.Straggler> latestStragglers = List.of();
+  private long nextStragglerCheckNanos;
+  private List<WorkerFault> slownessFaults = List.of();
   private Optional<WorkerFault> sustainedFault = Optional.empty();
   private Optional<Removal> plannedRemoval = Optional.empty();
   private Optional<Removal> lastRemoval = Optional.empty();
@@ -58,19 +77,20 @@ public final class HealthMonitor implements LeaderComponent {
     this.membership = membership;
     this.quarantine = new Quarantine(context);
     this.stragglers = new StragglerDetector(config.unhealthyTimeout(), context.getNowNanos());
-    this.connectivity = new ConnectivityDetector(membership);
+    this.connectivity = new ConnectivityDetector(membership, this::canRunWithout);
     this.leaseLoss = new LeaseLossDetector(membership);
     this.storeAccess = new StoreAccessDetector(membership, checkpoints);
   }
 
-  /** Returns the fault of the member that the next attempt should exclude. */
+  /** Returns the fault of the members that the next assignment should exclude. */
   public Optional<WorkerFault> getRemovalCause() {
     return plannedRemoval.map(Removal::fault);
   }
 
   /** Returns whether the worker gets key groups only if the job cannot run without it. */
   public boolean isQuarantined(WorkerSession worker) {
-    return quarantine.isQuarantined(worker);
+    return quarantine.isQuarantined(worker)
+        || getRemovalCause().filter(fault -> isOnFaultyMachine(worker, fault)).isPresent();
   }
 
   /** Keeps key groups from a worker that stands by. */
@@ -91,10 +111,11 @@ public final class HealthMonitor implements LeaderComponent {
     quarantine.recordRemovedWorkers();
     if (plannedRemoval.isPresent() && isRemoved(plannedRemoval.get().fault())) {
       lastRemoval = plannedRemoval;
-      quarantine.recordUnhealthy(plannedRemoval.get().fault().worker());
+      quarantineWorkers(plannedRemoval.get().fault());
     }
-    Optional<WorkerSession> previousWorker = sustainedFault.map(WorkerFault::worker);
+    Optional<List<WorkerSession>> previousWorkers = sustainedFault.map(WorkerFault::workers);
     long nowNanos = context.getNowNanos();
+    slownessFaults = findStragglers(nowNanos);
     sustainedFault =
         Stream.of(
                 findHungWorker(),
@@ -104,18 +125,17 @@ public final class HealthMonitor implements LeaderComponent {
                         MetadataQueries.getDurableCheckpointId(context.getMetadata()), nowNanos)
                     .filter(this::isSustained),
                 storeAccess.findFault(nowNanos).filter(this::isSustained),
-                findStraggler(nowNanos))
+                getRemovalCause().filter(this::isLeaving),
+                slownessFaults.stream()
+                    .filter(fault -> findDrainRefusal(fault).isEmpty())
+                    .findFirst())
             .flatMap(Optional::stream)
             .findFirst();
     if (sustainedFault.isPresent()
-        && !sustainedFault.map(WorkerFault::worker).equals(previousWorker)) {
+        && !sustainedFault.map(WorkerFault::workers).equals(previousWorkers)) {
       recordFault(sustainedFault.get());
     }
-    plannedRemoval =
-        sustainedFault
-            .filter(fault -> fault.blocksCheckpoints() || membership.isOwner(fault.worker()))
-            .flatMap(this::planRemoval)
-            .or(() -> plannedRemoval.filter(removal -> isLeaving(removal.fault())));
+    plannedRemoval = sustainedFault.flatMap(this::planRemoval);
   }
 
   @Override
@@ -124,36 +144,127 @@ public final class HealthMonitor implements LeaderComponent {
         plannedRemoval.isPresent()
             ? "It is removed as soon as other workers can take its key groups."
             : "The symptom followed the data of a removed worker, so look for the cause in the job or its input.";
-    sustainedFault.ifPresent(
-        fault ->
-            reasons.add(
-                new WaitReason(
-                    WaitReason.Code.UNHEALTHY_WORKER,
-                    fault.worker().getName(),
-                    fault.getMessage() + ". " + consequence)));
+    sustainedFault.ifPresent(fault -> reasons.add(createWaitReason(fault, consequence)));
+    for (WorkerFault fault : slownessFaults) {
+      if (!isLeaving(fault)) {
+        findDrainRefusal(fault).ifPresent(refusal -> reasons.add(createWaitReason(fault, refusal)));
+      }
+    }
+    for (WorkerFault fault : quarantine.listDrainedMachines()) {
+      reasons.add(
+          createWaitReason(
+              fault,
+              "It has been drained, and gets key groups again after its quarantine or a restart of its workers."));
+    }
+  }
+
+  private static WaitReason createWaitReason(WorkerFault fault, String consequence) {
+    return new WaitReason(
+        fault.kind() == WorkerFault.Kind.DEGRADED_MACHINE
+            ? WaitReason.Code.DEGRADED_MACHINE
+            : WaitReason.Code.UNHEALTHY_WORKER,
+        fault.workers().getFirst().getName(),
+        fault.message() + ". " + consequence);
+  }
+
+  /** Returns why the degraded machine that {@code fault} concerns must keep its key groups (S4). */
+  private Optional<String> findDrainRefusal(WorkerFault fault) {
+    if (fault.kind() != WorkerFault.Kind.DEGRADED_MACHINE) {
+      return Optional.empty();
+    }
+    List<WorkerSession> remaining =
+        membership.getMembers().stream()
+            .filter(
+                member ->
+                    membership.isOwner(member)
+                        && !membership.isDraining(member)
+                        && !isOnFaultyMachine(member, fault))
+            .toList();
+    int drainedCount = quarantine.listDrainedMachines().size();
+    long machineCount =
+        1
+            + drainedCount
+            + remaining.stream()
+                .map(member -> member.getDescriptor().getMachine())
+                .distinct()
+                .count();
+    if (drainedCount >= Math.max(1, machineCount / MACHINES_PER_DRAINED_MACHINE)) {
+      return Optional.of(
+          "It is not drained, because %d of %d machines already are."
+              .formatted(drainedCount, machineCount));
+    }
+    return canHoldState(
+            remaining,
+            context.getConfig().checkpoint().backups() ? MAX_PROTECTED_CAPACITY_FRACTION : 1)
+        ? Optional.empty()
+        : Optional.of(
+            "It is not drained, because the other machines lack the memory for its key groups and backups. Add workers or memory.");
+  }
+
+  private boolean canHoldState(List<WorkerSession> workers, double capacityFraction) {
+    double capacityBytes =
+        workers.stream()
+            .mapToDouble(
+                worker ->
+                    worker.getStateCapacityBytes() == 0
+                        ? Double.POSITIVE_INFINITY
+                        : (double) worker.getStateCapacityBytes())
+            .sum();
+    return membership.getMembers().stream()
+            .filter(membership::isOwner)
+            .mapToDouble(member -> (double) member.getStatistics().getStateBytes())
+            .sum()
+        <= capacityFraction * capacityBytes;
+  }
+
+  private boolean canRunWithout(WorkerFault fault) {
+    return canHoldState(
+        membership.getMembers().stream()
+            .filter(member -> !fault.workers().contains(member))
+            .toList(),
+        1);
+  }
+
+  private static boolean isOnFaultyMachine(WorkerSession worker, WorkerFault fault) {
+    return (fault.kind() == WorkerFault.Kind.DEGRADED_MACHINE || fault.workers().size() > 1)
+        && worker.getDescriptor().getMachine().equals(fault.getMachine());
+  }
+
+  private void quarantineWorkers(WorkerFault fault) {
+    Stream.concat(
+            fault.workers().stream(),
+            membership.getStandbys().stream().filter(standby -> isOnFaultyMachine(standby, fault)))
+        .distinct()
+        .forEach(quarantine::recordUnhealthy);
+    if (fault.kind() == WorkerFault.Kind.DEGRADED_MACHINE) {
+      quarantine.recordDrainedMachine(fault);
+    }
   }
 
   /** A worker that blocks checkpoints does harm for as long as it is a member. */
   private boolean isRemoved(WorkerFault fault) {
-    return fault.blocksCheckpoints()
-        ? !membership.isMember(fault.worker())
-        : !membership.isOwner(fault.worker());
+    return fault.workers().stream()
+        .noneMatch(fault.blocksCheckpoints() ? membership::isMember : membership::isOwner);
   }
 
   /** A slow worker that looks healthy during its handoff must still be quarantined after it. */
   private boolean isLeaving(WorkerFault fault) {
     return !fault.blocksCheckpoints()
-        && membership.isOwner(fault.worker())
+        && !isRemoved(fault)
         && context.getMetadata().hasHandoff()
-        && AssignmentUpdates.findWorkerIndex(
-                context.getMetadata().getHandoff().getTarget(), fault.worker().getIncarnation())
-            < 0;
+        && fault.workers().stream()
+            .allMatch(
+                worker ->
+                    AssignmentUpdates.findWorkerIndex(
+                            context.getMetadata().getHandoff().getTarget(), worker.getIncarnation())
+                        < 0);
   }
 
   private void recordFault(WorkerFault fault) {
-    context.recordEvent(
-        "worker_unhealthy",
-        Map.of("worker", fault.worker().getName(), "cause", fault.getMessage()));
+    for (WorkerSession worker : fault.workers()) {
+      context.recordEvent(
+          "worker_unhealthy", Map.of("worker", worker.getName(), "cause", fault.message()));
+    }
   }
 
   private boolean isSustained(WorkerFault fault) {
@@ -167,19 +278,40 @@ public final class HealthMonitor implements LeaderComponent {
         .hasElapsed(fault.sinceNanos(), context.getConfig().lease().getContactTimeout());
   }
 
-  private Optional<WorkerFault> findStraggler(long nowNanos) {
-    boolean isCaughtUp =
-        MetadataQueries.isServing(context.getMetadata())
-            && membership.getJobLagMillis() < MIN_BACKLOG_LAG.toMillis();
-    return stragglers
-        .findStraggler(MemberLoad.measureMembers(membership.getMembers()), isCaughtUp, nowNanos)
-        .map(
+  private List<WorkerFault> findStragglers(long nowNanos) {
+    if (nowNanos >= nextStragglerCheckNanos) {
+      nextStragglerCheckNanos = nowNanos + STRAGGLER_CHECK_INTERVAL.toNanos();
+      boolean isCaughtUp =
+          MetadataQueries.isServing(context.getMetadata())
+              && membership.getJobLagMillis() < MIN_BACKLOG_LAG.toMillis();
+      latestStragglers =
+          stragglers.findStragglers(
+              MemberLoad.measureMembers(membership.getMembers()), isCaughtUp, nowNanos);
+    }
+    return latestStragglers.stream()
+        .flatMap(
             straggler ->
-                new WorkerFault(
-                    membership.findSession(straggler.incarnation()).orElseThrow(),
-                    WorkerFault.Kind.SLOW,
-                    "is slow: " + straggler.evidence(),
-                    straggler.sinceNanos()));
+                membership
+                    .findSession(straggler.incarnation())
+                    .filter(membership::isOwner)
+                    .map(worker -> createFault(worker, straggler))
+                    .stream())
+        .toList();
+  }
+
+  private WorkerFault createFault(WorkerSession worker, StragglerDetector.Straggler straggler) {
+    return straggler.isWholeMachine()
+        ? WorkerFault.createForMachine(
+            worker,
+            membership.getMembers(),
+            WorkerFault.Kind.DEGRADED_MACHINE,
+            "is degraded: " + straggler.evidence(),
+            straggler.sinceNanos())
+        : new WorkerFault(
+            worker,
+            WorkerFault.Kind.SLOW,
+            "is slow: " + straggler.evidence(),
+            straggler.sinceNanos());
   }
 
   /** A task's stall includes the time for which its whole process was paused. */
@@ -209,24 +341,31 @@ public final class HealthMonitor implements LeaderComponent {
   }
 
   private Optional<Removal> planRemoval(WorkerFault fault) {
-    WorkerAssignment owned = membership.getAssignment(fault.worker());
-    Optional<Removal> origin = lastRemoval.filter(removal -> isInherited(fault, owned, removal));
+    var keyGroups = new BitSet();
+    Set<SplitId> splits = new HashSet<>();
+    for (WorkerSession worker : fault.workers()) {
+      keyGroups.or(KeyGroupSets.decode(membership.getAssignment(worker).getKeyGroups()));
+      splits.addAll(membership.getAssignment(worker).getSplitsList());
+    }
+    Optional<Removal> origin =
+        lastRemoval.filter(removal -> isInherited(fault, keyGroups, splits, removal));
     int repetitionCount = origin.map(removal -> removal.repetitionCount() + 1).orElse(0);
     Duration delay =
         new Backoff(config.quarantineDuration(), MAX_RETRY_DELAY).getDelay(repetitionCount);
     if (origin.isPresent() && !context.getLoop().hasElapsed(origin.get().timeNanos(), delay)) {
       return Optional.empty();
     }
-    return Optional.of(new Removal(fault, owned, context.getNowNanos(), repetitionCount));
+    return Optional.of(
+        new Removal(fault, keyGroups, splits, context.getNowNanos(), repetitionCount));
   }
 
-  private boolean isInherited(WorkerFault fault, WorkerAssignment owned, Removal removal) {
+  private boolean isInherited(
+      WorkerFault fault, BitSet keyGroups, Set<SplitId> splits, Removal removal) {
     return fault.kind() == removal.fault().kind()
         && fault.kind() != WorkerFault.Kind.UNREACHABLE
         && fault.sinceNanos() - removal.timeNanos()
             < INHERITANCE_WINDOW_TIMEOUT_COUNT * config.unhealthyTimeout().toNanos()
-        && (KeyGroupSets.decode(owned.getKeyGroups())
-                .intersects(KeyGroupSets.decode(removal.owned().getKeyGroups()))
-            || !Collections.disjoint(owned.getSplitsList(), removal.owned().getSplitsList()));
+        && (keyGroups.intersects(removal.keyGroups())
+            || !Collections.disjoint(splits, removal.splits()));
   }
 }

@@ -2,9 +2,12 @@ package io.keyflow.coordinator.health;
 
 import io.keyflow.coordinator.membership.WorkerRates;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.runtime.CpuContention;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
 
 /**
  * What {@link StragglerDetector} needs of a member's latest statistics.
@@ -23,7 +26,10 @@ record MemberLoad(
     double taskUtilization,
     double machineUtilization,
     double lateHeartbeatsPerSecond,
-    boolean hasHotKey) {
+    boolean hasHotKey,
+    String machine,
+    double queryStallFraction,
+    CpuContention contention) {
   /** A key with this fraction of the records may explain the cost, which would move with it. */
   private static final double HOT_KEY_FRACTION = 0.3;
 
@@ -54,6 +60,43 @@ record MemberLoad(
         machineBusyCoreCount / Math.max(1, member.getStatistics().getProcessorCount()),
         rates.lateHeartbeatsPerSecond(),
         member.getStatistics().getHotKeysList().stream()
-            .anyMatch(key -> key.getRecordFraction() >= HOT_KEY_FRACTION));
+            .anyMatch(key -> key.getRecordFraction() >= HOT_KEY_FRACTION),
+        member.getDescriptor().getMachine(),
+        rates.queryStallFraction(),
+        new CpuContention(
+            member.getStatistics().getStealFraction(),
+            member.getStatistics().getCoreWaitFraction()));
+  }
+
+  /** Returns the mean of one machine's members, under the lowest of their incarnations. */
+  static MemberLoad averageMachine(List<MemberLoad> members) {
+    return new MemberLoad(
+        members.stream().mapToLong(MemberLoad::incarnation).min().orElseThrow(),
+        computeMean(members, MemberLoad::recordsPerSecond),
+        computeMean(members, MemberLoad::nanosPerRecord),
+        computeMean(members, MemberLoad::cpuNanosPerRecord),
+        computeTrimmedMean(members, MemberLoad::taskUtilization),
+        computeMean(members, MemberLoad::machineUtilization),
+        computeTrimmedMean(members, MemberLoad::lateHeartbeatsPerSecond),
+        members.stream().anyMatch(MemberLoad::hasHotKey),
+        members.getFirst().machine(),
+        computeTrimmedMean(members, MemberLoad::queryStallFraction),
+        new CpuContention(
+            computeMean(members, load -> load.contention().stealFraction()),
+            computeTrimmedMean(members, load -> load.contention().coreWaitFraction())));
+  }
+
+  private static double computeMean(
+      List<MemberLoad> members, ToDoubleFunction<MemberLoad> measure) {
+    return members.stream().mapToDouble(measure).average().orElseThrow();
+  }
+
+  /** Omits the greatest of several values, because one process's symptom is not its machine's. */
+  private static double computeTrimmedMean(
+      List<MemberLoad> members, ToDoubleFunction<MemberLoad> measure) {
+    DoubleSummaryStatistics summary = members.stream().mapToDouble(measure).summaryStatistics();
+    return members.size() == 1
+        ? summary.getSum()
+        : (summary.getSum() - summary.getMax()) / (members.size() - 1);
   }
 }

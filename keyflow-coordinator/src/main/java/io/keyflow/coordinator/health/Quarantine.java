@@ -9,8 +9,10 @@ import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.config.RecoveryConfig;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Delays the return of removed workers, so that a faulty one cannot cause attempt after attempt. An
@@ -28,6 +30,7 @@ final class Quarantine {
   private final RecoveryConfig config;
   private final Map<Long, Entry> unhealthyByIncarnation = new HashMap<>();
   private final Map<String, Entry> lostByName = new HashMap<>();
+  private final Map<String, WorkerFault> faultsByDrainedMachine = new TreeMap<>();
   private Attempt observedAttempt;
 
   Quarantine(LeaderContext context) {
@@ -67,6 +70,20 @@ final class Quarantine {
       }
     }
     observedAttempt = context.getMetadata().getAttempt();
+  }
+
+  void recordDrainedMachine(WorkerFault fault) {
+    faultsByDrainedMachine.put(fault.getMachine(), fault);
+  }
+
+  /** Returns the fault of each drained machine that still has a quarantined worker. */
+  List<WorkerFault> listDrainedMachines() {
+    faultsByDrainedMachine
+        .values()
+        .removeIf(fault -> fault.workers().stream().noneMatch(this::isQuarantined));
+    return faultsByDrainedMachine.values().stream()
+        .filter(fault -> fault.workers().stream().anyMatch(WorkerSession::isConnected))
+        .toList();
   }
 
   void recordUnhealthy(WorkerSession worker) {

@@ -27,7 +27,7 @@ final class StoreAccessDetector {
             .map(
                 worker ->
                     checkpointFailure
-                        .filter(known -> known.worker().equals(worker))
+                        .filter(known -> known.workers().contains(worker))
                         .orElse(
                             new WorkerFault(
                                 worker,

@@ -1,30 +1,28 @@
 package io.keyflow.coordinator.health;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+
+import io.keyflow.coordinator.health.SlownessHistory.Durations;
+import io.keyflow.coordinator.health.SlownessHistory.JobSample;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the member that is much slower per record than the median, or whose process stalls much
- * more often, for a reason other than its load.
+ * Finds a degraded machine, whose workers are late while those of most others are not (S4), or else
+ * the member that is much slower per record than the median or whose process stalls much more
+ * often. {@link SlownessHistory} excludes load as the cause.
  *
- * <p>Both measures are elapsed time, which includes waiting for a core. On a machine that the job
- * saturates they rise twentyfold, although the worker is healthy. So a slow period counts only if
- *
- * <ul>
- *   <li>it interrupts a steady state, and more input does not explain it;
- *   <li>or it is long, and the job has no backlog;
- *   <li>or it is long, and CPU time shows that the worker is denied its cores or wastes them.
- * </ul>
- *
- * <p>See journal/stragglers.md. Confined to the control thread.
+ * <p>See journal/stragglers.md and journal/degraded-machines.md. Confined to the control thread.
  */
 final class StragglerDetector {
   private static final double MIN_SLOWDOWN = 4;
@@ -36,142 +34,172 @@ final class StragglerDetector {
   private static final double MIN_LATE_HEARTBEATS_PER_SECOND = 1.5;
 
   /** A measurement is noisy, so a single normal sample does not end a slow period. */
-  private static final Duration MAX_GAP = Duration.ofMillis(1500);
+  private static final Duration MAX_WORKER_GAP = Duration.ofMillis(1500);
 
-  /** A long period, in unhealthy timeouts. By default it outlasts the JIT compiler's warm-up. */
-  private static final int LONG_PERIOD_TIMEOUT_COUNT = 6;
+  /** A degraded machine is late in bursts, with seconds between them. */
+  private static final Duration MAX_MACHINE_GAP = Duration.ofSeconds(8);
 
-  /** A job that falls behind at this share of its earlier throughput has received more input. */
-  private static final double MIN_BACKLOG_THROUGHPUT = 0.9;
+  /** One late second of a machine outweighs at most this many punctual ones. */
+  private static final double MAX_LATE_SAMPLE_WEIGHT = 6;
 
-  private static final double MAX_STEADY_THROUGHPUT = 1.5;
+  /** A machine is late only if its delay is this multiple of the other machines' median. */
+  private static final double MIN_MACHINE_DELAY_RATIO = 1.5;
 
-  /** The longest time from a slowdown to the first sample that it dominates. */
-  private static final Duration MAX_SAMPLE_DELAY = Duration.ofSeconds(2);
+  /** Workers with a greater multiple of the median CPU time per record are still compiling. */
+  private static final double MAX_WARM_CPU_COST = 2;
 
-  private static final long NEVER = Long.MIN_VALUE / 2;
+  /** A member, or its whole machine, that has been slow since {@code sinceNanos}. */
+  record Straggler(long incarnation, boolean isWholeMachine, String evidence, long sinceNanos) {}
 
-  /** A member that has been slow since {@code sinceNanos}. */
-  record Straggler(long incarnation, String evidence, long sinceNanos) {}
+  private record Machine(List<MemberLoad> members, MemberLoad load, MachineDelay delay) {}
 
-  /** Integrals over a slow period. */
-  private static final class SlowPeriod {
-    private final long startNanos;
-    private final boolean followsSteadyState;
-    private long endNanos;
-    private double seconds;
-    private double recordCount;
-    private double machineBusySeconds;
-    private double cpuCostSum;
-    private double medianCpuCostSum;
+  private final Durations workerDurations;
+  private final Durations machineDurations;
+  private final Map<Long, SlownessHistory> workerHistories = new HashMap<>();
 
-    SlowPeriod(long startNanos, boolean followsSteadyState) {
-      this.startNanos = startNanos;
-      this.followsSteadyState = followsSteadyState;
-    }
-  }
+  /** By {@link MemberLoad#averageMachine}'s incarnation, so that a restarted machine is new. */
+  private final Map<Long, SlownessHistory> machineHistories = new HashMap<>();
 
-  /** One member's recent past. */
-  private static final class History {
-    private long steadySinceNanos;
-    private long lastSteadyNanos = NEVER;
-    private double steadyRecordsPerSecond;
-    private @Nullable SlowPeriod period;
-
-    History(long nowNanos) {
-      steadySinceNanos = nowNanos;
-    }
-  }
-
-  private final long timeoutNanos;
-  private final Map<Long, History> histories = new HashMap<>();
+  private final Map<String, Straggler> lastResultsByMachine = new HashMap<>();
   private long lastUpdateNanos;
   private long caughtUpSinceNanos;
 
-  StragglerDetector(Duration unhealthyTimeout, long nowNanos) {
-    timeoutNanos = unhealthyTimeout.toNanos();
+  StragglerDetector(Duration timeout, long nowNanos) {
+    // By default, the long periods outlast the JIT compiler's warm-up.
+    workerDurations = new Durations(timeout, timeout, timeout.multipliedBy(6), MAX_WORKER_GAP);
+    machineDurations =
+        new Durations(timeout, timeout.multipliedBy(3), timeout.multipliedBy(12), MAX_MACHINE_GAP);
     lastUpdateNanos = nowNanos;
     caughtUpSinceNanos = nowNanos;
   }
 
-  /** Returns the straggler that has been slow for the longest time. Call it in every step. */
-  Optional<Straggler> findStraggler(List<MemberLoad> members, boolean isCaughtUp, long nowNanos) {
-    double stepSeconds = (nowNanos - lastUpdateNanos) / 1e9;
-    lastUpdateNanos = nowNanos;
+  /** Returns the degraded machines, then the slow workers, each with the longest-lasting first. */
+  List<Straggler> findStragglers(List<MemberLoad> members, boolean isCaughtUp, long nowNanos) {
     if (!isCaughtUp) {
       caughtUpSinceNanos = nowNanos;
     }
-    histories
-        .keySet()
-        .retainAll(new HashSet<>(members.stream().map(MemberLoad::incarnation).toList()));
     List<MemberLoad> active = members.stream().filter(load -> load.nanosPerRecord() > 0).toList();
+    var job =
+        new JobSample(
+            nowNanos,
+            (nowNanos - lastUpdateNanos) / 1e9,
+            isCaughtUp,
+            caughtUpSinceNanos,
+            computeMedian(active, MemberLoad::cpuNanosPerRecord));
+    lastUpdateNanos = nowNanos;
     double medianCost = computeMedian(active, MemberLoad::nanosPerRecord);
-    double medianCpuCost = computeMedian(active, MemberLoad::cpuNanosPerRecord);
     double medianStallRate = computeMedian(members, MemberLoad::lateHeartbeatsPerSecond);
-
-    Stream.Builder<Straggler> stragglers = Stream.builder();
+    Map<Long, String> evidenceByWorker = new HashMap<>();
     for (MemberLoad load : members) {
-      History history = histories.computeIfAbsent(load.incarnation(), _ -> new History(nowNanos));
-      Optional<String> evidence = describeSlowness(load, medianCost, medianStallRate);
-      SlowPeriod period = updatePeriod(history, evidence.isPresent(), nowNanos);
-      if (period == null) {
-        double weight = Math.min(1, 2e9 * stepSeconds / timeoutNanos);
-        history.steadyRecordsPerSecond +=
-            weight * (load.recordsPerSecond() - history.steadyRecordsPerSecond);
-        continue;
-      }
-      period.seconds += stepSeconds;
-      period.recordCount += stepSeconds * load.recordsPerSecond();
-      period.machineBusySeconds += stepSeconds * load.machineUtilization();
-      period.cpuCostSum += stepSeconds * load.cpuNanosPerRecord();
-      period.medianCpuCostSum += stepSeconds * medianCpuCost;
-      if (evidence.isPresent() && isConclusive(period, history, isCaughtUp, nowNanos)) {
-        stragglers.add(new Straggler(load.incarnation(), evidence.get(), period.startNanos));
+      describeSlowness(load, medianCost, medianStallRate)
+          .ifPresent(evidence -> evidenceByWorker.put(load.incarnation(), evidence));
+    }
+    List<Machine> machines = groupByMachine(members, evidenceByWorker.keySet(), isCaughtUp);
+    workerHistories
+        .keySet()
+        .retainAll(members.stream().map(MemberLoad::incarnation).collect(toSet()));
+    machineHistories
+        .keySet()
+        .retainAll(machines.stream().map(machine -> machine.load().incarnation()).collect(toSet()));
+
+    double medianSeverity = computeMedian(machines, machine -> machine.delay().getSeverity());
+    List<Straggler> stragglers = new ArrayList<>();
+    for (Machine machine : machines) {
+      SlownessHistory history = recordMachine(machine, medianSeverity, job);
+      Optional<Straggler> degraded = evaluateMachine(machine, history, job);
+      degraded.ifPresent(stragglers::add);
+      // The handoff of one worker would delay that of its whole machine, or evade S4's limits.
+      boolean defersToMachine =
+          machine.members().size() > 1
+              && history.isInSlowPeriod()
+              && (degraded.isPresent() || !history.hasLasted(machineDurations.longPeriod(), job));
+      for (MemberLoad load : machine.members()) {
+        evaluateWorker(load, Optional.ofNullable(evidenceByWorker.get(load.incarnation())), job)
+            .filter(_ -> !defersToMachine)
+            .ifPresent(stragglers::add);
       }
     }
-    return stragglers.build().min(Comparator.comparingLong(Straggler::sinceNanos));
+    stragglers.sort(
+        Comparator.comparing((Straggler straggler) -> !straggler.isWholeMachine())
+            .thenComparingLong(Straggler::sinceNanos));
+    return stragglers;
   }
 
-  private @Nullable SlowPeriod updatePeriod(History history, boolean isSlow, long nowNanos) {
-    SlowPeriod period = history.period;
-    if (period != null && nowNanos - period.endNanos > MAX_GAP.toNanos()) {
-      period = null;
+  private static List<Machine> groupByMachine(
+      List<MemberLoad> members, Set<Long> slowWorkers, boolean isCaughtUp) {
+    List<Machine> machines = new ArrayList<>();
+    for (List<MemberLoad> group :
+        members.stream()
+            .collect(groupingBy(MemberLoad::machine, LinkedHashMap::new, toList()))
+            .values()) {
+      MemberLoad load = MemberLoad.averageMachine(group);
+      long slowCount =
+          group.stream().filter(member -> slowWorkers.contains(member.incarnation())).count();
+      double slowFraction = slowCount > 1 ? (double) slowCount / group.size() : 0;
+      machines.add(
+          new Machine(group, load, MachineDelay.measureDelay(load, slowFraction, isCaughtUp)));
     }
-    if (isSlow) {
-      if (period == null) {
-        // The lag can rise before the first slow sample arrives.
-        period =
-            new SlowPeriod(
-                nowNanos, nowNanos - history.lastSteadyNanos <= MAX_SAMPLE_DELAY.toNanos());
-      }
-      period.endNanos = nowNanos;
-      history.steadySinceNanos = nowNanos;
-      history.lastSteadyNanos = NEVER;
-    } else if (nowNanos - Math.max(history.steadySinceNanos, caughtUpSinceNanos) >= timeoutNanos) {
-      history.lastSteadyNanos = nowNanos;
-    }
-    history.period = period;
-    return period;
+    return machines;
   }
 
-  private boolean isConclusive(
-      SlowPeriod period, History history, boolean isCaughtUp, long nowNanos) {
-    long durationNanos = nowNanos - period.startNanos;
-    // A small loss of throughput is told from noise by a longer average.
-    boolean isAverageReliable = durationNanos >= 2 * timeoutNanos;
-    double maxBacklogThroughput = isAverageReliable ? 1 : MIN_BACKLOG_THROUGHPUT;
-    double maxRecordCount =
-        (isCaughtUp ? MAX_STEADY_THROUGHPUT : maxBacklogThroughput)
-            * history.steadyRecordsPerSecond
-            * period.seconds;
-    if (period.followsSteadyState && period.recordCount <= maxRecordCount) {
-      return durationNanos >= timeoutNanos;
+  private Optional<Straggler> evaluateWorker(
+      MemberLoad load, Optional<String> evidence, JobSample job) {
+    SlownessHistory history =
+        workerHistories.computeIfAbsent(
+            load.incarnation(), _ -> new SlownessHistory(workerDurations, job.nowNanos()));
+    history.recordSample(
+        load, evidence.isPresent() ? Double.POSITIVE_INFINITY : -job.stepSeconds(), job);
+    return evidence
+        .filter(_ -> history.isConclusive(job))
+        .map(text -> new Straggler(load.incarnation(), false, text, history.getPeriodStartNanos()));
+  }
+
+  private SlownessHistory recordMachine(Machine machine, double medianSeverity, JobSample job) {
+    SlownessHistory history =
+        machineHistories.computeIfAbsent(
+            machine.load().incarnation(),
+            _ -> new SlownessHistory(machineDurations, job.nowNanos()));
+    double severity =
+        medianSeverity >= 1
+            ? 0
+            : machine.delay().getSeverity() / Math.max(1, MIN_MACHINE_DELAY_RATIO * medianSeverity);
+    // The square lets a period end soon on a machine that stays at an ordinary fraction of a limit.
+    double weight = Math.min(MAX_LATE_SAMPLE_WEIGHT, severity * severity - 1);
+    history.recordSample(machine.load(), weight * job.stepSeconds(), job);
+    return history;
+  }
+
+  /** A result arises in a late sample, and holds until its slow period ends. */
+  private Optional<Straggler> evaluateMachine(
+      Machine machine, SlownessHistory history, JobSample job) {
+    if (!history.hasLasted(machineDurations.shortPeriod(), job)) {
+      return Optional.empty();
     }
-    long longPeriodNanos = LONG_PERIOD_TIMEOUT_COUNT * timeoutNanos;
-    return durationNanos >= longPeriodNanos
-        && (nowNanos - caughtUpSinceNanos >= longPeriodNanos
-            || MIN_SLOWDOWN * period.machineBusySeconds < period.seconds
-            || period.cpuCostSum > MIN_SLOWDOWN * period.medianCpuCostSum);
+    MemberLoad load = machine.load();
+    Optional<Straggler> lastResult =
+        Optional.ofNullable(lastResultsByMachine.get(load.machine()))
+            .filter(result -> result.incarnation() == load.incarnation());
+    // Warm-up explains neither steal time nor a relapse after a quarantine.
+    boolean needsSteadyState = !MachineDelay.exceedsStealLimit(load) && lastResult.isEmpty();
+    boolean isConclusive =
+        (history.isConclusive(job) && !history.exceedsCpuCost(MAX_WARM_CPU_COST))
+            || (!needsSteadyState && job.isCaughtUpFor(machineDurations.steadyState()));
+    // Steal time alone harms nobody (S3).
+    boolean isHarmful =
+        machine.delay().measure() != MachineDelay.Measure.STEAL
+            || load.lateHeartbeatsPerSecond() > 0
+            || !job.isCaughtUp();
+    if (machine.delay().getSeverity() > 1 && isHarmful && isConclusive) {
+      var result =
+          new Straggler(
+              load.incarnation(),
+              true,
+              machine.delay().formatEvidence(),
+              history.getPeriodStartNanos());
+      lastResultsByMachine.put(load.machine(), result);
+      return Optional.of(result);
+    }
+    return lastResult.filter(result -> result.sinceNanos() == history.getPeriodStartNanos());
   }
 
   private static Optional<String> describeSlowness(
@@ -193,10 +221,9 @@ final class StragglerDetector {
     return Optional.empty();
   }
 
-  /** Returns the lower median, so that the slower of two workers is compared with the faster. */
-  private static double computeMedian(
-      List<MemberLoad> members, ToDoubleFunction<MemberLoad> measure) {
-    double[] sorted = members.stream().mapToDouble(measure).sorted().toArray();
+  /** Returns the lower median, so that the slower of two is compared with the faster. */
+  private static <T> double computeMedian(List<T> samples, ToDoubleFunction<T> measure) {
+    double[] sorted = samples.stream().mapToDouble(measure).sorted().toArray();
     return sorted.length == 0 ? 0 : sorted[(sorted.length - 1) / 2];
   }
 }

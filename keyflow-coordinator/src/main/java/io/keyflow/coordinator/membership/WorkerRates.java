@@ -8,6 +8,7 @@ import io.keyflow.protocol.control.WorkerStatistics;
  * @param nanosPerRecord 0 if no record was processed
  * @param busyTaskCount the mean number of keyed tasks that were processing records
  * @param busyCoreCount the CPU time of the process per elapsed time
+ * @param queryStallFraction the fraction of the time in which a stall would have made a query late
  */
 public record WorkerRates(
     double sourceRecordsPerSecond,
@@ -16,8 +17,9 @@ public record WorkerRates(
     double nanosPerRecord,
     double busyTaskCount,
     double lateHeartbeatsPerSecond,
-    double busyCoreCount) {
-  public static final WorkerRates ZERO = new WorkerRates(0, 0, 0, 0, 0, 0, 0);
+    double busyCoreCount,
+    double queryStallFraction) {
+  public static final WorkerRates ZERO = new WorkerRates(0, 0, 0, 0, 0, 0, 0, 0);
 
   static WorkerRates computeRates(WorkerStatistics previous, WorkerStatistics current) {
     double elapsedNanos = (double) (current.getSampleTimeNanos() - previous.getSampleTimeNanos());
@@ -33,6 +35,7 @@ public record WorkerRates(
         recordCount > 0 ? processingNanos / recordCount : 0,
         processingNanos / elapsedNanos,
         (current.getLateHeartbeatCount() - previous.getLateHeartbeatCount()) / elapsedSeconds,
-        (current.getProcessCpuNanos() - previous.getProcessCpuNanos()) / elapsedNanos);
+        (current.getProcessCpuNanos() - previous.getProcessCpuNanos()) / elapsedNanos,
+        (current.getQueryStallNanos() - previous.getQueryStallNanos()) / elapsedNanos);
   }
 }

@@ -47,6 +47,7 @@ public record WaitReason(Code code, @Nullable String worker, String message) {
     LEASE_EXPIRY,
     SLOW_VIEW,
     UNHEALTHY_WORKER,
+    DEGRADED_MACHINE,
     UNHEALTHY_COORDINATOR,
     PLANNED_MOVE
   }

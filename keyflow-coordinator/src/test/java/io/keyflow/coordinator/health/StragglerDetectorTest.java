@@ -2,6 +2,7 @@ package io.keyflow.coordinator.health;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.runtime.CpuContention;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -84,7 +85,7 @@ class StragglerDetectorTest {
         elapsed.toSeconds() < maxSeconds;
         elapsed = elapsed.plus(STEP)) {
       nowNanos += STEP.toNanos();
-      var straggler = detector.findStraggler(members, isCaughtUp, nowNanos);
+      var straggler = detector.findStragglers(members, isCaughtUp, nowNanos).stream().findFirst();
       if (straggler.isPresent()) {
         assertThat(straggler.get().incarnation()).isZero();
         return OptionalInt.of(Math.toIntExact(elapsed.toSeconds()));
@@ -95,7 +96,17 @@ class StragglerDetectorTest {
 
   private static MemberLoad createNormalLoad(long incarnation) {
     return new MemberLoad(
-        incarnation, STEADY_RATE, NORMAL_COST_NANOS, CPU_COST_NANOS, 0.05, 0.3, 0, false);
+        incarnation,
+        STEADY_RATE,
+        NORMAL_COST_NANOS,
+        CPU_COST_NANOS,
+        0.05,
+        0.3,
+        0,
+        false,
+        "machine",
+        0,
+        CpuContention.NONE);
   }
 
   private static MemberLoad createSlowLoad(
@@ -108,6 +119,9 @@ class StragglerDetectorTest {
         0.9,
         machineUtilization,
         2,
-        false);
+        false,
+        "machine",
+        0,
+        CpuContention.NONE);
   }
 }

@@ -1,6 +1,7 @@
 package io.keyflow.runtime.process;
 
 import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.CpuContention;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
@@ -25,6 +26,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final RandomGenerator random = new SecureRandom();
   private final Executor blockingThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("blocking-", 0).daemon().factory());
+  private final CpuContentionSampler contentionSampler = new CpuContentionSampler(Path.of("/proc"));
   private final int processorCount = Runtime.getRuntime().availableProcessors();
   private final TaskletPause taskletPause = new TaskletPause(System::nanoTime);
   private final String listenHost;
@@ -63,6 +65,11 @@ public final class ProcessEnvironment implements NodeEnvironment {
     } catch (IOException _) {
       return 0;
     }
+  }
+
+  @Override
+  public CpuContention measureCpuContention(boolean includesCoreWait) {
+    return contentionSampler.measureContention(includesCoreWait);
   }
 
   @Override

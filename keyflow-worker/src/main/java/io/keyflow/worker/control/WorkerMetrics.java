@@ -2,6 +2,7 @@ package io.keyflow.worker.control;
 
 import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.runtime.CpuContention;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.serving.ServingState;
@@ -25,6 +26,9 @@ final class WorkerMetrics {
   /** Makes the count of late heartbeats independent of their interval. */
   private static final long LATENESS_SAMPLE_INTERVAL_NANOS = 200_000_000;
 
+  /** A query that waits longer is late. */
+  private static final long MAX_QUERY_DELAY_NANOS = 100_000_000;
+
   private final NodeEnvironment environment;
   private final MeterRegistry registry;
   private final Dataflow dataflow;
@@ -34,6 +38,7 @@ final class WorkerMetrics {
   private long heartbeatDueNanos = Long.MAX_VALUE;
   private long nextLatenessSampleNanos;
   private final AtomicLong lateHeartbeatCount = new AtomicLong();
+  private final AtomicLong queryStallNanos = new AtomicLong();
 
   WorkerMetrics(NodeEnvironment environment, Dataflow dataflow, ServingState serving) {
     this.environment = environment;
@@ -52,6 +57,10 @@ final class WorkerMetrics {
         "processing.seconds",
         "Time that keyed tasks spent on records",
         () -> sample.getProcessingNanos() / 1e9);
+    registerCounter(
+        "query.stall.seconds",
+        "Time in which a query would have waited over 100 ms for the process to run",
+        () -> sample.getQueryStallNanos() / 1e9);
     registerGauge("attempt", "The worker's current attempt", () -> attempt.value());
     registerGauge(
         "serving",
@@ -79,8 +88,16 @@ final class WorkerMetrics {
   WorkerStatistics sampleStatistics(AttemptId currentAttempt) {
     attempt = currentAttempt;
     long refusedQueryCount = serving.getRefusedQueryCount();
+    WorkerStatistics tasks = dataflow.sampleStatistics();
+    boolean isBusy =
+        2 * (tasks.getProcessingNanos() - sample.getProcessingNanos())
+            >= tasks.getSampleTimeNanos() - sample.getSampleTimeNanos();
+    CpuContention contention = environment.measureCpuContention(isBusy);
     sample =
-        dataflow.sampleStatistics().toBuilder()
+        tasks.toBuilder()
+            .setQueryStallNanos(queryStallNanos.get())
+            .setStealFraction((float) contention.stealFraction())
+            .setCoreWaitFraction((float) contention.coreWaitFraction())
             .setQueryCount(serving.getAnsweredQueryCount() + refusedQueryCount)
             .setRefusedQueryCount(refusedQueryCount)
             .setLateHeartbeatCount(lateHeartbeatCount.get())
@@ -92,6 +109,8 @@ final class WorkerMetrics {
 
   /**
    * Counts a periodic heartbeat that starts late, which reveals stalls of a mostly idle process.
+   * The liveness thread is scheduled like a query thread, so its delay stands for that of a query,
+   * whose arrival time the process cannot see.
    */
   void recordPeriodicHeartbeat(long nowNanos, Duration interval) {
     if (heartbeatDueNanos >= nextLatenessSampleNanos) {
@@ -99,6 +118,12 @@ final class WorkerMetrics {
       if (nowNanos - MAX_TIMER_DELAY_NANOS > heartbeatDueNanos) {
         lateHeartbeatCount.incrementAndGet();
       }
+    }
+    // On average, a stall began half an interval before the heartbeat was due.
+    long stallLimitNanos =
+        Math.max(MAX_QUERY_DELAY_NANOS / 2, MAX_QUERY_DELAY_NANOS - interval.toNanos() / 2);
+    if (nowNanos - stallLimitNanos > heartbeatDueNanos) {
+      queryStallNanos.addAndGet(nowNanos - stallLimitNanos - heartbeatDueNanos);
     }
     heartbeatDueNanos = nowNanos + interval.toNanos();
   }

@@ -240,6 +240,35 @@ public record FaultInjector(SimulatedCluster cluster) {
     }
   }
 
+  /** Stops all workers of a machine together for half of the time, in bursts of up to 200 ms. */
+  public void degradeMachine(int machineIndex, Duration duration) {
+    EventQueue events = cluster.getEvents();
+    Duration stall = events.drawMillis(20, 200);
+    Duration period = stall.multipliedBy(2);
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      if (worker.getMachineIndex() == machineIndex) {
+        worker.getProcess().pauseFor(stall);
+      }
+    }
+    if (period.compareTo(duration) < 0) {
+      events.schedule(period, () -> degradeMachine(machineIndex, duration.minus(period)));
+    }
+  }
+
+  /** Drops the packets between the workers of two different machines. */
+  public void partitionMachines(int firstIndex, int secondIndex, Duration duration) {
+    List<String> peers =
+        cluster.getWorkers().stream()
+            .filter(worker -> worker.getMachineIndex() == secondIndex)
+            .map(SimulatedWorker::getName)
+            .toList();
+    for (SimulatedWorker worker : cluster.getWorkers()) {
+      if (worker.getMachineIndex() == firstIndex && firstIndex != secondIndex) {
+        cluster.getNetwork().isolateHost(worker.getName(), peers::contains, duration);
+      }
+    }
+  }
+
   public void freezeMachine(int machineIndex, Duration duration) {
     for (SimulatedWorker worker : cluster.getWorkers()) {
       if (worker.getMachineIndex() == machineIndex) {

@@ -1,0 +1,86 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.tests.simulation.fault.FaultInjector;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** S4. */
+class MachineFaultScenarioTest extends SimulationScenario {
+  @Test
+  void drainsDegradedMachineInOneHandoffAndDoublesItsQuarantine() {
+    startCluster(6, 2, Map.of("shuffle.exchange", "gateway"));
+
+    new FaultInjector(cluster).degradeMachine(1, PERMANENT);
+
+    assertThat(driver.waitUntilServing(2))
+        .isBetween(Duration.ofSeconds(15), Duration.ofSeconds(20));
+    assertThat(listMemberMachines()).containsExactly(0, 0, 2, 2);
+    assertThat(waitForReason(WaitReason.Code.DEGRADED_MACHINE).message())
+        .startsWith("machine machine-1 is degraded: ");
+    assertThat(driver.waitUntilServing(3))
+        .isBetween(Duration.ofSeconds(55), Duration.ofSeconds(70));
+    assertThat(driver.waitUntilServing(4)).isLessThan(Duration.ofSeconds(20));
+    runForSeconds(110);
+    assertThat(listMemberMachines()).containsExactly(0, 0, 2, 2);
+    assertThat(cluster.getMembers())
+        .flatMap(cluster::getBackups)
+        .isNotEmpty()
+        .doesNotContain(getWorker(2), getWorker(3));
+    assertNoRollback();
+  }
+
+  @Test
+  void keepsMachineThatIsDegradedForTenSeconds() {
+    startCluster(6, 2, Map.of());
+
+    new FaultInjector(cluster).degradeMachine(1, Duration.ofSeconds(10));
+    runForSeconds(30);
+
+    assertThat(getAssignmentCount()).isOne();
+  }
+
+  @Test
+  void keepsSecondDegradedMachineAndSaysWhy() {
+    startCluster(8, 2, Map.of());
+    new FaultInjector(cluster).degradeMachine(1, PERMANENT);
+    driver.waitUntilServing(2);
+    runForSeconds(15);
+
+    new FaultInjector(cluster).degradeMachine(2, PERMANENT);
+    runForSeconds(35);
+
+    assertThat(listMemberMachines()).containsExactly(0, 0, 2, 2, 3, 3);
+    assertThat(driver.getStatus().waitReasons())
+        .anySatisfy(
+            reason ->
+                assertThat(reason.message()).contains("machine-2 is degraded", "1 of 4 machines"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway", "mesh", "two-hop"})
+  void evictsOneMachineInOneAttemptAfterACutBetweenTwo(String exchange) {
+    startCluster(9, 3, Map.of("shuffle.exchange", exchange));
+
+    new FaultInjector(cluster).partitionMachines(0, 1, PERMANENT);
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(10));
+    assertThat(cluster.getAssignmentCause()).contains("cannot exchange data with machine");
+    // The machine's return after its quarantine fails without a rollback.
+    runForSeconds(130);
+    assertThat(listMemberMachines()).isIn(List.of(0, 0, 0, 2, 2, 2), List.of(1, 1, 1, 2, 2, 2));
+    assertThat(getAttempt()).isEqualTo(2);
+    driver.verifyFinalState();
+  }
+
+  private List<Integer> listMemberMachines() {
+    return cluster.getMembers().stream().map(SimulatedWorker::getMachineIndex).sorted().toList();
+  }
+}
