@@ -53,6 +53,17 @@ public interface NodeEnvironment {
   Transport createTransport(String name);
 
   /**
+   * Creates the one transport whose thread can also run the steps of lightly loaded tasklets, which
+   * saves their wake-ups. Call it before those start. See {@link Transport#setThreadShared}.
+   */
+  default Transport createSharedTransport(String name) {
+    return createTransport(name);
+  }
+
+  /** Moves the shared transport to a new thread if a step has stalled. Call it regularly. */
+  default void superviseSharedThread() {}
+
+  /**
    * Creates a transport for control messages. Its thread preempts busy ones when it wakes up, where
    * the operating system supports that.
    */

@@ -1,6 +1,6 @@
 package io.keyflow.runtime;
 
-/** A duty cycle that has a thread of its own. An exception from it stops the process. */
+/** A duty cycle whose steps run one after another. An exception from it stops the process. */
 @FunctionalInterface
 public interface Tasklet {
   /** Result of {@link #runStep}: more work is ready. */
@@ -15,6 +15,14 @@ public interface Tasklet {
    * @return the longest time in nanoseconds until the next call; a wake-up ends the wait early
    */
   long runStep();
+
+  /**
+   * Returns whether the next step may run on another thread than the previous one, and waits for
+   * nothing. Called between steps. See {@link NodeEnvironment#createSharedTransport}.
+   */
+  default boolean canShareThread() {
+    return false;
+  }
 
   /** Releases resources on the tasklet's thread after {@link Handle#stop}. */
   default void onStop() {}

@@ -107,6 +107,15 @@ public interface SourceReader extends Closeable {
   default void alignDeliveries(long delayNanos, long periodNanos) {}
 
   /**
+   * Returns whether the reader has no more records now, and expects them only at the times of
+   * {@link #alignDeliveries}. The next call may then come from another thread, and the next poll
+   * has no timeout and must not block. Called after each poll, and does not block.
+   */
+  default boolean isDeliveringOnSchedule() {
+    return false;
+  }
+
+  /**
    * Lets a reader stay connected while its task has no splits, so that a recovery that assigns it
    * one waits for no handshake. Called several times a second until the next assignment, unless it
    * returns false. It may discard the previous assignment, and does not block.

@@ -148,6 +148,11 @@ final class KafkaSourceReader implements SourceReader {
   }
 
   @Override
+  public boolean isDeliveringOnSchedule() {
+    return fetcher.isDeliveringOnSchedule();
+  }
+
+  @Override
   public boolean maintainConnections() {
     if (!partitions.isEmpty()) {
       replacePartitions(List.of());

@@ -52,6 +52,7 @@ final class TopicFetcher implements AutoCloseable {
   /** The end of a backoff and an overdue response cause no I/O event. */
   private static final long CHECK_INTERVAL_MILLIS = 20;
 
+  private static final int MIN_TIMED_FETCH_COUNT = 32;
   private static final long MAX_POLL_MILLIS = 100;
   private static final long LAG_TIMEOUT_MILLIS = 3000;
   private static final long OVERSIZED_RESPONSE_BACKOFF_MILLIS = 5000;
@@ -99,6 +100,10 @@ final class TopicFetcher implements AutoCloseable {
   private final SequencedSet<PartitionState> partitions = new LinkedHashSet<>();
 
   private @Nullable KafkaException deferredFailure;
+
+  /** The fetches since the last that was idle, validated a position or reached its minimum size. */
+  private long timedFetchCount;
+
   private long lastPollNanos = System.nanoTime();
   private long lastCheckNanos = lastPollNanos;
 
@@ -184,6 +189,16 @@ final class TopicFetcher implements AutoCloseable {
    */
   long getMaxLagAgeNanos() {
     return MILLISECONDS.toNanos(LAG_TIMEOUT_MILLIS + 2L * config.maxWaitMs);
+  }
+
+  /** Returns whether all partitions wait for fetches that will probably last until their end. */
+  boolean isDeliveringOnSchedule() {
+    for (PartitionState partition : partitions) {
+      if (!partition.isFetching() || partition.getHealth().isDelayed()) {
+        return false;
+      }
+    }
+    return timedFetchCount >= MIN_TIMED_FETCH_COUNT && queue.isEmpty();
   }
 
   FetchSchedule getSchedule() {
@@ -328,6 +343,7 @@ final class TopicFetcher implements AutoCloseable {
     long nowNanos = System.nanoTime();
     int waitMillis =
         isValidating ? 0 : isIdle ? idleWaitMillis : schedule.computeWaitMillis(nowNanos);
+    timedFetchCount = isValidating || isIdle ? 0 : timedFetchCount + 1;
     requestsByBroker.put(
         broker.idString(),
         new Request(
@@ -423,6 +439,9 @@ final class TopicFetcher implements AutoCloseable {
           followsRecords |= hasRecords;
         }
       }
+    }
+    if (buffer.limit() >= config.minBytes) {
+      timedFetchCount = 0;
     }
     queue.addResponse(connectionId, buffer, batches);
   }

@@ -17,9 +17,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoop;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -50,7 +48,7 @@ final class NettyTransport implements Transport {
   private final Optional<TlsContexts> tls;
   private final Executor blockingExecutor;
   private final Supplier<String> clusterId;
-  private final EventLoop eventLoop;
+  private final SharedEventLoop eventLoop;
   private final DeferringIoHandler ioHandler;
   private final Scheduler scheduler;
 
@@ -68,15 +66,13 @@ final class NettyTransport implements Transport {
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     var createdHandler = new AtomicReference<DeferringIoHandler>();
     this.eventLoop =
-        new MultiThreadIoEventLoopGroup(
-                1,
-                new DefaultThreadFactory(name, true),
-                executor -> {
-                  var handler = new DeferringIoHandler(factory.newHandler(executor));
-                  createdHandler.set(handler);
-                  return handler;
-                })
-            .next();
+        new SharedEventLoop(
+            new DefaultThreadFactory(name, true),
+            executor -> {
+              var handler = new DeferringIoHandler(factory.newHandler(executor));
+              createdHandler.set(handler);
+              return handler;
+            });
     this.ioHandler = requireNonNull(createdHandler.get());
     this.scheduler = new ExecutorScheduler(eventLoop);
   }
@@ -156,6 +152,15 @@ final class NettyTransport implements Transport {
   @Override
   public void setReadsDeferred(boolean isDeferred) {
     ioHandler.setDeferring(isDeferred);
+  }
+
+  @Override
+  public void setThreadShared(boolean isShared) {
+    eventLoop.setShared(isShared);
+  }
+
+  SharedEventLoop getEventLoop() {
+    return eventLoop;
   }
 
   @Override

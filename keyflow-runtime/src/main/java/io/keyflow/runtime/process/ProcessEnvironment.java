@@ -19,9 +19,13 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The environment of a real node. Its threads are daemons that live as long as the process. */
 public final class ProcessEnvironment implements NodeEnvironment {
+  /** A larger process has several tasks of each kind, whose steps should overlap. */
+  private static final int MAX_SHARING_PROCESSOR_COUNT = 3;
+
   private final Clock clock = new SystemClock();
   private final RandomGenerator random = new SecureRandom();
   private final Executor blockingThreads =
@@ -33,6 +37,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final NodeSecurity security;
   private final EventLog eventLog;
   private final MeterRegistry meterRegistry;
+  private volatile @Nullable SharedEventLoop sharedLoop;
   private volatile String clusterId = "";
 
   public ProcessEnvironment(
@@ -86,13 +91,34 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
   @Override
   public Tasklet.Handle startTasklet(String name, Tasklet tasklet) {
-    var thread = new TaskletThread(name, tasklet, taskletPause);
+    var thread = new TaskletThread(name, tasklet, taskletPause, sharedLoop);
     thread.start();
     return thread;
   }
 
   @Override
   public Transport createTransport(String name) {
+    return createNettyTransport(name);
+  }
+
+  @Override
+  public Transport createSharedTransport(String name) {
+    NettyTransport transport = createNettyTransport(name);
+    if (processorCount <= Integer.getInteger("keyflow.sharing", MAX_SHARING_PROCESSOR_COUNT)) {
+      sharedLoop = transport.getEventLoop();
+    }
+    return transport;
+  }
+
+  @Override
+  public void superviseSharedThread() {
+    SharedEventLoop loop = sharedLoop;
+    if (loop != null) {
+      loop.replaceStalledThread();
+    }
+  }
+
+  private NettyTransport createNettyTransport(String name) {
     return new NettyTransport(
         name, listenHost, security.getTls(), getBlockingExecutor(), () -> clusterId);
   }

@@ -4,16 +4,27 @@ import io.keyflow.runtime.Tasklet;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
-/** Runs one tasklet, and parks between steps that report no work. */
+/**
+ * Runs one tasklet, and parks between steps that report no work. While the tasklet is lightly
+ * loaded, it can leave the steps to a {@link SharedEventLoop}.
+ *
+ * <p>Invariant: only the thread that runs the steps changes {@code isOnSharedLoop}, between steps.
+ */
 final class TaskletThread implements Tasklet.Handle {
   private final Tasklet tasklet;
   private final TaskletPause pause;
   private final Thread thread;
+  private final @Nullable SharedEventLoop sharedLoop;
+  private final StepLoad load = new StepLoad(System.nanoTime());
+  private volatile boolean isOnSharedLoop;
   private volatile boolean wakeUpRequested;
   private volatile boolean stopped;
 
-  TaskletThread(String name, Tasklet tasklet, TaskletPause pause) {
+  TaskletThread(
+      String name, Tasklet tasklet, TaskletPause pause, @Nullable SharedEventLoop sharedLoop) {
+    this.sharedLoop = sharedLoop;
     this.pause = pause;
     this.tasklet = tasklet;
     this.thread = new FastThreadLocalThread(FatalErrors.guardTask(this::runDutyCycle), name);
@@ -27,15 +38,52 @@ final class TaskletThread implements Tasklet.Handle {
   private void runDutyCycle() {
     while (!stopped) {
       pause.awaitEnd();
-      wakeUpRequested = false;
-      VarHandle.fullFence();
-      long waitNanos = tasklet.runStep();
+      long waitNanos = runStep();
       // A step that blocks in a library can consume the park permit, so the flag is authoritative.
-      if (waitNanos > 0 && !wakeUpRequested && !stopped) {
+      if (waitNanos <= 0 || wakeUpRequested || stopped) {
+        continue;
+      }
+      if (sharedLoop != null && canShareThread()) {
+        isOnSharedLoop = true;
+        sharedLoop.addTasklet(this, waitNanos);
+        while (isOnSharedLoop) {
+          var _ = Thread.interrupted();
+          LockSupport.park(this);
+        }
+      } else {
         LockSupport.parkNanos(this, waitNanos);
       }
     }
     tasklet.onStop();
+  }
+
+  long runStep() {
+    wakeUpRequested = false;
+    VarHandle.fullFence();
+    if (!isSharingAllowed()) {
+      return tasklet.runStep();
+    }
+    long startNanos = System.nanoTime();
+    long waitNanos = tasklet.runStep();
+    load.recordStep(startNanos, System.nanoTime());
+    return waitNanos;
+  }
+
+  boolean canShareThread() {
+    return !stopped && isSharingAllowed() && load.isLight() && pause.getRemainingNanos() == 0;
+  }
+
+  boolean isWakeUpRequested() {
+    return wakeUpRequested;
+  }
+
+  void resumeOwnThread() {
+    isOnSharedLoop = false;
+    LockSupport.unpark(thread);
+  }
+
+  private boolean isSharingAllowed() {
+    return sharedLoop != null && sharedLoop.isShared() && tasklet.canShareThread();
   }
 
   @Override
@@ -44,13 +92,17 @@ final class TaskletThread implements Tasklet.Handle {
     VarHandle.fullFence();
     if (!wakeUpRequested) {
       wakeUpRequested = true;
-      LockSupport.unpark(thread);
+      if (isOnSharedLoop && sharedLoop != null) {
+        sharedLoop.wakeUp();
+      } else {
+        LockSupport.unpark(thread);
+      }
     }
   }
 
   @Override
   public void stop() {
     stopped = true;
-    LockSupport.unpark(thread);
+    wakeUp();
   }
 }

@@ -39,5 +39,8 @@ public interface Transport {
    */
   default void setReadsDeferred(boolean isDeferred) {}
 
+  /** Lets tasklets use the thread of a shared transport, or returns them to their own threads. */
+  default void setThreadShared(boolean isShared) {}
+
   ByteBufAllocator getAllocator();
 }

@@ -32,7 +32,8 @@ class TaskletPauseTest {
               stepCount.incrementAndGet();
               return Tasklet.WAIT_FOR_WAKE_UP;
             },
-            pause);
+            pause,
+            null);
     nowNanos.set(PAUSE.toNanos());
     pause.startPause(PAUSE);
     thread.start();

@@ -22,7 +22,8 @@ class TaskletThreadTest {
               LockSupport.parkNanos(1);
               return Tasklet.WAIT_FOR_WAKE_UP;
             },
-            new TaskletPause(System::nanoTime));
+            new TaskletPause(System::nanoTime),
+            null);
     thread.start();
     for (int index = 0; index < 2_000; index++) {
       pendingCount.lazySet(1);

@@ -141,6 +141,13 @@ public final class EpochChannels {
         : new MemberFlushPolicy(scheduler, clock, rounds, links, taskInputs);
   }
 
+  /** A mesh is too small to need it, and the job's code must not delay a gateway. */
+  boolean canShareThread() {
+    return topology instanceof GatewayTopology gateways
+        ? !gateways.isGateway(membership.workerIndex())
+        : topology.getHopCount() > 1;
+  }
+
   void reportIfConnected() {
     if (contactedPeerCount == linksByIncarnation.size()) {
       membership.connectionListener().run();

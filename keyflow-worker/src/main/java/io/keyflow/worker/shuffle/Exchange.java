@@ -23,8 +23,9 @@ import java.util.function.Predicate;
  * <p>Full batches, barriers, catch-up markers, the progress that ends a recovery and needed credit
  * are sent at once, and partly filled batches and watermarks as a {@link FlushPolicy} decides.
  *
- * <p>A gateway reads its connections only at its timers, except while delay matters: during an
- * alignment, a handoff or a backlog, and after the start of an epoch.
+ * <p>In a large cluster, a gateway reads its connections only at its timers unless it aligns a
+ * barrier, and another small worker runs its tasks on this thread. Neither applies in prompt mode:
+ * during a handoff or a backlog, and after the start of an epoch.
  *
  * <p>Thread ownership: any thread may call the public methods.
  */
@@ -45,6 +46,7 @@ public final class Exchange {
   private final PeerConnections connections;
   private final AtomicBoolean isStepScheduled = new AtomicBoolean();
   private final AtomicLong pendingAbortId = new AtomicLong(NO_ABORT);
+  private final AtomicLong promptUntilNanos = new AtomicLong();
   private final Transport transport;
   private final RoundClock roundClock = new RoundClock();
 
@@ -54,13 +56,12 @@ public final class Exchange {
   private List<PeerLink> links = List.of();
   private List<ChannelWriter> taskInputs = List.of();
   private boolean hasReceived;
-  private long promptUntilNanos;
 
   /** Starts to accept connections from other workers on {@code port}. */
   public Exchange(NodeEnvironment environment, ShuffleConfig config, long incarnation, int port) {
     this.config = config;
     this.clock = environment.getClock();
-    transport = environment.createTransport("shuffle");
+    transport = environment.createSharedTransport("shuffle");
     scheduler = transport.getScheduler();
     DistributionSummary sentMessageBytes =
         DistributionSummary.builder("keyflow.shuffle.sent")
@@ -82,6 +83,9 @@ public final class Exchange {
 
   /** Returns channels to which the caller adds every stage before {@link #startEpoch}. */
   public EpochChannels createChannels(EpochChannels.Membership membership) {
+    // The tasks should be on their own threads before their next commands.
+    extendPromptMode(PROMPT_NANOS_AFTER_EPOCH_CHANGE);
+    transport.setThreadShared(false);
     return new EpochChannels(membership, config, pool, roundClock, this::wakeUp);
   }
 
@@ -166,7 +170,7 @@ public final class Exchange {
         new RunningEpoch(
             channels,
             channels.createFlushPolicy(
-                scheduler, clock, () -> updateReadMode(clock.getElapsedNanos()))));
+                scheduler, clock, () -> updateThreadMode(clock.getElapsedNanos()))));
   }
 
   private void endEpochs(Predicate<OwnershipEpoch> isEnded) {
@@ -187,7 +191,7 @@ public final class Exchange {
       taskInputs.addAll(epoch.channels().getTaskInputs());
       links.addAll(epoch.channels().getLinksByIncarnation().values());
     }
-    promptUntilNanos = clock.getElapsedNanos() + PROMPT_NANOS_AFTER_EPOCH_CHANGE;
+    extendPromptMode(PROMPT_NANOS_AFTER_EPOCH_CHANGE);
     wakeUp();
   }
 
@@ -225,16 +229,19 @@ public final class Exchange {
     }
     hasReceived = false;
     if (hasBacklog) {
-      promptUntilNanos = Math.max(promptUntilNanos, nowNanos + PROMPT_NANOS_AFTER_BACKLOG);
+      extendPromptMode(PROMPT_NANOS_AFTER_BACKLOG);
     }
-    updateReadMode(nowNanos);
+    updateThreadMode(nowNanos);
   }
 
-  private void updateReadMode(long nowNanos) {
-    boolean canDefer =
-        nowNanos >= promptUntilNanos
-            && epochs.size() == 1
-            && epochs.getFirst().flushPolicy().isTicking();
+  private void extendPromptMode(long durationNanos) {
+    promptUntilNanos.accumulateAndGet(clock.getElapsedNanos() + durationNanos, Math::max);
+  }
+
+  private void updateThreadMode(long nowNanos) {
+    boolean isSteady = nowNanos >= promptUntilNanos.get() && epochs.size() == 1;
+    transport.setThreadShared(isSteady && epochs.getFirst().channels().canShareThread());
+    boolean canDefer = isSteady && epochs.getFirst().flushPolicy().isTicking();
     for (int index = 0; canDefer && index < routers.size(); index++) {
       canDefer = !routers.get(index).isAligning();
     }

@@ -5,7 +5,7 @@ enum LinkKind {
   /** A link of the mesh or of the two-hop exchange, which have no rounds. */
   DIRECT(0),
   /** From a worker to a gateway of its machine. */
-  GATHER(0.22),
+  GATHER(0.25),
   /** From a gateway to one of another machine. */
   REMOTE(0.33),
   /** From a gateway to a worker of its machine. */

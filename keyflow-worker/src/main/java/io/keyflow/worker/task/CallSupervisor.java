@@ -1,6 +1,6 @@
 package io.keyflow.worker.task;
 
-import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Tasklet;
 import java.time.Duration;
 import java.util.List;
@@ -14,12 +14,13 @@ public final class CallSupervisor implements Tasklet {
   public static final Duration INTERVAL = Duration.ofMillis(200);
 
   private final List<MailboxTask> tasks;
-  private final Clock clock;
+  private final NodeEnvironment environment;
   private final Duration callTimeout;
 
-  public CallSupervisor(List<MailboxTask> tasks, Clock clock, Duration callTimeout) {
+  public CallSupervisor(
+      List<MailboxTask> tasks, NodeEnvironment environment, Duration callTimeout) {
     this.tasks = List.copyOf(tasks);
-    this.clock = clock;
+    this.environment = environment;
     this.callTimeout = callTimeout;
   }
 
@@ -28,7 +29,8 @@ public final class CallSupervisor implements Tasklet {
     if (tasks.stream().allMatch(MailboxTask::isStopped)) {
       return WAIT_FOR_WAKE_UP;
     }
-    long nowNanos = clock.getElapsedNanos();
+    environment.superviseSharedThread();
+    long nowNanos = environment.getClock().getElapsedNanos();
     tasks.forEach(task -> task.superviseCalls(nowNanos, callTimeout));
     return INTERVAL.toNanos();
   }

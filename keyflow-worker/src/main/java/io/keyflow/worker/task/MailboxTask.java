@@ -15,7 +15,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A task whose state belongs to one thread. Other threads post commands, which run between steps.
+ * A task whose state belongs to one thread at a time. Other threads post commands, which run
+ * between steps.
  *
  * <p>If a call of the job's code is abandoned (see {@link CallGuard}), a new thread takes over.
  *
@@ -76,9 +77,13 @@ public abstract class MailboxTask implements Tasklet {
 
   @Override
   public final long runStep() {
+    boolean couldShareThread = canShareThread();
     Runnable command;
     while ((command = commands.poll()) != null) {
       command.run();
+    }
+    if (couldShareThread && !canShareThread()) {
+      return RUN_AGAIN;
     }
     long waitNanos = processInput();
     busySinceNanos = NOT_BUSY;
@@ -162,9 +167,9 @@ public abstract class MailboxTask implements Tasklet {
         return WAIT_FOR_WAKE_UP;
       }
       try {
+        guard.bindThread();
         if (!hasStarted) {
           hasStarted = true;
-          guard.bindThread();
           if (previousFailure != null) {
             recoverFromAbandonedCall(previousFailure);
           }
@@ -175,6 +180,11 @@ public abstract class MailboxTask implements Tasklet {
         abandonedThreadCount.decrementAndGet();
         return WAIT_FOR_WAKE_UP;
       }
+    }
+
+    @Override
+    public boolean canShareThread() {
+      return hasStarted && !isAbandoned && MailboxTask.this.canShareThread();
     }
 
     @Override

@@ -223,6 +223,11 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
   }
 
   @Override
+  public boolean canShareThread() {
+    return current != null;
+  }
+
+  @Override
   protected long processInput() {
     if (current == null) {
       // Between two epochs, the snapshot of the barrier is still being encoded.

@@ -68,6 +68,8 @@ final class SourceEpoch<T> {
   private boolean isCaughtUp;
   private boolean isBacklogRead;
   private boolean wasLastPollEmpty;
+  private boolean isPollingOnSchedule;
+  private long lastDeliveryNanos;
   private long nextLagSampleNanos;
   private long nextWatermarkNanos;
 
@@ -184,6 +186,11 @@ final class SourceEpoch<T> {
     return new SourceWarmUp<>(task, epoch, channelsByStage, start, duration);
   }
 
+  /** Returns whether the next poll does not wait for records. */
+  boolean isPollingOnSchedule() {
+    return isPollingOnSchedule;
+  }
+
   boolean hasSplits() {
     return !splits.isEmpty();
   }
@@ -279,7 +286,9 @@ final class SourceEpoch<T> {
     if (rounds != null) {
       reader.alignDeliveries(rounds.getNanosUntilStart(pollStartNanos), rounds.getPeriodNanos());
     }
-    int recordCount = splitFailures.pollRecords(poller, reader, POLL_TIMEOUT);
+    Duration timeout = isPollingOnSchedule ? Duration.ZERO : POLL_TIMEOUT;
+    isPollingOnSchedule = false;
+    int recordCount = splitFailures.pollRecords(poller, reader, timeout);
     status.addRecords(recordCount);
     status.setReadFailure(splitFailures.getFailure());
     long nowNanos = clock.getElapsedNanos();
@@ -301,6 +310,12 @@ final class SourceEpoch<T> {
     output.flush();
     if (areAllSplitsDropping()) {
       return BLOCKED_POLL_INTERVAL_NANOS;
+    }
+    if (rounds != null && reader.isDeliveringOnSchedule()) {
+      isPollingOnSchedule = true;
+      wasLastPollEmpty = false;
+      lastDeliveryNanos = recordCount > 0 ? nowNanos : lastDeliveryNanos;
+      return rounds.getNanosUntilPoll(nowNanos, lastDeliveryNanos);
     }
     boolean isRepeatedlyEmpty = wasLastPollEmpty && recordCount == 0;
     wasLastPollEmpty = recordCount == 0;

@@ -258,6 +258,11 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   }
 
   @Override
+  public boolean canShareThread() {
+    return current != null && current.isPollingOnSchedule();
+  }
+
+  @Override
   protected long processInput() {
     String sourceName = definition.node().name();
     try {
