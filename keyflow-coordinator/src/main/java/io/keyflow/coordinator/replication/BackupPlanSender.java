@@ -203,7 +203,7 @@ final class BackupPlanSender {
         holder ->
             holder == owner
                 || failedHolders.contains(holder)
-                || membership.findSession(holder).filter(membership::isOwner).isEmpty());
+                || membership.findSession(holder).filter(membership::isMember).isEmpty());
     // A key group without a placed holder has found no room (L9).
     backups.retainKeyGroups(placed.collectKeyGroups());
     backups.addAll(placed);

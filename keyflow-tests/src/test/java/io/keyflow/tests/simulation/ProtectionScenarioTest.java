@@ -147,6 +147,35 @@ class ProtectionScenarioTest extends SimulationScenario {
     assertThat(cluster.getWorkers().stream().map(cluster::getBackups)).isEqualTo(backups);
   }
 
+  /** The cluster's own checker asserts M7 at each checkpoint. */
+  @Test
+  void keepsALeavingWorkersOutputOnALeavingHolderUntilItHasAnother() {
+    startCluster(2, 2, Map.of());
+    cluster.startWorker(2);
+    runForSeconds(1);
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("handoff_committed")) {
+            cluster.getStore().getStall().activateFor(Duration.ofSeconds(8));
+          } else if (type.equals("checkpoint_replicated")
+              && !isInjected
+              && cluster.getMetadata().getReplicatedCheckpoint().getHoldingsCount() == 3) {
+            isInjected = true;
+            getWorker(2).getProcess().stallThread("transfer", Duration.ofMillis(400));
+          }
+        });
+
+    var _ = getWorker(0).getController().requestDrain();
+    var _ = getWorker(1).getController().requestDrain();
+    driver.waitUntil(
+        () -> "a checkpoint after the switch",
+        () -> cluster.getMetadata().getReplicatedCheckpoint().getHoldingsCount() == 3);
+    getWorker(2).getProcess().stallThread("transfer", Duration.ofMillis(400));
+
+    driver.verifyFinalState();
+    assertNoRollback();
+  }
+
   @Test
   void replacesAHolderWhosePortIsBlocked() {
     startProtectedCluster(4, 1);
