@@ -107,12 +107,8 @@ public final class AccessPolicy {
         hasToken ? authorization.substring(BEARER_PREFIX.length()).strip() : "");
   }
 
-  Permission findPermission(HttpHeaders headers) {
-    return getPermission(headers);
-  }
-
   private @Nullable ApiResponse checkToken(HttpHeaders headers, Permission required) {
-    Permission granted = findPermission(headers);
+    Permission granted = getPermission(headers);
     if (granted.includes(required)) {
       return null;
     }

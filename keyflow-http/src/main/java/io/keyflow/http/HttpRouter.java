@@ -165,6 +165,6 @@ public final class HttpRouter {
         Map.copyOf(queryParameters),
         Map.copyOf(headers),
         request.content().toString(UTF_8),
-        policy.findPermission(request.headers()));
+        policy.getPermission(request.headers()));
   }
 }
