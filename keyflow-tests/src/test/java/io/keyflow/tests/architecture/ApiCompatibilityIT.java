@@ -43,6 +43,17 @@ class ApiCompatibilityIT {
         .containsExactlyInAnyOrderElementsOf(ACCEPTED_BREAKS_SINCE_C92D8E4);
   }
 
+  /**
+   * With the version of a release, the archive would be unpacked over that release's installation.
+   */
+  @Test
+  void distributionHasAnotherVersionThanEveryRelease() {
+    String version = Installation.getHome().getFileName().toString().replace("keyflow-", "");
+
+    assertThat(version).matches("\\d+\\.\\d+\\.\\d+.*");
+    assertThat(RELEASED_DIRECTORY.resolveSibling("release-" + version)).doesNotExist();
+  }
+
   @Test
   void reportsTheClassesOfAMissingModule() throws IOException {
     assertThat(listBreaks("c92d8e4", findPublicJars("api", "codec", "client", "routing")))
