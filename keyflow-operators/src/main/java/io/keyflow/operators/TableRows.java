@@ -34,6 +34,23 @@ public final class TableRows<V> implements ReferenceTable<V> {
       long timestamp,
       int sizeBytes) {}
 
+  /** Omits the headers, so that an invalid one cannot hide a row's update. */
+  private record KeyFilter(RecordAttributes.Visitor visitor) implements RecordAttributes.Visitor {
+    @Override
+    public void onKey(byte[] array, int offset, int length) {
+      visitor.onKey(array, offset, length);
+    }
+
+    @Override
+    public void onHeader(
+        byte[] nameArray,
+        int nameOffset,
+        int nameLength,
+        byte @Nullable [] valueArray,
+        int valueOffset,
+        int valueLength) {}
+  }
+
   private final String name;
   private final RecordDecoder<V> valueDecoder;
   private final WholeRecordDecoder<TopicRecord<String, byte[]>> keyDecoder;
@@ -85,7 +102,15 @@ public final class TableRows<V> implements ReferenceTable<V> {
     V decoded = null;
     String cause = readFailure;
     try {
-      key = keyDecoder.decodeRecord(null, 0, 0, timestamp, attributes).key();
+      key =
+          keyDecoder
+              .decodeRecord(
+                  null,
+                  0,
+                  0,
+                  timestamp,
+                  visitor -> attributes.visitAttributes(new KeyFilter(visitor)))
+              .key();
       if (key == null) {
         cause = "The record has no key";
       } else if (value != null && cause == null) {

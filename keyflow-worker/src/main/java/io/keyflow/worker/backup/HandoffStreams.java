@@ -4,6 +4,7 @@ import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.backup.BackupRequest;
 import io.keyflow.protocol.backup.OwnerItem;
 import io.keyflow.protocol.backup.PlannedPromotion;
+import io.keyflow.protocol.backup.TableVersions;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
@@ -75,14 +76,15 @@ public final class HandoffStreams {
    *
    * @param input this worker's positions at the barrier, with its clocks by stage index
    */
-  public void sendPromotions(InputPosition input) {
+  public void sendPromotions(InputPosition input, TableVersions tableVersions) {
     scheduler.execute(
         () ->
             outgoing.forEach(
                 (move, stream) ->
                     stream.sendItem(
                         OwnerItem.newBuilder()
-                            .setPromotion(createPromotion(move, input))
+                            .setPromotion(
+                                createPromotion(move, input).setTableVersions(tableVersions))
                             .build())));
   }
 

@@ -7,6 +7,7 @@ import io.keyflow.protocol.backup.PlannedPromotion;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.BackupTarget;
+import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.AttemptId;
@@ -205,7 +206,14 @@ final class HandoffRun implements Handoff {
   private void reportIfPrepared(Condition condition) {
     conditions.add(condition);
     if (conditions.contains(Condition.SEEDED) && conditions.contains(Condition.CONNECTED)) {
-      listener.onCopied();
+      List<WaitCondition> tableFailures = tasks.getTables().listWaitConditions();
+      if (previous == null && !tableFailures.isEmpty()) {
+        // Its tasks would stop the input of the whole job (K9).
+        listener.onFailure(
+            share.getWorker().getIncarnation(), tableFailures.getFirst().getMessage());
+      } else {
+        listener.onCopied();
+      }
     }
   }
 
@@ -225,7 +233,9 @@ final class HandoffRun implements Handoff {
       continueSourcesIfReady();
     }
     if (--missingSnapshotCount == 0) {
-      streams.sendPromotions(barrierInput.addAllWatermarks(barrierClocksByStage.values()).build());
+      streams.sendPromotions(
+          barrierInput.addAllWatermarks(barrierClocksByStage.values()).build(),
+          tasks.getTables().getVersions());
     }
   }
 
@@ -235,6 +245,7 @@ final class HandoffRun implements Handoff {
       return;
     }
     inheritedBackups.addAll(promotion.getBackupsList());
+    tasks.getTables().requireVersions(promotion.getTableVersions());
     for (int stageIndex = 0; stageIndex < tasks.stages().size(); stageIndex++) {
       StageWatermark clocks = promotion.getClocks(stageIndex);
       tasks.distributeKeyGroups(

@@ -4,13 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.TableNode;
+import io.keyflow.protocol.backup.TableVersions;
 import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.worker.task.SourceConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -18,12 +23,25 @@ import java.util.stream.Stream;
  * the job's code (K9). Thread-safe.
  */
 public final class ReferenceTables {
-  /** How long a task waits before it checks a closed {@link Gate} again. */
+  /** How long a task waits before it calls {@link #areCurrent} again. */
   public static final long RETRY_NANOS = 5_000_000;
+
+  /** A refresh from {@code sinceNanos} on also meets it, as after a topic was created again. */
+  private record RequiredOffset(TableLoader<?> loader, SplitPosition position, long sinceNanos) {
+    boolean isMet() {
+      return loader.getOffsets().getLowerBound(position) >= position.getNextOffset()
+          || loader.getReadUpToNanos() >= sinceNanos;
+    }
+  }
 
   private final List<TableLoader<?>> loaders = new ArrayList<>();
   private final Clock clock;
   private final long maxLagNanos;
+
+  /** The tables must have all rows that were committed at this time. */
+  private final AtomicLong requiredNanos = new AtomicLong(Long.MIN_VALUE);
+
+  private final Queue<RequiredOffset> requiredOffsets = new ConcurrentLinkedQueue<>();
 
   /** Starts a thread for each table. */
   public ReferenceTables(
@@ -47,13 +65,49 @@ public final class ReferenceTables {
   }
 
   /**
-   * Returns a gate that opens when the tables have all rows that are committed now. A task calls
-   * this once it has its key groups or splits, and so after their previous owner's last lookup.
+   * Makes all tasks wait for the rows that are committed now. A recovering task calls this once it
+   * has its key groups or splits, because nobody knows which rows the previous attempt has seen.
    */
-  public Gate createGate() {
-    long nowNanos = clock.getElapsedNanos();
+  public void requireCommittedRows() {
+    requiredNanos.accumulateAndGet(clock.getElapsedNanos(), Math::max);
     loaders.forEach(TableLoader::requestRefresh);
-    return new Gate(nowNanos);
+  }
+
+  /**
+   * Returns what the next owner of this worker's key groups or splits passes to {@link
+   * #requireVersions}.
+   */
+  public TableVersions getVersions() {
+    TableVersions.Builder versions = TableVersions.newBuilder().setIncomplete(!hasRequiredRows());
+    loaders.forEach(
+        loader ->
+            versions.addAllSplits(loader.getOffsets().listUpperBounds(loader.getTableName())));
+    return versions.build();
+  }
+
+  /**
+   * Makes all tasks wait for the rows of a previous owner. Normally the tables have them already.
+   */
+  public void requireVersions(TableVersions versions) {
+    if (versions.getIncomplete()) {
+      requireCommittedRows();
+    }
+    for (TableLoader<?> loader : loaders) {
+      for (SplitPosition position : versions.getSplitsList()) {
+        if (position.getId().getSource().equals(loader.getTableName())) {
+          requiredOffsets.add(new RequiredOffset(loader, position, clock.getElapsedNanos()));
+          if (loader.getOffsets().getLowerBound(position) < 0) {
+            loader.requestRefresh();
+          }
+        }
+      }
+    }
+  }
+
+  /** Returns whether tasks may call the job's code. */
+  public boolean areCurrent() {
+    return loaders.isEmpty()
+        || (hasRequiredRows() && areReadUpTo(clock.getElapsedNanos() - maxLagNanos));
   }
 
   /** Returns the cause for each table that cannot be read at present. */
@@ -73,22 +127,17 @@ public final class ReferenceTables {
     loaders.forEach(TableLoader::stopThread);
   }
 
-  /** The condition under which one task may look up the tables during one ownership epoch. */
-  public final class Gate {
-    private final long startNanos;
+  private boolean hasRequiredRows() {
+    requiredOffsets.removeIf(RequiredOffset::isMet);
+    return requiredOffsets.isEmpty() && areReadUpTo(requiredNanos.get());
+  }
 
-    private Gate(long startNanos) {
-      this.startNanos = startNanos;
-    }
-
-    public boolean isOpen() {
-      for (int index = 0; index < loaders.size(); index++) {
-        if (loaders.get(index).getReadUpToNanos()
-            < Math.max(startNanos, clock.getElapsedNanos() - maxLagNanos)) {
-          return false;
-        }
+  private boolean areReadUpTo(long timeNanos) {
+    for (int index = 0; index < loaders.size(); index++) {
+      if (loaders.get(index).getReadUpToNanos() < timeNanos) {
+        return false;
       }
-      return true;
     }
+    return true;
   }
 }

@@ -59,6 +59,7 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   private final SourceConfig config;
   private final Clock clock;
   private final List<ResumePosition> positions = new ArrayList<>();
+  private final TableOffsets offsets = new TableOffsets();
   private final AtomicBoolean isRefreshRequested = new AtomicBoolean();
   private volatile Tasklet.@Nullable Handle handle;
   private volatile @Nullable SourceReader reader;
@@ -110,6 +111,14 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     return readUpToNanos;
   }
 
+  String getTableName() {
+    return table.getName();
+  }
+
+  TableOffsets getOffsets() {
+    return offsets;
+  }
+
   @Nullable String getFailure() {
     return failure;
   }
@@ -147,6 +156,9 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
       }
       int recordCount = pollRecords(openReader);
       finishRefreshIfRead(openReader);
+      if (isPublished) {
+        offsets.setLowerBounds(positions);
+      }
       return recordCount > 0 || (endOffsets == null && isRefreshRequested.get())
           ? RUN_AGAIN
           : Math.max(0, nowNanos + MIN_EMPTY_POLL_NANOS - clock.getElapsedNanos());
@@ -233,6 +245,9 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     if (hasReadEndOffsets(openReader)) {
       endOffsets = null;
       failure = null;
+      if (!isPublished) {
+        offsets.resetBounds(positions);
+      }
       isPublished = true;
       table.publishRows(requireNonNull(rows));
       readUpToNanos = refreshStartNanos;
@@ -305,6 +320,9 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
       @Nullable String readFailure) {
     if (decoderFailure != null) {
       return;
+    }
+    if (isPublished) {
+      offsets.raiseUpperBound(positions.get(splitIndex), offset);
     }
     try {
       String error =

@@ -10,6 +10,7 @@ import io.keyflow.api.format.Formats;
 import io.keyflow.api.metrics.JobCounter;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,50 @@ class DataflowTableTest {
     cluster.table.setFailure(null);
     cluster.advanceMillis(1000);
     assertThat(cluster.readCount(0, KEY)).isEqualTo(11);
+  }
+
+  @Test
+  void handoffDoesNotWaitForAnUnreachableTable() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    updateRow(0, "2");
+    assertSumAfterEvent(2);
+    cluster.table.setFailure(new IOException("no leader"));
+
+    new TestHandoff(cluster, cluster.workers.getLast()).switchOwnership();
+
+    assertSumAfterEvent(4);
+  }
+
+  @Test
+  void nextOwnerWaitsForARowThatThePreviousOneHasSeen() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    var handoff = new TestHandoff(cluster, cluster.workers.getLast());
+    cluster.tableOutages.getLast().activateFor(Duration.ofSeconds(3));
+    updateRow(0, "10");
+
+    handoff.switchOwnership();
+
+    assertSumAfterEvent(1);
+    cluster.advanceMillis(3000);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(11);
+  }
+
+  @Test
+  void workerThatCannotReadTheTableDoesNotJoin() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    cluster.createWorkers(this::defineJob, 2, Map.of());
+    cluster.tableOutages.getLast().activate();
+    cluster.startAttempt(cluster.workers.subList(0, 1));
+    assertSumAfterEvent(1);
+
+    var handoff = new TestHandoff(cluster, cluster.workers.getLast());
+
+    assertThat(handoff.isPrepared()).isFalse();
+    assertThat(handoff.failures.getFirst()).contains("Cannot read table 'table'");
+    assertSumAfterEvent(2);
   }
 
   @Test

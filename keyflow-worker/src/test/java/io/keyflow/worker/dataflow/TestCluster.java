@@ -50,6 +50,7 @@ final class TestCluster implements AutoCloseable {
   final SimulatedNetwork network;
   final SimulatedSource source;
   final SimulatedSource table;
+  final List<FaultPeriod> tableOutages = new ArrayList<>();
   List<TestWorker> members = List.of();
 
   long attempt;
@@ -68,7 +69,14 @@ final class TestCluster implements AutoCloseable {
 
   /** Creates the workers and starts the first attempt on all of them. */
   TestCluster startJob(Job job, int workerCount, Map<String, String> settings) {
+    createWorkers(job, workerCount, settings);
+    startAttempt(workers);
+    return this;
+  }
+
+  void createWorkers(Job job, int workerCount, Map<String, String> settings) {
     for (int index = 0; index < workerCount; index++) {
+      tableOutages.add(new FaultPeriod(events));
       var environment = new SimulatedProcess(events, network, "worker-" + index);
       workers.add(
           new TestWorker(
@@ -79,12 +87,10 @@ final class TestCluster implements AutoCloseable {
                   SOURCE_NAME,
                   source.createNodeView(new FaultPeriod(events)),
                   "table",
-                  table.createNodeView(new FaultPeriod(events))),
+                  table.createNodeView(tableOutages.getLast())),
               settings,
               saved));
     }
-    startAttempt(workers);
-    return this;
   }
 
   /** Starts an attempt from the latest completed checkpoint. Members learn of it one by one. */

@@ -49,7 +49,6 @@ final class KeyedEpoch<O> {
   private final TaskEpoch epoch;
   private final ChannelReader input;
   private final HeldEvents heldEvents;
-  private final ReferenceTables.Gate tableGate;
   private final HeldEventDriver heldEventDriver;
   private final StageWatermark.Builder clocks;
   private final MemoryQuota.Account memoryAccount;
@@ -71,7 +70,9 @@ final class KeyedEpoch<O> {
     this.epoch = plan.epoch();
     this.input = plan.input();
     this.output = output;
-    tableGate = definition.tables().createGate();
+    if (epoch.isRecovery()) {
+      definition.tables().requireCommittedRows();
+    }
     heldEvents = operator.getHeldEvents();
     AttemptSchedules schedules = task.selectSchedules(epoch.jobClock());
     heldEventDriver = schedules.heldEventDriver();
@@ -137,7 +138,7 @@ final class KeyedEpoch<O> {
     // A recovery must regain its input before it serves, so the limit does not apply until then.
     boolean isAtHeldLimit = isCaughtUp && task.isAtHeldLimit(heldEvents.getSizeBytes());
     input.setSourcePauseRequested(isAtHeldLimit || isMemoryFull || areTimersPaused);
-    boolean areTablesCurrent = tableGate.isOpen();
+    boolean areTablesCurrent = definition.tables().areCurrent();
     if (!areTimersPaused && areTablesCurrent) {
       heldEventDriver.applyDueItems(task.getAbandonedThreadCount());
       if (!operator.fireTimers()) {

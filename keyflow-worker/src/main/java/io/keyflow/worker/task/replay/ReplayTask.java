@@ -141,7 +141,7 @@ public final class ReplayTask extends MailboxTask {
     if (current == null) {
       return WAIT_FOR_WAKE_UP;
     }
-    return current.tableGate.isOpen() ? current.replayBlock() : ReferenceTables.RETRY_NANOS;
+    return definition.tables().areCurrent() ? current.replayBlock() : ReferenceTables.RETRY_NANOS;
   }
 
   @Override
@@ -169,7 +169,6 @@ public final class ReplayTask extends MailboxTask {
   }
 
   private final class Attempt {
-    private final ReferenceTables.Gate tableGate = definition.tables().createGate();
     private final TaskEpoch epoch;
 
     private final Deque<Block> blocks = new ArrayDeque<>();
@@ -187,6 +186,9 @@ public final class ReplayTask extends MailboxTask {
     Attempt(TaskEpoch epoch, ReplayPosition position, Map<Integer, ChannelWriter> channelsByStage) {
       this.epoch = epoch;
       this.position = position;
+      if (epoch.isRecovery()) {
+        definition.tables().requireCommittedRows();
+      }
       this.router = new ReplayRouter(definition, epoch, channelsByStage);
       this.output = router.getOutput();
       output.writeProgress(new Progress(Watermark.NONE, true, Progress.NO_INPUT));

@@ -58,7 +58,6 @@ final class SourceEpoch<T> {
   private final RetainedBatches retainedBatches;
   private final CatchUpTracker catchUp;
   private final SplitFailures splitFailures;
-  private final ReferenceTables.Gate tableGate;
   private Watermark eventTime;
   private TaskOutput<T> output;
   private SourcePoller<T> poller;
@@ -101,7 +100,9 @@ final class SourceEpoch<T> {
     var caller = new SourceCaller<>(definition, output, task.getCallGuard());
     poller = new SourcePoller<>(task, epoch, splits, caller);
     failures = new FailedRecords<>(task, epoch, splits, caller);
-    tableGate = definition.tables().createGate();
+    if (epoch.isRecovery()) {
+      definition.tables().requireCommittedRows();
+    }
     splitFailures = new SplitFailures(definition.node().name(), splits.size());
     splits.forEach(split -> splitsById.put(split.getId(), split));
     this.channelsByStage = channelsByStage;
@@ -160,7 +161,7 @@ final class SourceEpoch<T> {
     if (output.isQuotaExhausted() && deferredSnapshot == null) {
       return OutputQuota.RETRY_NANOS;
     }
-    if (!tableGate.isOpen()) {
+    if (!definition.tables().areCurrent()) {
 
       return ReferenceTables.RETRY_NANOS;
     }

@@ -1,0 +1,63 @@
+package io.keyflow.worker.table;
+
+import io.keyflow.api.connector.ResumePosition;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Bounds of the records that the published copy of a table reflects.
+ *
+ * <p>Thread ownership: the table's thread writes, and any thread reads.
+ */
+final class TableOffsets {
+  private record Split(String id, String identity) {
+    Split(ResumePosition resume) {
+      this(resume.position().splitId(), resume.position().identity());
+    }
+  }
+
+  private volatile Map<Split, Long> lowerBounds = Map.of();
+  private volatile Map<Split, Long> upperBounds = new ConcurrentHashMap<>();
+
+  /** Call it before a new copy becomes visible. */
+  void resetBounds(List<ResumePosition> positions) {
+    lowerBounds = Map.of();
+    upperBounds = new ConcurrentHashMap<>(indexOffsets(positions));
+  }
+
+  /** Call it before the record becomes visible. */
+  void raiseUpperBound(ResumePosition split, long recordOffset) {
+    upperBounds.merge(new Split(split), recordOffset + 1, Math::max);
+  }
+
+  /** Call it once all records before {@code positions} are visible. */
+  void setLowerBounds(List<ResumePosition> positions) {
+    lowerBounds = indexOffsets(positions);
+  }
+
+  List<SplitPosition> listUpperBounds(String tableName) {
+    return upperBounds.entrySet().stream()
+        .map(
+            bound ->
+                SplitPosition.newBuilder()
+                    .setId(SplitId.newBuilder().setSource(tableName).setSplit(bound.getKey().id()))
+                    .setIdentity(bound.getKey().identity())
+                    .setNextOffset(bound.getValue())
+                    .build())
+        .toList();
+  }
+
+  /** Returns the offset up to which the copy has that split, or -1 if it lacks the split. */
+  long getLowerBound(SplitPosition split) {
+    return lowerBounds.getOrDefault(new Split(split.getId().getSplit(), split.getIdentity()), -1L);
+  }
+
+  private static Map<Split, Long> indexOffsets(List<ResumePosition> positions) {
+    return positions.stream()
+        .collect(Collectors.toMap(Split::new, resume -> resume.position().offset()));
+  }
+}
