@@ -83,6 +83,13 @@ public interface CheckpointStore extends Closeable {
     return objects;
   }
 
+  /** Returns the entries of {@link #listAllObjects} whose names sort after {@code startName}. */
+  default List<ObjectInfo> listObjectsAfter(String prefix, String startName) throws IOException {
+    return listAllObjects(prefix).stream()
+        .filter(object -> object.name().compareTo(startName) > 0)
+        .toList();
+  }
+
   @Override
   default void close() throws IOException {}
 }

@@ -4,6 +4,8 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.ObjectUpload;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -89,6 +91,22 @@ public final class S3Store implements CheckpointStore {
 
   @Override
   public ObjectPage listObjects(String prefix, @Nullable String pageToken) throws IOException {
+    return listPage(prefix, null, pageToken);
+  }
+
+  @Override
+  public List<ObjectInfo> listObjectsAfter(String prefix, String startName) throws IOException {
+    ObjectPage page = listPage(prefix, root.resolveName(startName).key(), null);
+    List<ObjectInfo> objects = new ArrayList<>(page.objects());
+    while (page.nextPageToken() != null) {
+      page = listPage(prefix, null, page.nextPageToken());
+      objects.addAll(page.objects());
+    }
+    return objects;
+  }
+
+  private ObjectPage listPage(String prefix, @Nullable String startKey, @Nullable String pageToken)
+      throws IOException {
     S3Location listed = root.resolveName(prefix);
     try {
       ListObjectsV2Response page =
@@ -97,6 +115,7 @@ public final class S3Store implements CheckpointStore {
                   request
                       .bucket(listed.bucket())
                       .prefix(listed.key())
+                      .startAfter(startKey)
                       .continuationToken(pageToken));
       boolean isTruncated = Boolean.TRUE.equals(page.isTruncated());
       if (isTruncated && page.nextContinuationToken() == null) {

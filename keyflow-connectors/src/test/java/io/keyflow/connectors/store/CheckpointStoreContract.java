@@ -55,6 +55,17 @@ abstract class CheckpointStoreContract {
   }
 
   @Test
+  void listsOnlyTheNamesAfterAStartName() throws IOException {
+    for (String name : List.of("a/1-x", "a/2-x", "a/3-x", "b/4-x")) {
+      getStore().writeObject(name, new byte[1]);
+    }
+
+    assertThat(getStore().listObjectsAfter("a/", "a/2-"))
+        .extracting(CheckpointStore.ObjectInfo::name)
+        .containsExactly("a/2-x", "a/3-x");
+  }
+
+  @Test
   void uncommittedUploadLeavesTheExistingObject() throws IOException {
     getStore().writeObject("object", new byte[] {1});
     byte[] content = createContent(S3Upload.PART_SIZE_BYTES + 1);

@@ -25,8 +25,7 @@ import java.util.stream.Stream;
 
 /**
  * Removes old checkpoints from the replicated state, and only then deletes the objects that nothing
- * references (K4). Each sweep starts from a listing, so it also removes what aborted checkpoints
- * and deposed nodes wrote.
+ * references (K4). Periodic listings also find what aborted checkpoints and deposed nodes wrote.
  */
 public final class CheckpointRetention implements LeaderComponent {
   /**

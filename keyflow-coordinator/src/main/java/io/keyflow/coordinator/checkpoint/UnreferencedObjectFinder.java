@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Finds the objects that retention may delete (K4).
@@ -17,8 +18,13 @@ import java.util.Set;
  * <p>Thread ownership: calls block, and must not overlap.
  */
 final class UnreferencedObjectFinder {
+  /** The page size of Amazon S3's listings. */
+  private static final int OBJECTS_PER_REQUEST = 1000;
+
   private final CheckpointStore store;
   private final Map<String, List<String>> objectNamesByManifest = new HashMap<>();
+  private Set<String> previouslyReferenced = Set.of();
+  private int remainingCallCountWithoutListing;
 
   UnreferencedObjectFinder(CheckpointStore store) {
     this.store = store;
@@ -42,13 +48,33 @@ final class UnreferencedObjectFinder {
     objectNamesByManifest.keySet().retainAll(referenced);
     long latestId =
         retained.stream().mapToLong(CompletedCheckpoint::getCheckpointId).max().orElse(0);
-    return store.listAllObjects(ObjectNames.getClusterPrefix(clusterId)).stream()
-        .map(CheckpointStore.ObjectInfo::name)
+    return listCandidates(clusterId, referenced)
         .filter(
             name ->
                 !referenced.contains(name)
                     && ObjectNames.parseCheckpointId(clusterId, name).orElse(latestId) < latestId)
+        .sorted()
         .toList();
+  }
+
+  /**
+   * Only a listing finds what aborted checkpoints wrote, and what a deletion has missed. One that
+   * takes n requests is made in every nth call.
+   */
+  private Stream<String> listCandidates(String clusterId, Set<String> referenced)
+      throws IOException {
+    Stream<String> candidates;
+    if (remainingCallCountWithoutListing > 0) {
+      remainingCallCountWithoutListing--;
+      candidates = previouslyReferenced.stream();
+    } else {
+      candidates =
+          store.listAllObjects(ObjectNames.getClusterPrefix(clusterId)).stream()
+              .map(CheckpointStore.ObjectInfo::name);
+      remainingCallCountWithoutListing = referenced.size() / OBJECTS_PER_REQUEST;
+    }
+    previouslyReferenced = referenced;
+    return candidates;
   }
 
   private List<String> getObjectNames(String manifestName) throws IOException {

@@ -131,7 +131,11 @@ final class StoreClaim {
   /** Only an ID for an upload counts, because an old log allocates the others too (M8). */
   private Optional<WaitReason> checkObjects(ClusterMetadata metadata, boolean isEntitled)
       throws IOException {
-    StoredCheckpoints checkpoints = StoredCheckpoints.listStore(store);
+    StoredCheckpoints checkpoints =
+        isEntitled
+            ? StoredCheckpoints.listLaterCheckpoints(
+                store, metadata.getClusterId(), metadata.getLastUploadCheckpointId())
+            : StoredCheckpoints.listStore(store);
     OptionalLong maxId = checkpoints.findMaxCheckpointId(metadata.getClusterId());
     if (maxId.orElse(0) > metadata.getLastUploadCheckpointId()) {
       return Optional.of(describeOldLog("checkpoint " + maxId.getAsLong()));

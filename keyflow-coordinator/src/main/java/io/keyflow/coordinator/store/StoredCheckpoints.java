@@ -17,6 +17,19 @@ public record StoredCheckpoints(List<String> names) {
             .toList());
   }
 
+  /** Lists only the later checkpoints of one cluster, which normally takes one request. Blocks. */
+  static StoredCheckpoints listLaterCheckpoints(
+      CheckpointStore store, String clusterId, long checkpointId) throws IOException {
+    return new StoredCheckpoints(
+        store
+            .listObjectsAfter(
+                ObjectNames.getClusterPrefix(clusterId),
+                ObjectNames.getCheckpointPrefix(clusterId, checkpointId + 1))
+            .stream()
+            .map(CheckpointStore.ObjectInfo::name)
+            .toList());
+  }
+
   /** Returns the clusters, other than {@code clusterId}, that have a manifest. */
   List<String> listOtherClusters(String clusterId) {
     return names.stream()
