@@ -84,6 +84,31 @@ public record AssignmentPlanner(
   }
 
   /**
+   * Like {@link #planAssignment}, for an attempt that reads the store. In a large cluster, each
+   * lost worker's share stays in one or a few parts, because every part costs requests for each of
+   * that worker's objects.
+   */
+  public Optional<Assignment> planRestore(
+      List<WorkerDescriptor> workers,
+      List<SplitId> splits,
+      Map<String, Set<Long>> excludedReaders) {
+    return Succession.planSuccession(current, workers, splits)
+        .flatMap(
+            succession ->
+                plan(
+                    succession.inherited(),
+                    workers,
+                    splits,
+                    excludedReaders,
+                    Set.of(),
+                    balancer ->
+                        balancer.distributeShares(
+                            succession.remainingShares(), succession.successorCount())))
+        .filter(this::fitsCapacity)
+        .or(() -> planAssignment(workers, splits, excludedReaders));
+  }
+
+  /**
    * Plans an attempt that restores the replicated checkpoint, on those of {@code workers} that hold
    * a part of it.
    *

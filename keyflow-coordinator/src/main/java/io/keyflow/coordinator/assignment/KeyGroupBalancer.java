@@ -60,6 +60,24 @@ final class KeyGroupBalancer {
     return isPlaced;
   }
 
+  /**
+   * Like {@link #distributeKeyGroups}, but first gives each of the unowned {@code shares} to the
+   * {@code successorCount} least used workers, if they have room.
+   */
+  boolean distributeShares(List<BitSet> shares, int successorCount) {
+    for (BitSet share : shares) {
+      List<WorkerAllocation> successors =
+          allocations.stream()
+              .sorted(WorkerAllocation.LEAST_USED_FIRST)
+              .limit(successorCount)
+              .toList();
+      if (new RangePlacer(weights, successors, (BitSet) share.clone()).placeKeyGroups()) {
+        unowned.andNot(share);
+      }
+    }
+    return distributeKeyGroups();
+  }
+
   /** Reduces the workers with the incarnations {@code donors} to their targets. */
   boolean rebalanceKeyGroups(Set<Long> donors) {
     Predicate<WorkerAllocation> isDonor =

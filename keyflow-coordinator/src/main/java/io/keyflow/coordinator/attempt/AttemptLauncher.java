@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.attempt;
 
+import io.keyflow.coordinator.assignment.AssignmentPlanner;
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.health.SourceAccess;
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -43,7 +44,8 @@ final class AttemptLauncher {
       List<SplitId> splits,
       Map<String, Set<Long>> excludedReaders) {}
 
-  private record Plan(PlanInput input, Optional<Assignment> assignment, long timeNanos) {}
+  private record Plan(
+      PlanInput input, boolean readsStore, Optional<Assignment> assignment, long timeNanos) {}
 
   private record PromotionPlan(
       PlanInput input,
@@ -89,13 +91,26 @@ final class AttemptLauncher {
 
   /** Returns the same assignment while the workers and splits are the same. */
   Optional<Assignment> planAssignment(List<WorkerSession> workers, JobDescriptor job) {
+    return findOrCreatePlan(workers, job, false);
+  }
+
+  /** Like {@link #planAssignment}, for an attempt that reads the durable checkpoint. */
+  Optional<Assignment> planRestore(List<WorkerSession> workers, JobDescriptor job) {
+    return findOrCreatePlan(workers, job, true);
+  }
+
+  private Optional<Assignment> findOrCreatePlan(
+      List<WorkerSession> workers, JobDescriptor job, boolean readsStore) {
+    if (feasiblePlan != null && feasiblePlan.readsStore() != readsStore) {
+      feasiblePlan = null;
+    }
     PlanInput input = createPlanInput(workers, job);
     if (feasiblePlan != null
         && feasiblePlan.input().equals(input)
         && context.getLoop().hasElapsed(feasiblePlan.timeNanos(), REPLAN_INTERVAL)) {
       feasiblePlan =
           load.createPlanner(workers).fitsCapacity(feasiblePlan.assignment().orElseThrow())
-              ? new Plan(input, feasiblePlan.assignment(), context.getNowNanos())
+              ? new Plan(input, readsStore, feasiblePlan.assignment(), context.getNowNanos())
               : null;
     }
     if (feasiblePlan != null && feasiblePlan.input().equals(input)) {
@@ -106,10 +121,12 @@ final class AttemptLauncher {
         && !context.getLoop().hasElapsed(infeasiblePlan.timeNanos(), REPLAN_INTERVAL)) {
       return Optional.empty();
     }
+    AssignmentPlanner planner = load.createPlanner(workers);
     Optional<Assignment> assignment =
-        load.createPlanner(workers)
-            .planAssignment(input.workers(), input.splits(), input.excludedReaders());
-    Plan plan = new Plan(input, assignment, context.getNowNanos());
+        readsStore
+            ? planner.planRestore(input.workers(), input.splits(), input.excludedReaders())
+            : planner.planAssignment(input.workers(), input.splits(), input.excludedReaders());
+    Plan plan = new Plan(input, readsStore, assignment, context.getNowNanos());
     if (assignment.isPresent()) {
       feasiblePlan = plan;
     } else {

@@ -39,7 +39,22 @@ final class EvictionPolicy {
    */
   boolean isMajoritySilent() {
     return membership.getSuspects().stream().filter(suspect -> !hasEnded(suspect)).count() * 2
-        > membership.getMembers().size();
+            > membership.getMembers().size()
+        && !areAllMembersReplaced();
+  }
+
+  /**
+   * Returns whether no member has reached this leader but enough new workers have, as after a
+   * restart with other addresses.
+   */
+  private boolean areAllMembersReplaced() {
+    return membership.getStandbys().size() * 2 > membership.getMembers().size()
+        && membership.getMembers().stream()
+            .allMatch(
+                member ->
+                    member.getReport().getSequence() == 0
+                        && member.getLiveness().getState().isFailed()
+                        && followerViews.isSilentForMajority(member));
   }
 
   /**

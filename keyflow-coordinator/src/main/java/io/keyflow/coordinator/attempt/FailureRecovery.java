@@ -104,10 +104,10 @@ final class FailureRecovery {
     if (promotions.isEmpty()
         && (needsMoreMemory
             || workers.size() * 2 < membership.getMembers().size()
-            || launcher.planAssignment(workers, job).isEmpty())) {
+            || launcher.planRestore(workers, job).isEmpty())) {
       workers.addAll(standbys);
     }
-    Optional<Assignment> target = promotions.or(() -> launcher.planAssignment(workers, job));
+    Optional<Assignment> target = promotions.or(() -> launcher.planRestore(workers, job));
     if (target.isEmpty()) {
       // A suspect usually returns.
       return isEvictionDue || membership.getSuspects().isEmpty()

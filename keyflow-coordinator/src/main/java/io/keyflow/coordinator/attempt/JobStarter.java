@@ -5,10 +5,12 @@ import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.SplitChanges;
 import io.keyflow.runtime.config.RecoveryConfig;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -82,7 +84,7 @@ final class JobStarter {
               "Waiting for workers with job fingerprint %s: %d have joined and recovery.initial-worker-count is %d."
                   .formatted(job.getFingerprint(), workers.size(), config.initialWorkerCount())));
     }
-    Optional<Assignment> target = launcher.planAssignment(workers, job);
+    Optional<Assignment> target = launcher.planRestore(workers, job);
     return target.isPresent()
         ? new Decision.Start(target.get(), job, cause)
         : Decision.waitFor(launcher.describeShortage(workers));
@@ -98,6 +100,25 @@ final class JobStarter {
       return context.getLoop().hasElapsed(lastJoinNanos, config.joinDelay());
     }
     return workers.size() >= config.initialWorkerCount()
-        || context.getLoop().hasElapsed(lastJoinNanos, INCOMPLETE_START_DELAY);
+        || context
+            .getLoop()
+            .hasElapsed(lastJoinNanos, computeIncompleteStartDelay(workers.size(), config));
+  }
+
+  /**
+   * Clients wait for a job that has run before, and late workers can join it by a handoff. So its
+   * delay is proportional to the missing workers, and reaches the maximum when half are missing.
+   */
+  private Duration computeIncompleteStartDelay(int workerCount, RecoveryConfig config) {
+    int missingCount = config.initialWorkerCount() - workerCount;
+    if (context.getAttemptNumber().equals(AttemptId.NONE) || missingCount >= workerCount) {
+      return INCOMPLETE_START_DELAY;
+    }
+    return Collections.max(
+        List.of(
+            config.joinDelay(),
+            INCOMPLETE_START_DELAY
+                .multipliedBy(2L * missingCount)
+                .dividedBy(config.initialWorkerCount())));
   }
 }

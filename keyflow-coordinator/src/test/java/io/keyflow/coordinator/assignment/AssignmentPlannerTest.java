@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AssignmentPlannerTest {
   private static final Assignment EMPTY = Assignment.getDefaultInstance();
@@ -63,6 +65,46 @@ class AssignmentPlannerTest {
     }
     assertThat(AssignmentUpdates.applyUpdate(1, before, update)).contains(after);
     assertThat(AssignmentUpdates.applyUpdate(2, before, update)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 16, 16", "1000, 40, 40", "56, 16, 32"})
+  void fallbackGivesEachLostShareToFewSuccessors(
+      int workerCount, int lostCount, int expectedSuccessorCount) {
+    List<WorkerDescriptor> workers = createWorkers(workerCount);
+    Assignment before = planAssignment(EMPTY, workers);
+
+    Assignment after = planRestore(before, workers.subList(lostCount, workerCount));
+
+    assertThat(countReadChains(before, after)).isEqualTo(expectedSuccessorCount);
+    assertThat(after.getWorkersList())
+        .allMatch(
+            worker ->
+                getKeyGroups(worker).cardinality()
+                    <= 2 * Math.ceilDiv(KeyGroups.COUNT, workerCount));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"192, 200", "200, 200", "208, 300"})
+  void restartKeepsTheSharesThatTheStoreHas(int restartedCount, int maxChainCount) {
+    List<WorkerDescriptor> workers = createWorkers(200 + restartedCount);
+    Assignment before = planAssignment(EMPTY, workers.subList(0, 200));
+
+    Assignment after = planRestore(before, workers.subList(200, workers.size()));
+
+    assertThat(countReadChains(before, after)).isLessThanOrEqualTo(maxChainCount);
+    assertThat(after.getWorkersList())
+        .hasSize(restartedCount)
+        .noneMatch(worker -> getKeyGroups(worker).isEmpty());
+  }
+
+  @Test
+  void restartWithAnotherSizeDistributesEvenly() {
+    List<WorkerDescriptor> workers = createWorkers(328);
+    Assignment before = planAssignment(EMPTY, workers.subList(0, 200));
+
+    assertThat(planRestore(before, workers.subList(200, 328)).getWorkersList())
+        .allMatch(worker -> getKeyGroups(worker).cardinality() == 128);
   }
 
   @Test
@@ -148,6 +190,39 @@ class AssignmentPlannerTest {
                 KeyGroups.COUNT, current, current, 0, Map.of(), Map.of(), LoadProfile.NONE)
             .planAssignment(workers, SPLITS)
             .orElseThrow();
+    assertSingleOwners(planned);
+    assertThat(planned.getWorkersList())
+        .allMatch(worker -> worker.getSplitsCount() <= Math.ceilDiv(SPLITS.size(), workers.size()));
+    return planned;
+  }
+
+  private static Assignment planRestore(Assignment current, List<WorkerDescriptor> workers) {
+    Assignment planned =
+        new AssignmentPlanner(
+                KeyGroups.COUNT, current, current, 0, Map.of(), Map.of(), LoadProfile.NONE)
+            .planRestore(workers, SPLITS, Map.of())
+            .orElseThrow();
+    assertSingleOwners(planned);
+    return planned;
+  }
+
+  /** Counts the pairs of a previous owner and another worker that reads its objects. */
+  private static long countReadChains(Assignment before, Assignment after) {
+    return after.getWorkersList().stream()
+        .mapToLong(
+            reader -> {
+              BitSet keyGroups = getKeyGroups(reader);
+              return before.getWorkersList().stream()
+                  .filter(
+                      writer ->
+                          !writer.getWorker().equals(reader.getWorker())
+                              && getKeyGroups(writer).intersects(keyGroups))
+                  .count();
+            })
+        .sum();
+  }
+
+  private static void assertSingleOwners(Assignment planned) {
     assertThat(
             planned.getWorkersList().stream()
                 .flatMapToInt(worker -> getKeyGroups(worker).stream())
@@ -156,9 +231,6 @@ class AssignmentPlannerTest {
         .isEqualTo(IntStream.range(0, KeyGroups.COUNT).toArray());
     assertThat(planned.getWorkersList().stream().flatMap(worker -> worker.getSplitsList().stream()))
         .containsExactlyInAnyOrderElementsOf(SPLITS);
-    assertThat(planned.getWorkersList())
-        .allMatch(worker -> worker.getSplitsCount() <= Math.ceilDiv(SPLITS.size(), workers.size()));
-    return planned;
   }
 
   private static BitSet getKeyGroups(WorkerAssignment worker) {

@@ -29,7 +29,7 @@ public record RecoveryConfig(
     @Setting(
             defaultValue = "0",
             description =
-                "A stopped job starts as soon as this many workers have joined. With 0 it starts after `recovery.join-delay`; with too few, 30 s after the last join.")
+                "A stopped job starts as soon as this many workers have joined. With 0 it starts after `recovery.join-delay`; with too few, at most 30 s after the last join.")
         int initialWorkerCount,
     @Setting(
             defaultValue = "3s",

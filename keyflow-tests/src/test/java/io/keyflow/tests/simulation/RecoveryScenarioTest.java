@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryScenarioTest extends SimulationScenario {
   @Test
@@ -114,6 +116,23 @@ class RecoveryScenarioTest extends SimulationScenario {
 
     assertThat(getAttempt()).isEqualTo(2);
     assertThat(cluster.getMembers()).hasSize(20);
+  }
+
+  @ParameterizedTest(name = "first worker index {0}")
+  @ValueSource(ints = {0, 20})
+  void restartWaitsOnlyBrieflyForWorkersThatDoNotReturn(int firstIndex) {
+    startCluster(20);
+    cluster.getWorkers().forEach(worker -> worker.getProcess().loseMachine());
+    cluster.getConsensus().electLeader();
+
+    for (int index = 0; index < 19; index++) {
+      cluster.startWorker(firstIndex + index);
+    }
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(6));
+    assertThat(cluster.getMembers()).hasSize(19);
+    assertThat(getAttempt()).isEqualTo(2);
+    driver.waitForCheckpoint();
   }
 
   @Test
