@@ -1,17 +1,22 @@
 package io.keyflow.checkpoint;
 
 import static io.keyflow.checkpoint.CorruptCheckpointException.checkField;
+import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.manifest.CheckpointObject;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +31,23 @@ public final class CheckpointObjectReader {
 
   private static final int MAX_INDEX_SIZE_BYTES = 256 << 20;
 
-  private final CheckpointStore store;
+  @FunctionalInterface
+  private interface RangeSource {
+    InputStream openRange(long offset, long length) throws IOException;
+  }
+
+  private final RangeSource source;
   private final CheckpointObject object;
   private @Nullable List<BlockEntry> entries;
 
   public CheckpointObjectReader(CheckpointStore store, CheckpointObject object) {
-    this.store = store;
+    this((offset, length) -> store.openRange(object.getName(), offset, length), object, null);
+  }
+
+  private CheckpointObjectReader(
+      RangeSource source, CheckpointObject object, @Nullable List<BlockEntry> entries) {
+    this.source = source;
+    this.entries = entries;
     this.object = object;
   }
 
@@ -60,7 +76,7 @@ public final class CheckpointObjectReader {
             "index_offset %d is invalid for size_bytes %d"
                 .formatted(indexOffset, object.getSizeBytes()));
       }
-      try (InputStream input = store.openRange(object.getName(), indexOffset, indexSizeBytes)) {
+      try (InputStream input = source.openRange(indexOffset, indexSizeBytes)) {
         byte[] index = input.readAllBytes();
         checkField(object.getName(), "the index size", index.length, indexSizeBytes);
         entries = ObjectIndex.decodeIndex(object, index);
@@ -145,19 +161,75 @@ public final class CheckpointObjectReader {
 
   /** Positions a stream at each of {@code selected}. {@code reader} must verify the checksum. */
   void streamStoredBlocks(List<BlockEntry> selected, StoredBlockReader reader) throws IOException {
-    for (int start = 0; start < selected.size(); ) {
-      List<BlockEntry> run = selected.subList(start, findRunEnd(selected, start));
+    for (List<BlockEntry> run : splitIntoRuns(selected)) {
       long offset = run.getFirst().offset();
-      try (InputStream input =
-          store.openRange(object.getName(), offset, run.getLast().getEndOffset() - offset)) {
+      try (InputStream input = source.openRange(offset, getRunLength(run))) {
         for (BlockEntry entry : run) {
           input.skipNBytes(entry.offset() - offset);
           reader.readStoredBlock(entry, input);
           offset = entry.getEndOffset();
         }
       }
-      start += run.size();
     }
+  }
+
+  /** Reads the whole object, which must be small, in one request. Returns a reader of that copy. */
+  public CheckpointObjectReader prefetchObject() throws IOException {
+    return createMemoryReader(new TreeMap<>(Map.of(0L, readRange(0, object.getSizeBytes()))), null);
+  }
+
+  /**
+   * Returns the bytes that reading {@code selected} transfers, with the gaps between nearby blocks.
+   */
+  public static long countTransferredBytes(List<BlockEntry> selected) {
+    return splitIntoRuns(selected).stream().mapToLong(CheckpointObjectReader::getRunLength).sum();
+  }
+
+  /** Reads {@code selected} to the heap, and returns a reader that has only those blocks. */
+  public CheckpointObjectReader prefetchBlocks(List<BlockEntry> selected) throws IOException {
+    NavigableMap<Long, byte[]> rangesByOffset = new TreeMap<>();
+    for (List<BlockEntry> run : splitIntoRuns(selected)) {
+      rangesByOffset.put(
+          run.getFirst().offset(), readRange(run.getFirst().offset(), getRunLength(run)));
+    }
+    return createMemoryReader(rangesByOffset, selected);
+  }
+
+  private CheckpointObjectReader createMemoryReader(
+      NavigableMap<Long, byte[]> rangesByOffset, @Nullable List<BlockEntry> knownEntries) {
+    return new CheckpointObjectReader(
+        (offset, length) -> {
+          Map.Entry<Long, byte[]> range = requireNonNull(rangesByOffset.floorEntry(offset));
+          return new ByteArrayInputStream(
+              range.getValue(), (int) (offset - range.getKey()), (int) length);
+        },
+        object,
+        knownEntries);
+  }
+
+  private byte[] readRange(long offset, long length) throws IOException {
+    var bytes = new byte[Math.toIntExact(length)];
+    try (InputStream input = source.openRange(offset, length)) {
+      checkField(
+          object.getName(),
+          "the size of the range at offset " + offset,
+          input.readNBytes(bytes, 0, bytes.length),
+          length);
+    }
+    return bytes;
+  }
+
+  /** Returns the blocks of each request. */
+  private static List<List<BlockEntry>> splitIntoRuns(List<BlockEntry> selected) {
+    List<List<BlockEntry>> runs = new ArrayList<>();
+    for (int start = 0; start < selected.size(); start += runs.getLast().size()) {
+      runs.add(selected.subList(start, findRunEnd(selected, start)));
+    }
+    return runs;
+  }
+
+  private static long getRunLength(List<BlockEntry> run) {
+    return run.getLast().getEndOffset() - run.getFirst().offset();
   }
 
   private static int findRunEnd(List<BlockEntry> selected, int start) {

@@ -20,12 +20,16 @@ import java.util.zip.CRC32C;
 
 /**
  * Streams one checkpoint object to the store. Apart from the index, its memory is independent of
- * the size of the blocks. Writing a stage's blocks in key group order lets a restore coalesce its
- * reads.
+ * the size of the blocks.
  *
  * <p>Thread ownership: one thread at a time.
  */
 public final class CheckpointObjectWriter implements Closeable {
+  /**
+   * A restore coalesces its reads if the blocks of each aligned range of this size are adjacent.
+   */
+  public static final int KEY_GROUPS_PER_RANGE = 128;
+
   private record StageKeyGroups(BitSet written, BitSet selfContained) {}
 
   private final String objectName;

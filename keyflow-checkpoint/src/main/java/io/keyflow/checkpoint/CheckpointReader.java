@@ -9,12 +9,14 @@ import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SinkOutput;
 import io.keyflow.protocol.manifest.StageBlocks;
+import io.keyflow.routing.KeyGroups;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the state and the output of one checkpoint across the objects of its manifest. Thread-safe.
@@ -27,6 +29,7 @@ public final class CheckpointReader {
 
   private final CheckpointStore store;
   private final Manifest manifest;
+  private final BitSet omittedKeyGroups = new BitSet();
   private final Map<String, CheckpointObjectReader> objectReaders = new ConcurrentHashMap<>();
 
   public CheckpointReader(CheckpointStore store, Manifest manifest) {
@@ -40,9 +43,29 @@ public final class CheckpointReader {
    */
   public static CheckpointReader openCheckpoint(
       CheckpointStore store, String manifestName, long checkpointId) throws IOException {
-    Manifest manifest = new ManifestStore(store).readManifest(manifestName);
+    return openKeyGroups(store, manifestName, checkpointId, null);
+  }
+
+  /**
+   * Like {@link #openCheckpoint}. Unless {@code keyGroups} is null, the result can read only their
+   * state, and its manifest may lack all but the job, the checkpoint ID and the state's size.
+   */
+  public static CheckpointReader openKeyGroups(
+      CheckpointStore store, String manifestName, long checkpointId, @Nullable BitSet keyGroups)
+      throws IOException {
+    Manifest manifest = new ManifestFile(store, manifestName).readManifest(keyGroups);
     checkField(manifestName, "checkpoint_id", manifest.getCheckpointId(), checkpointId);
-    return new CheckpointReader(store, manifest);
+    var reader = new CheckpointReader(store, manifest);
+    if (keyGroups != null) {
+      reader.omittedKeyGroups.set(0, KeyGroups.COUNT);
+      reader.omittedKeyGroups.andNot(keyGroups);
+    }
+    return reader;
+  }
+
+  /** Returns whether this reader was opened for all of {@code keyGroups}. */
+  public boolean coversKeyGroups(BitSet keyGroups) {
+    return !omittedKeyGroups.intersects(keyGroups);
   }
 
   public Manifest getManifest() {
@@ -59,6 +82,11 @@ public final class CheckpointReader {
    * Returns, oldest first, the objects that hold the blocks of {@code keyGroups}. Performs no I/O.
    */
   public List<ChainLink> resolveChains(String stage, BitSet keyGroups) {
+    if (!coversKeyGroups(keyGroups)) {
+      throw new IllegalArgumentException(
+          "Checkpoint %d was not opened for all of keyGroups %s"
+              .formatted(manifest.getCheckpointId(), KeyGroupSets.formatRanges(keyGroups)));
+    }
     List<ChainLink> links = new ArrayList<>();
     for (CheckpointObject object : manifest.getObjectsList()) {
       for (StageBlocks blocks : object.getStagesList()) {

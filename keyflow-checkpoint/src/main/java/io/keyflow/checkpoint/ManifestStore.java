@@ -1,10 +1,6 @@
 package io.keyflow.checkpoint;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.keyflow.api.codec.ByteReader;
-import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.manifest.Manifest;
 import java.io.IOException;
 import java.util.TreeMap;
@@ -12,10 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes and reads checksummed manifests. Thread-safe. */
 public final class ManifestStore {
-  /** The magic number is "KFMF" in little-endian order. */
-  private static final FileFraming FRAMING =
-      new FileFraming(0x464D464B, ProtocolVersions.MANIFEST_FORMAT);
-
   private final CheckpointStore store;
 
   public ManifestStore(CheckpointStore store) {
@@ -24,11 +16,7 @@ public final class ManifestStore {
 
   /** Returns once the manifest is durable. After an exception it may or may not exist (C5). */
   public void writeManifest(String name, Manifest manifest) throws IOException {
-    ByteWriter writer = FRAMING.startFile();
-    // A savepoint or an import copies a manifest of an earlier version, and adds new fields.
-    writer.writeBytes(
-        manifest.toBuilder().setFormatVersion(FRAMING.version()).build().toByteArray());
-    store.writeObject(name, FRAMING.finishFile(writer));
+    new ManifestFile(store, name).writeManifest(manifest);
   }
 
   /**
@@ -56,16 +44,6 @@ public final class ManifestStore {
   }
 
   public Manifest readManifest(String name) throws IOException {
-    ByteReader payload = FRAMING.openFile(name, store.readObject(name));
-    Manifest manifest;
-    try {
-      manifest =
-          Manifest.parser()
-              .parseFrom(payload.getArray(), payload.getPosition(), payload.getRemaining());
-    } catch (InvalidProtocolBufferException e) {
-      throw new CorruptCheckpointException(name, e);
-    }
-    FRAMING.checkVersion(name, "format_version", manifest.getFormatVersion());
-    return manifest;
+    return new ManifestFile(store, name).readManifest(null);
   }
 }

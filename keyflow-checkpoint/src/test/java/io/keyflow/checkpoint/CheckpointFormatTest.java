@@ -67,7 +67,7 @@ class CheckpointFormatTest {
     store.writeObject(SampleCheckpoint.MANIFEST_NAME, manifest);
 
     assertThatThrownBy(() -> SampleCheckpoint.readContent(store))
-        .hasMessageContaining("the format version is 9, expected 1 to 2");
+        .hasMessageContaining("the format version is 9, expected 1 to 3");
   }
 
   @Test
@@ -76,8 +76,8 @@ class CheckpointFormatTest {
 
     manifests.writeManifest("copy", Manifest.newBuilder().setFormatVersion(1).build());
 
-    assertThat(store.readObject("copy")[Integer.BYTES]).isEqualTo((byte) 2);
-    assertThat(manifests.readManifest("copy").getFormatVersion()).isEqualTo(2);
+    assertThat(store.readObject("copy")[Integer.BYTES]).isEqualTo((byte) 3);
+    assertThat(manifests.readManifest("copy").getFormatVersion()).isEqualTo(3);
   }
 
   @Test

@@ -21,7 +21,8 @@ public record WorkerConfig(
         int sourceTaskCount,
     @Setting(
             defaultValue = "0",
-            description = "Concurrent reads of a restore. 0: the available cores, from 4 to 16.")
+            description =
+                "Threads that apply a restore from the store. 0: the available cores, from 4 to 16.")
         int restoreParallelism,
     @Setting(
             description =

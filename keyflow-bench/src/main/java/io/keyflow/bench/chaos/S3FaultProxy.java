@@ -28,6 +28,7 @@ final class S3FaultProxy implements Closeable {
               + SLOW_DOWN_BODY)
           .getBytes(UTF_8);
   private static final long THROTTLED_BYTES_PER_SECOND = 256_000;
+  private static final int ACCEPT_BACKLOG = 4096;
   private static final String RESPONSE_PREFIX = "HTTP/1.1 ";
 
   /** What happens to responses. */
@@ -40,13 +41,26 @@ final class S3FaultProxy implements Closeable {
     THROTTLE
   }
 
+  /** Receives each chunk before it is forwarded, and may delay it. Thread-safe. */
+  @FunctionalInterface
+  interface Traffic {
+    void acceptChunk(boolean isRequest, byte[] chunk, int length) throws InterruptedException;
+  }
+
   private final URI server;
-  private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+  private final ServerSocket listener =
+      new ServerSocket(0, ACCEPT_BACKLOG, InetAddress.getLoopbackAddress());
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private final Lock throttleLock = new ReentrantLock(/* fair= */ true);
+  private final Traffic traffic;
   private volatile Mode mode = Mode.FORWARD;
 
   S3FaultProxy(URI server) throws IOException {
+    this(server, (_, _, _) -> {});
+  }
+
+  S3FaultProxy(URI server, Traffic traffic) throws IOException {
+    this.traffic = traffic;
     this.server = server;
     var _ =
         executor.submit(
@@ -71,6 +85,8 @@ final class S3FaultProxy implements Closeable {
   private Mode relayConnection(Socket client) throws IOException, InterruptedException {
     try (client;
         var upstream = new Socket(server.getHost(), server.getPort())) {
+      client.setTcpNoDelay(true);
+      upstream.setTcpNoDelay(true);
       var _ =
           executor.submit(
               () -> {
@@ -92,6 +108,7 @@ final class S3FaultProxy implements Closeable {
           client.getOutputStream().write(SLOW_DOWN_RESPONSE);
           return Mode.SLOW_DOWN;
         }
+        traffic.acceptChunk(false, buffer, length);
         client.getOutputStream().write(buffer, 0, length);
       }
       return Mode.FORWARD;
@@ -112,6 +129,7 @@ final class S3FaultProxy implements Closeable {
           throttleLock.unlock();
         }
       }
+      traffic.acceptChunk(true, buffer, length);
       upstream.getOutputStream().write(buffer, 0, length);
     }
     return byteCount;

@@ -78,7 +78,11 @@ final class AttemptRunner {
     if (plan.hasReplicatedRestore()) {
       loader.assumeKeyGroups(progress.ownedKeyGroups);
     }
-    loader.startAttempt(progress.attempt, plan.getRestoreCheckpoint(), progress.ownedKeyGroups);
+    loader.startAttempt(
+        progress.attempt,
+        plan.getRestoreCheckpoint(),
+        progress.ownedKeyGroups,
+        progress.assignment.getWorkersCount());
     deathMonitor.startAttempt(progress);
     if (progress.workerIndex >= 0) {
       catchUpGate.startAttempt(plan.getHasOffsetsToRegain());

@@ -9,6 +9,7 @@ import io.keyflow.protocol.control.CheckpointReference;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.Backoff;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
@@ -18,7 +19,9 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,7 +38,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class KeyGroupLoader {
   private static final Logger LOG = LoggerFactory.getLogger(KeyGroupLoader.class);
-  private static final int MAX_BATCH_KEY_GROUP_COUNT = 64;
+  private static final int READS_PER_BATCH = 8;
+
+  /** One thread applies a batch, and each batch costs a request for each object of its chains. */
+  private static final long BATCH_BYTES = 64 << 20;
+
   private static final Backoff RETRY_BACKOFF =
       new Backoff(Duration.ofMillis(20), Duration.ofSeconds(1));
 
@@ -46,6 +53,7 @@ public final class KeyGroupLoader {
   private final List<String> stageNames;
   private final List<StageLoad> stages;
   private final int parallelism;
+  private final ReadQueue readQueue;
   private Runnable statusListener = () -> {};
 
   private CheckpointReference checkpoint = CheckpointReference.getDefaultInstance();
@@ -74,6 +82,8 @@ public final class KeyGroupLoader {
     this.stageNames = stageNames;
     this.stages = stageNames.stream().map(_ -> new StageLoad()).toList();
     this.parallelism = parallelism;
+    readQueue =
+        new ReadQueue(environment, scheduler, READS_PER_BATCH * parallelism, new ReadListener());
   }
 
   /** Sets the callback for a change of {@link #getError}. */
@@ -83,11 +93,16 @@ public final class KeyGroupLoader {
 
   /** Starts to load the key groups that the attempt is certain to need, during the rollback. */
   public void startAttempt(
-      AttemptId newAttempt, CheckpointReference restoreCheckpoint, BitSet ownedKeyGroups) {
+      AttemptId newAttempt,
+      CheckpointReference restoreCheckpoint,
+      BitSet ownedKeyGroups,
+      int memberCount) {
     attempt = newAttempt;
     BitSet heldByTasks = owned;
     heldByTasks.andNot(expected);
     stages.forEach(stage -> heldByTasks.andNot(stage.required));
+    // Workers without state become members only when most or all members have none.
+    readQueue.setReaderCount(heldByTasks.isEmpty() ? memberCount : 1);
     owned = (BitSet) ownedKeyGroups.clone();
     expected = (BitSet) ownedKeyGroups.clone();
     expected.andNot(heldByTasks);
@@ -114,7 +129,7 @@ public final class KeyGroupLoader {
 
   /** Frees everything that is loaded and starts no further read. */
   public void cancelLoading() {
-    startAttempt(attempt, checkpoint, new BitSet());
+    startAttempt(attempt, checkpoint, new BitSet(), 1);
   }
 
   /** Returns the latest error of the unfinished loads, or an empty string. */
@@ -137,6 +152,12 @@ public final class KeyGroupLoader {
     return stages.stream().anyMatch(stage -> !stage.required.isEmpty());
   }
 
+  private BitSet collectNeededKeyGroups() {
+    var needed = (BitSet) expected.clone();
+    stages.forEach(stage -> needed.or(stage.required));
+    return needed;
+  }
+
   private void selectCheckpoint(CheckpointReference selected) {
     if (!selected.equals(checkpoint)) {
       checkpoint = selected;
@@ -152,7 +173,7 @@ public final class KeyGroupLoader {
       reader = null;
       retryCount = 0;
     } else if (!isRetryScheduled) {
-      if (reader == null) {
+      if (reader == null || !reader.coversKeyGroups(collectNeededKeyGroups())) {
         openCheckpoint();
       } else {
         startBatches(reader);
@@ -183,10 +204,13 @@ public final class KeyGroupLoader {
     }
     isOpeningCheckpoint = true;
     CheckpointReference opened = checkpoint;
+    BitSet keyGroups = collectNeededKeyGroups();
+    readQueue.recordRequest(); // The directory.
+    readQueue.recordRequest(); // The sections.
     environment.callBlocking(
         () ->
-            CheckpointReader.openCheckpoint(
-                store, opened.getManifestName(), opened.getCheckpointId()),
+            CheckpointReader.openKeyGroups(
+                store, opened.getManifestName(), opened.getCheckpointId(), keyGroups),
         scheduler,
         result -> {
           isOpeningCheckpoint = false;
@@ -208,13 +232,27 @@ public final class KeyGroupLoader {
 
   private void startStageBatches(CheckpointReader source, int stageIndex, BitSet candidates) {
     StageLoad stage = stages.get(stageIndex);
+    int batchSize =
+        Math.clamp(
+            BATCH_BYTES * KeyGroups.COUNT / Math.max(1, source.getManifest().getStateBytes()),
+            1,
+            KeyGroups.COUNT);
     while (runningBatchCount < parallelism) {
-      BitSet keyGroups = stage.startBatch(candidates, MAX_BATCH_KEY_GROUP_COUNT);
+      BitSet keyGroups = stage.startBatch(candidates, batchSize);
       if (keyGroups.isEmpty()) {
         return;
       }
       runningBatchCount++;
-      var batch = new LoadBatch(source, stageNames.get(stageIndex), keyGroups);
+      BooleanSupplier isNeeded =
+          () ->
+              source.getManifest().getCheckpointId() == checkpoint.getCheckpointId()
+                  && (keyGroups.intersects(expected) || keyGroups.intersects(stage.required));
+      var batch =
+          new LoadBatch(
+              source,
+              stageNames.get(stageIndex),
+              keyGroups,
+              read -> readQueue.submitRead(read, isNeeded));
       CompletableFuture<List<DetachedKeyGroup>> result =
           batch.loadKeyGroups(
               environment.getBlockingExecutor(), () -> createKeyGroupFactory(source, stageIndex));
@@ -247,12 +285,10 @@ public final class KeyGroupLoader {
     List<DetachedKeyGroup> results = List.of();
     if (!result.isCompletedExceptionally()) {
       results = result.resultNow();
-      if (!isDataError) {
-        error = ""; // The store works again, however long the remaining reads take.
-      }
+      clearStoreError();
     } else if (result.exceptionNow() instanceof Error fatalError) {
       throw fatalError;
-    } else {
+    } else if (!(result.exceptionNow() instanceof CancellationException)) {
       scheduleRetry(
           new CheckpointId(source.getManifest().getCheckpointId()), result.exceptionNow());
     }
@@ -265,7 +301,14 @@ public final class KeyGroupLoader {
     advanceLoading();
   }
 
-  private void scheduleRetry(CheckpointId checkpointId, Throwable failure) {
+  /** The store works again, however long the remaining reads take. */
+  private void clearStoreError() {
+    if (!isDataError) {
+      error = "";
+    }
+  }
+
+  private void recordError(CheckpointId checkpointId, Throwable failure) {
     boolean isFirstError = error.isEmpty();
     isDataError = CorruptCheckpointException.isDataFailure(failure);
     error =
@@ -277,6 +320,10 @@ public final class KeyGroupLoader {
       LOG.warn("{}. Retrying until the read succeeds", error);
       statusListener.run();
     }
+  }
+
+  private void scheduleRetry(CheckpointId checkpointId, Throwable failure) {
+    recordError(checkpointId, failure);
     if (!isRetryScheduled) {
       isRetryScheduled = true;
       retryCount++;
@@ -286,6 +333,22 @@ public final class KeyGroupLoader {
             isRetryScheduled = false;
             advanceLoading();
           });
+    }
+  }
+
+  private final class ReadListener implements ReadQueue.Listener {
+    private int failureCount;
+
+    @Override
+    public void onSuccess() {
+      failureCount = 0;
+      clearStoreError();
+    }
+
+    @Override
+    public Duration onStoreFailure(Exception failure) {
+      recordError(new CheckpointId(checkpoint.getCheckpointId()), failure);
+      return RETRY_BACKOFF.getDelay(++failureCount);
     }
   }
 }

@@ -9,34 +9,37 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Reads some key groups of one stage from one checkpoint.
  *
- * <p>A chain has up to 64 objects, and each costs two round trips. So indexes and small blocks are
- * read ahead concurrently; large blocks are streamed while they are applied.
+ * <p>A chain has up to 64 objects. The next ones are prefetched concurrently while one is applied,
+ * and large ones are streamed.
  *
  * <p>Thread ownership: its steps run one after another on the executor.
  */
 final class LoadBatch {
-  private static final int READ_AHEAD_PARALLELISM = 8;
-  private static final long READ_AHEAD_BYTES = 8 << 20;
+  private static final long MAX_PREFETCHED_BYTES = 8 << 20;
 
   private final CheckpointReader reader;
   private final String stage;
   private final BitSet keyGroups;
+  private final Function<ReadQueue.Read, CompletableFuture<?>> readQueue;
   private final Map<Integer, DetachedKeyGroup> states = new TreeMap<>();
   private final List<ObjectRead> reads = new ArrayList<>();
 
-  LoadBatch(CheckpointReader reader, String stage, BitSet keyGroups) {
+  LoadBatch(
+      CheckpointReader reader,
+      String stage,
+      BitSet keyGroups,
+      Function<ReadQueue.Read, CompletableFuture<?>> readQueue) {
+    this.readQueue = readQueue;
     this.reader = reader;
     this.stage = stage;
     this.keyGroups = keyGroups;
@@ -46,8 +49,9 @@ final class LoadBatch {
   CompletableFuture<List<DetachedKeyGroup>> loadKeyGroups(
       Executor executor, Supplier<IntFunction<DetachedKeyGroup>> factory) {
     return CompletableFuture.runAsync(this::planReads, executor)
-        .thenCompose(_ -> readAhead(executor))
-        .thenApplyAsync(_ -> applyBlocks(factory.get()), executor)
+        .thenCompose(_ -> readIndexes())
+        .thenCompose(_ -> applyObjects(executor, factory))
+        .thenApply(_ -> List.copyOf(states.values()))
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {
@@ -60,33 +64,56 @@ final class LoadBatch {
   private void planReads() {
     for (ChainLink link : reader.resolveChains(stage, keyGroups)) {
       if (!link.keyGroups().isEmpty()) {
-        reads.add(new ObjectRead(reader.getObjectReader(link.object()), stage, link.keyGroups()));
+        reads.add(new ObjectRead(reader.getObjectReader(link.object()), stage, link));
       }
     }
   }
 
-  private CompletableFuture<?> readAhead(Executor executor) {
-    Queue<ObjectRead> pending = new ConcurrentLinkedQueue<>(reads);
-    Runnable task =
-        () -> {
-          for (ObjectRead read = pending.poll(); read != null; read = pending.poll()) {
-            read.readAhead(READ_AHEAD_BYTES / reads.size());
-          }
-        };
+  private CompletableFuture<?> readIndexes() {
     return CompletableFuture.allOf(
-        Stream.generate(() -> CompletableFuture.runAsync(task, executor))
-            .limit(Math.min(READ_AHEAD_PARALLELISM, reads.size()))
+        reads.stream()
+            .filter(ObjectRead::needsIndex)
+            .map(read -> readQueue.apply(read::readIndex))
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private List<DetachedKeyGroup> applyBlocks(IntFunction<DetachedKeyGroup> factory) {
-    keyGroups.stream().forEach(keyGroup -> states.computeIfAbsent(keyGroup, factory::apply));
+  /** Each step of {@code applied} also waits for the previous one if either fails. */
+  private CompletableFuture<?> applyObjects(
+      Executor executor, Supplier<IntFunction<DetachedKeyGroup>> factory) {
+    // Element n completes once n objects are applied.
+    List<CompletableFuture<?>> applied = new ArrayList<>();
+    applied.add(CompletableFuture.runAsync(() -> createKeyGroups(factory.get()), executor));
+    int windowStart = 0;
+    long windowBytes = 0;
     for (ObjectRead read : reads) {
-      read.deliverBlocks(
-          (checkpointId, entry, content) ->
-              requireNonNull(states.get(entry.keyGroup()))
-                  .applyBlock(checkpointId, content, entry.rawSizeBytes()));
+      CompletableFuture<?> ready = applied.getLast();
+      windowBytes += getPrefetchedBytes(read);
+      while (windowBytes > MAX_PREFETCHED_BYTES) {
+        windowBytes -= getPrefetchedBytes(reads.get(windowStart++));
+      }
+      if (getPrefetchedBytes(read) > 0) {
+        ready =
+            CompletableFuture.allOf(
+                ready,
+                applied.get(windowStart).thenCompose(_ -> readQueue.apply(read::prefetchBlocks)));
+      }
+      applied.add(ready.thenRunAsync(() -> applyBlocks(read), executor));
     }
-    return List.copyOf(states.values());
+    return applied.getLast();
+  }
+
+  private static long getPrefetchedBytes(ObjectRead read) {
+    return read.getSizeBytes() <= MAX_PREFETCHED_BYTES ? read.getSizeBytes() : 0;
+  }
+
+  private void createKeyGroups(IntFunction<DetachedKeyGroup> factory) {
+    keyGroups.stream().forEach(keyGroup -> states.put(keyGroup, factory.apply(keyGroup)));
+  }
+
+  private void applyBlocks(ObjectRead read) {
+    read.deliverBlocks(
+        (checkpointId, entry, content) ->
+            requireNonNull(states.get(entry.keyGroup()))
+                .applyBlock(checkpointId, content, entry.rawSizeBytes()));
   }
 }

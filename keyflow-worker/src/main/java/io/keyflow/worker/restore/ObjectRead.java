@@ -1,60 +1,74 @@
 package io.keyflow.worker.restore;
 
-import io.keyflow.checkpoint.BlockEntry;
 import io.keyflow.checkpoint.BlockStreamConsumer;
 import io.keyflow.checkpoint.CheckpointObjectReader;
-import io.keyflow.protocol.id.CheckpointId;
-import java.io.ByteArrayInputStream;
+import io.keyflow.checkpoint.CheckpointReader.ChainLink;
+import io.keyflow.protocol.assignment.KeyGroupSets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The blocks that a {@link LoadBatch} needs from one object. Used by one thread at a time. */
 final class ObjectRead {
+  /**
+   * For an object up to this size, a request for the index costs more than the bytes that it saves.
+   */
+  private static final long MAX_WHOLE_OBJECT_BYTES = 1 << 20;
+
+  private static final double MIN_WHOLE_OBJECT_FRACTION = 0.25;
+
   private final CheckpointObjectReader reader;
   private final String stage;
   private final BitSet keyGroups;
-  private final List<byte[]> bufferedBlocks = new ArrayList<>();
-  private List<BlockEntry> entries = List.of();
-  private CheckpointId checkpointId = CheckpointId.INITIAL;
+  private final boolean readsWholeObject;
+  private long sizeBytes;
+  private @Nullable CheckpointObjectReader prefetched;
 
-  ObjectRead(CheckpointObjectReader reader, String stage, BitSet keyGroups) {
+  ObjectRead(CheckpointObjectReader reader, String stage, ChainLink link) {
     this.reader = reader;
     this.stage = stage;
-    this.keyGroups = keyGroups;
+    this.keyGroups = link.keyGroups();
+    sizeBytes = link.object().getSizeBytes();
+    int blockCount =
+        link.object().getStagesList().stream()
+            .mapToInt(blocks -> KeyGroupSets.countKeyGroups(blocks.getKeyGroups()))
+            .sum();
+    readsWholeObject =
+        sizeBytes <= MAX_WHOLE_OBJECT_BYTES
+            && keyGroups.cardinality() >= MIN_WHOLE_OBJECT_FRACTION * blockCount;
   }
 
-  /** Reads the index, and the blocks too if they fit in {@code maxBytes}. */
-  void readAhead(long maxBytes) {
-    try {
-      entries = reader.findStateBlocks(stage, keyGroups);
-      if (entries.stream().mapToLong(BlockEntry::rawSizeBytes).sum() <= maxBytes) {
-        reader.streamBlocks(
-            entries,
-            (blockCheckpointId, entry, content) -> {
-              checkpointId = new CheckpointId(blockCheckpointId);
-              var block = new byte[entry.rawSizeBytes()];
-              content.readNBytes(block, 0, block.length);
-              bufferedBlocks.add(block);
-            });
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  /** Returns whether {@link #readIndex} must precede the other calls. */
+  boolean needsIndex() {
+    return !readsWholeObject;
   }
 
-  /** Passes every block to {@code consumer}. Requires {@link #readAhead}. */
+  void readIndex() throws IOException {
+    sizeBytes =
+        CheckpointObjectReader.countTransferredBytes(reader.findStateBlocks(stage, keyGroups));
+  }
+
+  /** Returns the heap that {@link #prefetchBlocks} needs. */
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  void prefetchBlocks() throws IOException {
+    prefetched =
+        readsWholeObject
+            ? reader.prefetchObject()
+            : reader.prefetchBlocks(reader.findStateBlocks(stage, keyGroups));
+  }
+
+  /**
+   * Passes every block to {@code consumer}. Blocks that are not prefetched stream from the store.
+   */
   void deliverBlocks(BlockStreamConsumer consumer) {
+    CheckpointObjectReader source = prefetched == null ? reader : prefetched;
+    prefetched = null;
     try {
-      for (int index = 0; index < bufferedBlocks.size(); index++) {
-        consumer.acceptBlock(
-            checkpointId.value(),
-            entries.get(index),
-            new ByteArrayInputStream(bufferedBlocks.get(index)));
-      }
-      reader.streamBlocks(entries.subList(bufferedBlocks.size(), entries.size()), consumer);
+      source.readStateBlocks(stage, keyGroups, consumer);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,6 +2,7 @@ package io.keyflow.worker.restore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.checkpoint.CheckpointObjectWriter;
 import io.keyflow.state.DetachedKeyGroup;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -30,15 +31,19 @@ final class StageLoad {
   }
 
   /**
-   * Selects up to {@code maxCount} of {@code candidates} that are neither loaded nor loading, and
+   * Selects about {@code count} of {@code candidates} that are neither loaded nor loading, and
    * marks them as loading.
    */
-  BitSet startBatch(BitSet candidates, int maxCount) {
+  BitSet startBatch(BitSet candidates, int count) {
     var pending = (BitSet) candidates.clone();
     pending.andNot(loaded);
     pending.andNot(loading);
-    var batch = new BitSet();
-    pending.stream().limit(maxCount).forEach(batch::set);
+    BitSet batch = pending;
+    if (pending.cardinality() > count + count / 2) {
+      int end = pending.stream().skip(count).findFirst().orElseThrow();
+      int alignedEnd = end - end % CheckpointObjectWriter.KEY_GROUPS_PER_RANGE;
+      batch = pending.get(0, alignedEnd > pending.nextSetBit(0) ? alignedEnd : end);
+    }
     loading.or(batch);
     return batch;
   }

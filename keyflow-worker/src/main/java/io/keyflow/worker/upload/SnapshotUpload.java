@@ -13,6 +13,7 @@ import io.keyflow.worker.task.TaggedOutput;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
@@ -36,6 +37,7 @@ final class SnapshotUpload {
 
   final WorkerSnapshot snapshot;
   private final String objectName;
+  private final List<BlockOrder> blockOrders;
   private final Queue<Block> blocks = new ArrayDeque<>();
   private @Nullable CheckpointObjectWriter writer;
   private long totalBytes;
@@ -43,7 +45,9 @@ final class SnapshotUpload {
   private Optional<CheckpointObject> object = Optional.empty();
   private volatile boolean isCancelled;
 
-  SnapshotUpload(WorkerSnapshot snapshot, String objectName) {
+  /** {@code blockOrders} has an element for each stage. */
+  SnapshotUpload(WorkerSnapshot snapshot, String objectName, List<BlockOrder> blockOrders) {
+    this.blockOrders = blockOrders;
     this.snapshot = snapshot;
     this.objectName = objectName;
   }
@@ -109,9 +113,13 @@ final class SnapshotUpload {
   private void listStateBlocks(JobGraph graph) {
     for (int stageIndex = 0; stageIndex < snapshot.stages().size(); stageIndex++) {
       String stage = graph.stages().get(stageIndex).name();
-      snapshot.stages().get(stageIndex).stream()
-          .flatMap(task -> task.getBlocks().stream())
-          .sorted(Comparator.comparingInt(SnapshotBlock::getKeyGroup))
+      List<SnapshotBlock> stageBlocks =
+          snapshot.stages().get(stageIndex).stream()
+              .flatMap(task -> task.getBlocks().stream())
+              .toList();
+      blockOrders
+          .get(stageIndex)
+          .sortBlocks(snapshot.checkpointId(), stageBlocks)
           .forEach(
               block ->
                   blocks.add(

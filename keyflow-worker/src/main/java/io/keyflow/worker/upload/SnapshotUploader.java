@@ -17,6 +17,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -46,6 +47,7 @@ public final class SnapshotUploader {
   private final Scheduler controlExecutor;
   private final CheckpointStore store;
   private final JobGraph graph;
+  private final List<BlockOrder> blockOrders;
   private final LongSupplier stateBytes;
   private final Consumer<WorkerMessage> leader;
   private final Timer uploadTimer;
@@ -71,6 +73,7 @@ public final class SnapshotUploader {
     this.controlExecutor = controlExecutor;
     this.store = store;
     this.graph = graph;
+    blockOrders = graph.stages().stream().map(_ -> new BlockOrder()).toList();
     this.stateBytes = stateBytes;
     this.leader = leader;
     MeterRegistry meters = environment.getMeterRegistry();
@@ -98,7 +101,7 @@ public final class SnapshotUploader {
     cancelUploads(_ -> true);
     waitingDelay = delay;
     waitingSpread = spread;
-    waiting = new SnapshotUpload(snapshot, objectName);
+    waiting = new SnapshotUpload(snapshot, objectName, blockOrders);
     startNextUpload();
   }
 

@@ -66,7 +66,7 @@ final class WorkerFixture {
           .map(address -> new ScriptedPeer(events, network, address.getInternalEndpoint()))
           .toList();
   private final List<String> readNames = new ArrayList<>();
-  final SimulatedStore store = new SimulatedStore();
+  final SimulatedStore store = new SimulatedStore(events);
   final FakeDataflow dataflow = new FakeDataflow();
   final Set<Long> deadIncarnations = new HashSet<>();
   final ReadResult readResult = new ReadResult();

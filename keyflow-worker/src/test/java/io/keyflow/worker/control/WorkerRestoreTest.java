@@ -18,10 +18,14 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.worker.restore.KeyGroupLoader;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +49,9 @@ class WorkerRestoreTest {
 
   @Test
   void appliesAStreamedBlockBeforeALaterOneThatWasReadAhead() throws IOException {
-    byte[] content = new byte[8 << 20];
+    byte[] random = new byte[7 << 20];
+    new Random(1).nextBytes(random);
+    byte[] content = Base64.getEncoder().encode(random);
     try (var writer = new CheckpointObjectWriter(worker.store, "large", 1)) {
       writer.writeStateBlock("stage", 1, true, BlockContent.wrapArray(content), content.length);
       writeManifest(2, writer.commitObject(), writeObject("+delta", false, 1));
@@ -53,15 +59,83 @@ class WorkerRestoreTest {
 
     restoreKeyGroups(1, 2, 1);
 
-    assertThat(worker.takeReadNames()).endsWith("+delta", "large");
+    assertThat(worker.takeReadNames())
+        .containsExactlyInAnyOrder("manifest-2", "large", "large", "+delta");
     assertThat(worker.dataflow.adoptedStates.get(1)).hasSize(content.length + 6).endsWith("+delta");
+  }
+
+  @Test
+  void readsEachSmallObjectInOneRequest() throws IOException {
+    writeChain(24);
+
+    restoreKeyGroups(1, 1, 1);
+
+    assertThat(worker.dataflow.adoptedStates.get(1)).startsWith("+0+1+2").endsWith("+22+23");
+    assertThat(worker.takeReadNames()).hasSize(25).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void coldStartOfAThousandWorkersStaysBelowTheRequestRateOfS3() throws IOException {
+    writeChain(24);
+
+    startColdRestore(1000);
+
+    for (int second = 0; second < 7; second++) {
+      worker.advanceTime(Duration.ofSeconds(1));
+      assertThat(worker.takeReadNames().size() * 1000).isLessThan(5500);
+    }
+    assertThat(worker.dataflow.adoptedStates.get(1)).endsWith("+22+23");
+  }
+
+  @Test
+  void keepsItsProgressDuringAnOutageOfTheStore() throws IOException {
+    writeChain(24);
+    KeyGroupLoader loader = startColdRestore(1000);
+    worker.advanceTime(Duration.ofSeconds(2));
+
+    worker.store.getOutage().activateFor(Duration.ofSeconds(3));
+    worker.advanceTime(Duration.ofSeconds(2));
+    assertThat(loader.getError()).contains("the store is unavailable");
+    worker.advanceTime(Duration.ofSeconds(10));
+
+    assertThat(loader.getError()).isEmpty();
+    assertThat(worker.dataflow.adoptedStates.get(1))
+        .isEqualTo(
+            IntStream.range(0, 24).mapToObj(index -> "+" + index).collect(Collectors.joining()));
+    assertThat(worker.takeReadNames()).containsOnlyOnce("+0");
+  }
+
+  private KeyGroupLoader startColdRestore(int memberCount) {
+    var loader =
+        new KeyGroupLoader(
+            worker.environment,
+            worker.environment.createScheduler("restore"),
+            worker.store,
+            worker.dataflow,
+            List.of("stage"),
+            4);
+    worker.startServing(1);
+    loader.startAttempt(new AttemptId(1), createReference(1), createKeyGroups(1), memberCount);
+    loader.restoreKeyGroups(List.of(createKeyGroups(1)));
+    return loader;
+  }
+
+  private void writeChain(int objectCount) throws IOException {
+    var objects = new CheckpointObject[objectCount];
+    for (int index = 0; index < objectCount; index++) {
+      objects[index] = writeObject("+" + index, index == 0, 1);
+    }
+    writeManifest(1, objects);
   }
 
   @Test
   void readsNothingAfterAnInMemoryRollback() {
     worker.store.getOutage().activate();
-
     worker.startServing(1);
+    worker.advanceTime(Duration.ofSeconds(1));
+    worker.takeReadNames();
+
+    worker.startServing(2);
     worker.runAllTasks();
 
     assertThat(worker.answersQuery(0)).isTrue();
@@ -178,6 +252,7 @@ class WorkerRestoreTest {
             Manifest.newBuilder()
                 .setFormatVersion(ProtocolVersions.MANIFEST_FORMAT)
                 .setCheckpointId(checkpointId)
+                .setStateBytes(6_000_000_000L)
                 .setJob(JobDescriptor.newBuilder().setSchema(ByteString.copyFrom(SCHEMA.toBytes())))
                 .addAllObjects(List.of(objects))
                 .build());
