@@ -23,6 +23,8 @@ public final class LocationTable {
   /** One sorted entry per range: its first key group above the index of its owner. */
   private final int[] rangeEntries;
 
+  private volatile byte @Nullable [] encoded;
+
   /**
    * Creates a table.
    *
@@ -54,9 +56,16 @@ public final class LocationTable {
     return LocationTableCodec.decode(bytes);
   }
 
-  /** Returns the versioned binary form, which takes about 35 bytes per worker. */
+  /**
+   * Returns the versioned binary form, which takes about 35 bytes per worker. It is computed once.
+   */
   public byte[] encode() {
-    return LocationTableCodec.encode(this);
+    byte[] bytes = encoded;
+    if (bytes == null) {
+      bytes = LocationTableCodec.encode(this);
+      encoded = bytes;
+    }
+    return bytes.clone();
   }
 
   public String getClusterId() {

@@ -9,6 +9,7 @@ import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.ownership.PreviewSender;
 import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.source.SplitDiscovery;
 import io.keyflow.coordinator.status.WaitReason;
@@ -30,6 +31,7 @@ public final class AttemptController implements LeaderComponent {
   private final FailureRecovery recovery;
   private final Rebalancer rebalancer;
   private final HandoffController handoffs;
+  private final PreviewSender previews;
   private Optional<WaitReason> waitReason = Optional.empty();
 
   /** The job stays stopped while {@code isImporting} holds. */
@@ -43,6 +45,7 @@ public final class AttemptController implements LeaderComponent {
       BackupController backups,
       HandoffController handoffs,
       RecoveryTracker tracker,
+      PreviewSender previews,
       List<SplitDiscovery> discoveries,
       BooleanSupplier isImporting) {
     this.context = context;
@@ -62,6 +65,7 @@ public final class AttemptController implements LeaderComponent {
         new Rebalancer(
             context, membership, health, sourceAccess, load, backups, handoffs, launcher);
     this.handoffs = handoffs;
+    this.previews = previews;
   }
 
   /** Returns whether the workers that are not draining cannot hold the state. */
@@ -89,6 +93,10 @@ public final class AttemptController implements LeaderComponent {
       case Decision.Start(Assignment target, JobDescriptor job, AttemptCause cause) -> {
         waitReason = Optional.empty();
         launcher.startAttempt(target, job, cause);
+      }
+      case Decision.Preview(Assignment target, boolean promotesBackups) -> {
+        waitReason = Optional.empty();
+        previews.sendPreview(target, promotesBackups);
       }
       case Decision.ChangeSplits(JobDescriptor job, SplitChanges changes) -> {
         waitReason = Optional.empty();

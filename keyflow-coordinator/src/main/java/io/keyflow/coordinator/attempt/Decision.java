@@ -14,6 +14,9 @@ sealed interface Decision {
   /** Commit the next attempt now. */
   record Start(Assignment target, JobDescriptor job, AttemptCause cause) implements Decision {}
 
+  /** Commit nothing yet, but let the workers prepare for an eviction. */
+  record Preview(Assignment target, boolean promotesBackups) implements Decision {}
+
   /** Commit an attempt without workers that changes the input positions (R3). */
   record ChangeSplits(JobDescriptor job, SplitChanges changes) implements Decision {}
 

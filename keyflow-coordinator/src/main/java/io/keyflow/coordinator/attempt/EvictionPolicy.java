@@ -10,6 +10,7 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.ReplicaIndex;
 import io.keyflow.protocol.id.AttemptId;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -100,6 +101,35 @@ final class EvictionPolicy {
                 .count()
             * 2
         > membership.getMembers().size();
+  }
+
+  /**
+   * Returns whether there are suspects, and none has a closed connection, which ends the wait at
+   * once.
+   */
+  boolean isWaitingForTimeout() {
+    return !membership.getSuspects().isEmpty()
+        && membership.getSuspects().stream().allMatch(WorkerSession::isConnected);
+  }
+
+  /**
+   * Returns whether a member shares its machine with a new suspect. The workers of a lost machine
+   * become suspected within one renewal interval, and a plan for some of them is useless.
+   */
+  boolean expectsFurtherSuspects() {
+    Duration spread = context.getConfig().lease().renewalInterval().multipliedBy(3).dividedBy(2);
+    Set<String> machines = new HashSet<>();
+    for (WorkerSession suspect : membership.getSuspects()) {
+      if (!context.getLoop().hasElapsed(suspect.getLiveness().getStateChangeNanos(), spread)) {
+        machines.add(suspect.getDescriptor().getMachine());
+      }
+    }
+    for (WorkerSession member : membership.getMembers()) {
+      if (!member.isSuspected() && machines.contains(member.getDescriptor().getMachine())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Records that the next attempt starts the job on workers none of which is running it. */

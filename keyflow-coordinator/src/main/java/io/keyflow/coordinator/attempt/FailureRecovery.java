@@ -92,6 +92,10 @@ final class FailureRecovery {
     if (workers.isEmpty()) {
       return decideJobStart(describeEviction());
     }
+    boolean isEvictionPending = !isEvictionDue && evictionPolicy.isWaitingForTimeout();
+    if (isEvictionPending && evictionPolicy.expectsFurtherSuspects()) {
+      return Decision.NONE;
+    }
     fault.ifPresent(unhealthy -> workers.removeAll(unhealthy.workers()));
     JobDescriptor job = context.getMetadata().getJob();
     List<WorkerSession> standbys = membership.getAvailableStandbys(job);
@@ -117,6 +121,9 @@ final class FailureRecovery {
     if (isEvictionDue) {
       membership.recordEviction();
       return new Decision.Start(target.get(), job, describeEviction());
+    }
+    if (isEvictionPending) {
+      return new Decision.Preview(target.get(), promotions.isPresent());
     }
     if (membership.getSuspects().isEmpty()) {
       Optional<AttemptCause> cause =

@@ -7,14 +7,14 @@ package io.keyflow.coordinator.leader;
 public enum StepPhase {
   /** Derives the members, the suspects and the store's owner from the log and the heartbeats. */
   OBSERVE,
-  /** Observes whether these members hold leases. */
+  /**
+   * Sends the plans, which precede the commands of all later phases, and observes whether the
+   * members hold leases.
+   */
   ACTIVATE,
   /** Records what has changed for these members: registrations and recovery timelines. */
   RECORD,
-  /**
-   * Sends plans and the cluster state. Every command of a later phase reaches a worker after its
-   * plan.
-   */
+  /** Sends the cluster state. */
   NOTIFY,
   /** Completes, aborts and triggers checkpoints. */
   CHECKPOINT,

@@ -58,7 +58,7 @@ record AttemptTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
     if (assignment == null || (current.getSuspended() && assignment.getWorkersCount() > 0)) {
       return false;
     }
-    long epoch = Math.max(MetadataQueries.getLastEpoch(current).value() + 1, command.getAttempt());
+    long epoch = MetadataQueries.getNextAttemptEpoch(current).value();
     next.clearHandoff()
         .setLastEpoch(epoch)
         .setAttempt(

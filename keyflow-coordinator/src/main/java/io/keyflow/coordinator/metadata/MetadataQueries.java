@@ -167,6 +167,11 @@ public final class MetadataQueries {
     return new AttemptId(Math.max(metadata.getAttempt().getNumber() + 1, metadata.getMinAttempt()));
   }
 
+  public static OwnershipEpoch getNextAttemptEpoch(ClusterMetadata metadata) {
+    return new OwnershipEpoch(
+        Math.max(getLastEpoch(metadata).value() + 1, getNextAttempt(metadata).value()));
+  }
+
   public static InputPosition applySplitChanges(InputPosition input, SplitChanges changes) {
     Map<SplitId, SplitPosition> positions = indexBySplit(input);
     List<SplitPosition> moved = new ArrayList<>();

@@ -1,7 +1,9 @@
 package io.keyflow.coordinator.ownership;
 
 import com.google.protobuf.ByteString;
+import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -13,35 +15,52 @@ import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 
 /**
  * Brings each worker to the current attempt and ownership epoch, by a difference where it has the
- * previous assignment.
+ * previous assignment, and by a reference where it has a preview.
  *
  * <p>Thread ownership: the control thread.
  */
-final class AssignmentSender {
+public final class AssignmentSender implements LeaderComponent {
   private final LeaderContext context;
   private final Membership membership;
+  private final PreviewSender previews;
 
   /** The serialized updates to the current assignment. The base epoch of the whole one is NONE. */
   private final Map<OwnershipEpoch, ByteString> updatesByBaseEpoch = new HashMap<>();
 
   private AttemptPlans plans;
+  private ClusterMetadata observed;
 
-  AssignmentSender(LeaderContext context, Membership membership) {
+  public AssignmentSender(LeaderContext context, Membership membership, PreviewSender previews) {
     this.context = context;
     this.membership = membership;
+    this.previews = previews;
+    observed = context.getMetadata();
     plans = new AttemptPlans(context, membership);
   }
 
-  /** Follows the changes from {@code previous} to the present metadata. */
-  void applyChangesSince(ClusterMetadata previous) {
+  @Override
+  public StepPhase getStepPhase() {
+    return StepPhase.ACTIVATE;
+  }
+
+  @Override
+  public void advance() {
+    applyChangesSince(observed);
+    observed = context.getMetadata();
+    membership.getWorkers().forEach(this::sendAssignmentIfMissing);
+  }
+
+  private void applyChangesSince(ClusterMetadata previous) {
     if (previous.getAttempt().getNumber() != context.getAttemptNumber().value()) {
       plans = new AttemptPlans(context, membership);
     }
     OwnershipEpoch previousEpoch = MetadataQueries.getEpoch(previous);
     if (!previousEpoch.equals(context.getEpoch())) {
+      previews.discardUnlessCommitted();
       updatesByBaseEpoch.clear();
       updatesByBaseEpoch.put(
           previousEpoch,
@@ -53,7 +72,7 @@ final class AssignmentSender {
     }
   }
 
-  void sendAssignmentIfMissing(WorkerSession worker) {
+  private void sendAssignmentIfMissing(WorkerSession worker) {
     if (!worker.isConnected() || !worker.getDeliveredEpoch().isBefore(context.getEpoch())) {
       return;
     }
@@ -73,10 +92,12 @@ final class AssignmentSender {
               .setUnknownFields(
                   SharedFields.encodeField(OwnershipUpdate.ASSIGNMENT_FIELD_NUMBER, update)));
     } else {
+      AttemptPlan.Builder plan = plans.createPlan(worker);
+      OptionalLong previewId = previews.findCommittedPreviewId(worker);
       message.setAttemptPlan(
-          plans
-              .createPlan(worker)
-              .setUnknownFields(
+          previewId.isPresent()
+              ? plan.setPreviewId(previewId.getAsLong())
+              : plan.setUnknownFields(
                   SharedFields.encodeField(AttemptPlan.ASSIGNMENT_FIELD_NUMBER, update)));
     }
     worker.sendMessage(message);

@@ -23,7 +23,7 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
-/** Sends each worker the current attempt's plan and assignment, followed by the cluster state. */
+/** Sends each worker the cluster state. */
 public final class WorkerNotifier implements LeaderComponent {
   /** An unchanged state is repeated, because it shows a worker that there is a leader. */
   private static final Duration REPETITION_INTERVAL = Duration.ofMillis(250);
@@ -41,7 +41,7 @@ public final class WorkerNotifier implements LeaderComponent {
   private final BooleanSupplier isRestartSafe;
   private final Set<WorkerSession> workersAwaitingReply = new LinkedHashSet<>();
   private final Map<WorkerSession, SentState> sentStates = new HashMap<>();
-  private final AssignmentSender assignments;
+
   private long repetitionNanos;
   private long nextStateCheckNanos;
   private ClusterMetadata notified;
@@ -65,7 +65,6 @@ public final class WorkerNotifier implements LeaderComponent {
     this.drainProgress = drainProgress;
     this.isRestartSafe = isRestartSafe;
     this.notified = context.getMetadata();
-    this.assignments = new AssignmentSender(context, membership);
   }
 
   /** Makes the next step answer the worker's report. */
@@ -82,8 +81,7 @@ public final class WorkerNotifier implements LeaderComponent {
   public void advance() {
     ClusterMetadata metadata = context.getMetadata();
     boolean isNewAttempt = notified.getAttempt().getNumber() != context.getAttemptNumber().value();
-    assignments.applyChangesSince(notified);
-    membership.getWorkers().forEach(assignments::sendAssignmentIfMissing);
+
     boolean wasRestored = isRestored && !isNewAttempt;
     isRestored = membership.getMembers().stream().allMatch(WorkerSession::isProcessing);
     boolean concernsAllWorkers =
@@ -128,7 +126,6 @@ public final class WorkerNotifier implements LeaderComponent {
             .setHandoffEpoch(metadata.getHandoff().getEpoch())
             .build();
     for (WorkerSession worker : recipients) {
-      assignments.sendAssignmentIfMissing(worker);
       ClusterState.Builder state = shared.toBuilder().setDrainState(getDrainState(worker));
       if (state.getDrainState() == DrainState.DRAIN_STATE_IN_PROGRESS) {
         state.setDrainProgress(drainProgress.getAsLong());

@@ -26,7 +26,9 @@ import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.LeaderService;
+import io.keyflow.coordinator.ownership.AssignmentSender;
 import io.keyflow.coordinator.ownership.LocationRegistrar;
+import io.keyflow.coordinator.ownership.PreviewSender;
 import io.keyflow.coordinator.ownership.WorkerNotifier;
 import io.keyflow.coordinator.rejected.RejectionRateMonitor;
 import io.keyflow.coordinator.replication.BackupController;
@@ -99,6 +101,7 @@ public final class LeaderSession implements ControlServer.Listener {
                 .map(source -> new SplitDiscovery(context, source.getKey(), source.getValue()))
                 .toList();
     var handoffs = new HandoffController(context, membership, checkpoints, backups, health);
+    var previews = new PreviewSender(context, membership);
     AttemptController attempts =
         new AttemptController(
             context,
@@ -110,6 +113,7 @@ public final class LeaderSession implements ControlServer.Listener {
             backups,
             handoffs,
             tracker,
+            previews,
             discoveries,
             commands::isImporting);
     var redundancy = new RedundancyMonitor(context, membership, followerViews, backups);
@@ -130,6 +134,7 @@ public final class LeaderSession implements ControlServer.Listener {
             membership,
             tracker,
             leases,
+            new AssignmentSender(context, membership, previews),
             notifier,
             redundancy,
             new LogKeepAlive(context),

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Computes and applies the difference between two assignments. */
 public final class AssignmentUpdates {
@@ -75,9 +74,11 @@ public final class AssignmentUpdates {
 
   /** Returns the worker's index in the assignment, or -1 if it is no member. */
   public static int findWorkerIndex(Assignment assignment, long incarnation) {
-    return IntStream.range(0, assignment.getWorkersCount())
-        .filter(index -> assignment.getWorkers(index).getWorker().getIncarnation() == incarnation)
-        .findFirst()
-        .orElse(-1);
+    for (int index = 0; index < assignment.getWorkersCount(); index++) {
+      if (assignment.getWorkers(index).getWorker().getIncarnation() == incarnation) {
+        return index;
+      }
+    }
+    return -1;
   }
 }

@@ -1,8 +1,6 @@
 package io.keyflow.worker.backup;
 
-import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.Move;
-import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.ReplicationAcknowledgement;
@@ -19,6 +17,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -87,13 +86,13 @@ public final class BackupService implements Backups {
   public void startAttempt(
       AttemptId attempt,
       CheckpointId checkpointId,
-      Assignment assignment,
+      Set<Long> memberIncarnations,
       List<BackupTarget> continuedBackups) {
     lastCompletion = Completion.NONE;
     scheduler.execute(
         () -> {
           holder.enterAttempt(attempt, checkpointId);
-          holder.retainOwners(AssignmentUpdates.indexByIncarnation(assignment).keySet());
+          holder.retainOwners(memberIncarnations);
           sender.startAttempt(attempt, checkpointId, continuedBackups);
         });
   }

@@ -6,6 +6,8 @@ import io.keyflow.protocol.assignment.LocationTables;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AssignmentUpdate;
 import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.AttemptPreview;
 import io.keyflow.protocol.control.HandoffPlan;
 import io.keyflow.protocol.control.OwnershipUpdate;
 import io.keyflow.protocol.control.Registry;
@@ -40,7 +42,8 @@ final class OwnershipController {
   private final SourceProbes sourceProbes;
   private final PeerDeathMonitor deathMonitor;
   private final Consumer<AttemptFailure> failureHandler;
-  private long registryVersion;
+  private Registry publishedRegistry = Registry.getDefaultInstance();
+  private @Nullable PreparedAttempt prepared;
   private OwnershipEpoch lastHandoffEpoch = OwnershipEpoch.NONE;
   private @Nullable HandoffLifecycle handoff;
 
@@ -74,11 +77,40 @@ final class OwnershipController {
     return assignment;
   }
 
+  /** Prepares the attempt of {@code preview}, without any effect on the present one. */
+  void prepareAttempt(AttemptPreview preview) {
+    prepared = null;
+    Assignment assignment = resolveAssignment(preview.getAssignment()).orElse(null);
+    if (assignment != null) {
+      dataflow.prepareAttempt(assignment, preview.getSplitsList());
+      prepared = PreparedAttempt.create(link.getClusterId(), preview, assignment);
+    }
+  }
+
+  /** Like {@link #resolveAssignment}, for a plan that may refer to a preview. */
+  Optional<Assignment> resolvePlannedAssignment(AttemptPlan plan) {
+    if (plan.getPreviewId() == 0) {
+      prepared = null;
+      return resolveAssignment(plan.getAssignment());
+    }
+    if (prepared == null || prepared.previewId() != plan.getPreviewId()) {
+      link.reconnectToLeader();
+      return Optional.empty();
+    }
+    return Optional.of(prepared.assignment());
+  }
+
   /** Forgets the handoff, whose dataflow the new attempt has replaced. */
   void onAttemptStarted() {
     serving.setJoiningWorkers(List.of());
     handoff = null;
-    publishLocationTable(Registry.getDefaultInstance());
+    if (prepared == null) {
+      publishLocationTable(Registry.getDefaultInstance());
+    } else {
+      publishedRegistry = prepared.registry();
+      serving.setLocationTable(prepared.table());
+      prepared = null;
+    }
   }
 
   void startHandoff(HandoffPlan plan) {
@@ -138,7 +170,8 @@ final class OwnershipController {
   }
 
   void applyRegistry(Registry registry) {
-    if (registry.getVersion() > registryVersion) {
+    if (registry.getVersion() > publishedRegistry.getVersion()
+        && !registry.getUnregisteredWorkers().equals(publishedRegistry.getUnregisteredWorkers())) {
       publishLocationTable(registry);
     }
   }
@@ -171,7 +204,7 @@ final class OwnershipController {
 
   private void publishLocationTable(Registry registry) {
     AttemptProgress progress = lifecycle.getProgress();
-    registryVersion = registry.getVersion();
+    publishedRegistry = registry;
     if (progress.assignment.getWorkersCount() > 0) {
       serving.setLocationTable(
           LocationTables.createTable(

@@ -237,6 +237,7 @@ public final class WorkerController {
       }
 
       case CLUSTER_STATE -> applyClusterState(message.getClusterState());
+      case ATTEMPT_PREVIEW -> ownership.prepareAttempt(message.getAttemptPreview());
       case ATTEMPT_PLAN -> startAttempt(message.getAttemptPlan());
       case TRIGGER_CHECKPOINT -> checkpoints.triggerCheckpoint(message.getTriggerCheckpoint());
       case ABORT_CHECKPOINT -> checkpoints.abortCheckpoint(message.getAbortCheckpoint());
@@ -258,7 +259,7 @@ public final class WorkerController {
   private void startAttempt(AttemptPlan plan) {
     if (plan.getAttempt() > lifecycle.getProgress().attempt.value()) {
       ownership
-          .resolveAssignment(plan.getAssignment())
+          .resolvePlannedAssignment(plan)
           .ifPresent(
               assignment -> {
                 attempts.startAttempt(plan, assignment);

@@ -35,6 +35,12 @@ public interface Dataflow extends AutoCloseable {
   void startAttempt(DataflowPlan plan);
 
   /**
+   * Makes a later {@link #startAttempt} faster if it has {@code assignment}, of which this worker
+   * must be a member, and {@code splits}. The present attempt continues.
+   */
+  void prepareAttempt(Assignment assignment, List<SplitPosition> splits);
+
+  /**
    * Runs {@code plan}, whose only member is this worker, on empty state. The listener is not
    * called, and nothing leaves the worker. Requires that the worker is no member of the latest
    * attempt.

@@ -1,17 +1,21 @@
 package io.keyflow.worker.dataflow;
 
+import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.control.Assignment;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.backup.BackupService;
 import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.shuffle.EpochChannels;
 import io.keyflow.worker.shuffle.Exchange;
+import io.keyflow.worker.shuffle.WorkerRoutes;
 import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.SplitCatalog;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.replay.ReplayTask;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Creates what a worker's tasks share in an attempt and in each of its ownership epochs.
@@ -27,6 +31,10 @@ final class EpochFactory {
   private final Tasks tasks;
   private final ReplayTask replayTask;
   private MemoryQuota latestMemoryQuota;
+  private @Nullable WorkerRoutes latestRoutes;
+
+  /** The splits of the assignment of {@link #latestRoutes}. */
+  private SplitCatalog latestSplits = new SplitCatalog(Assignment.getDefaultInstance());
 
   EpochFactory(
       DataflowSettings settings,
@@ -57,6 +65,24 @@ final class EpochFactory {
         backups.createFeed(plan.attempt()));
   }
 
+  /**
+   * Returns the routes of {@code assignment}, and keeps them and its splits' numbers for {@link
+   * #createEpoch}.
+   */
+  WorkerRoutes prepareRoutes(Assignment assignment) {
+    if (latestRoutes == null || !latestRoutes.getAssignment().equals(assignment)) {
+      latestRoutes =
+          new WorkerRoutes(
+              assignment,
+              AssignmentUpdates.findWorkerIndex(assignment, settings.incarnation()),
+              settings.shuffle());
+      var splits = new SplitCatalog(assignment);
+      // Tasks compare the catalogs again, which is immediate for the same instance.
+      latestSplits = splits.hasSameNumbers(latestSplits) ? latestSplits : splits;
+    }
+    return latestRoutes;
+  }
+
   /** Creates the channels of {@code plan}, which the caller then gives to the exchange. */
   DataflowEpoch createEpoch(
       DataflowAttempt attempt,
@@ -66,7 +92,8 @@ final class EpochFactory {
       DataflowListener epochListener,
       Runnable onConnected) {
 
-    int workerIndex = plan.findWorkerIndex(settings.incarnation());
+    WorkerRoutes routes = prepareRoutes(plan.assignment());
+    int workerIndex = routes.getWorkerIndex();
     int keyedTaskCount = tasks.listKeyedTasks().size();
     MemoryQuota memoryQuota = latestMemoryQuota.createSuccessor(keyedTaskCount);
     latestMemoryQuota = memoryQuota;
@@ -75,8 +102,7 @@ final class EpochFactory {
             plan.attempt(), tasks, attempt.snapshots(), controlExecutor, epochListener);
     EpochChannels channels =
         exchange.createChannels(
-            new EpochChannels.Membership(
-                plan.epoch(), plan.assignment(), workerIndex, tracker::onFailure, onConnected));
+            new EpochChannels.Membership(plan.epoch(), routes, tracker::onFailure, onConnected));
     var launcher =
         new TaskLauncher(
             tasks,
@@ -84,7 +110,7 @@ final class EpochFactory {
             plan,
             KeyGroupSets.decode(plan.assignment().getWorkers(workerIndex).getKeyGroups()),
             new TaskEpoch(
-                new SplitCatalog(plan.assignment()),
+                latestSplits,
                 attempt.jobClock(),
                 attempt.outputQuota(),
                 memoryQuota,

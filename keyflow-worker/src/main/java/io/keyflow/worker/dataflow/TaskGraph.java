@@ -7,6 +7,7 @@ import io.keyflow.api.connector.Source;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.operators.ViewReader;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.HeldEventsRequest;
@@ -106,12 +107,15 @@ public final class TaskGraph implements Dataflow {
     DataflowAttempt previous = current;
     abandonAttempt();
     barriers.resetDurableCheckpoint(plan.durableCheckpointId());
+    boolean isMember = plan.findWorkerIndex(settings.incarnation()) >= 0;
     backups.startAttempt(
         plan.attempt(),
         plan.getRestoreCheckpointId(),
-        plan.assignment(),
+        isMember
+            ? epochs.prepareRoutes(plan.assignment()).getMemberIncarnations()
+            : AssignmentUpdates.indexByIncarnation(plan.assignment()).keySet(),
         plan.replicatedRestore().getBackupsList());
-    if (plan.findWorkerIndex(settings.incarnation()) >= 0) {
+    if (isMember) {
       DataflowAttempt attempt = epochs.createAttempt(plan);
       if (previous != null) {
         attempt.snapshots().inheritOutput(previous.snapshots());
@@ -124,6 +128,11 @@ public final class TaskGraph implements Dataflow {
       exchange.skipEpoch(plan.epoch());
       stopTasks();
     }
+  }
+
+  @Override
+  public void prepareAttempt(Assignment assignment, List<SplitPosition> splits) {
+    exchange.prepareConnections(epochs.prepareRoutes(assignment));
   }
 
   @Override
@@ -322,8 +331,8 @@ public final class TaskGraph implements Dataflow {
             attemptListener,
             () -> {});
     setEpoch(first, new CheckpointId(Long.MIN_VALUE));
-    first.launcher().launchSources(plan.input());
     first.launcher().planStages(KeyedTask::startAttempt);
+    first.launcher().launchSources(plan.input());
     exchange.startEpoch(first.channels());
   }
 

@@ -144,12 +144,11 @@ final class TaskLauncher {
       BiConsumer<KeyedTask<?>, KeyedTaskPlan> launcher) {
     StageWatermark clocks = findClocks(stageTasks.getFirst().getDefinition().stage().name());
     List<BitSet> keyGroupsByTask = stageTasks.stream().map(_ -> new BitSet()).toList();
-    ownedKeyGroups.stream()
-        .forEach(
-            keyGroup ->
-                keyGroupsByTask
-                    .get(TaskPartitioner.getTaskIndex(keyGroup, stageTasks.size()))
-                    .set(keyGroup));
+    for (int keyGroup = ownedKeyGroups.nextSetBit(0);
+        keyGroup >= 0;
+        keyGroup = ownedKeyGroups.nextSetBit(keyGroup + 1)) {
+      keyGroupsByTask.get(TaskPartitioner.getTaskIndex(keyGroup, stageTasks.size())).set(keyGroup);
+    }
     for (int taskIndex = 0; taskIndex < stageTasks.size(); taskIndex++) {
       KeyedTask<?> task = stageTasks.get(taskIndex);
       launcher.accept(

@@ -1,7 +1,5 @@
 package io.keyflow.worker.shuffle;
 
-import io.keyflow.protocol.assignment.AssignmentUpdates;
-import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.OwnershipEpoch;
@@ -28,14 +26,12 @@ public final class EpochChannels {
   /**
    * One worker's part in an epoch.
    *
-   * @param workerIndex the index of this worker in {@code assignment}
    * @param failureHandler called on the exchange thread
    * @param connectionListener called on the exchange thread once every peer has sent a message
    */
   public record Membership(
       OwnershipEpoch epoch,
-      Assignment assignment,
-      int workerIndex,
+      WorkerRoutes routes,
       Consumer<AttemptFailure> failureHandler,
       Runnable connectionListener) {}
 
@@ -51,8 +47,7 @@ public final class EpochChannels {
   private final Runnable wakeUpExchange;
   private final Topology topology;
   private final @Nullable Rounds rounds;
-  private final List<short[]> hopTables = new ArrayList<>();
-  private final short[] taskTable;
+  private final WorkerRoutes routes;
   private final List<Router> routers = new ArrayList<>();
   private final Map<Long, PeerLink> linksByIncarnation = new LinkedHashMap<>();
   private final List<ChannelWriter> taskInputs = new ArrayList<>();
@@ -71,19 +66,12 @@ public final class EpochChannels {
     this.config = config;
     this.pool = pool;
     this.wakeUpExchange = wakeUpExchange;
-    int self = membership.workerIndex();
-    var routes = new Routes(membership.assignment(), config);
+    routes = membership.routes();
     topology = routes.getTopology();
     rounds =
         topology instanceof GatewayTopology gateways
             ? new Rounds(roundClock, config.getNanosPerMessage(), gateways.getMachineCount())
             : null;
-    for (int hop = 0; hop < topology.getHopCount(); hop++) {
-      hopTables.add(routes.createHopTable(hop, self));
-    }
-    taskTable =
-        routes.createTaskTable(
-            self, membership.assignment().getWorkers(self).getWorker().getKeyedTaskCount());
   }
 
   /**
@@ -115,7 +103,11 @@ public final class EpochChannels {
     }
     routers.add(
         new Router(
-            inputs, outputs, List.of(), taskTable, new CreditWindow(config, taskBytesPerNano)));
+            inputs,
+            outputs,
+            List.of(),
+            routes.getTaskTable(),
+            new CreditWindow(config, taskBytesPerNano)));
     taskInputs.addAll(outputs);
     return endpoints;
   }
@@ -136,7 +128,7 @@ public final class EpochChannels {
       return new BudgetFlushPolicy(
           scheduler, clock, config.getNanosPerMessage(), links, taskInputs);
     }
-    return gateways.isGateway(membership.workerIndex())
+    return gateways.isGateway(routes.getWorkerIndex())
         ? new GatewayFlushPolicy(scheduler, clock, rounds, links, taskInputs, tickListener)
         : new MemberFlushPolicy(scheduler, clock, rounds, links, taskInputs);
   }
@@ -168,15 +160,15 @@ public final class EpochChannels {
   }
 
   Set<Long> listMemberIncarnations() {
-    return AssignmentUpdates.indexByIncarnation(membership.assignment()).keySet();
+    return routes.getMemberIncarnations();
   }
 
   /** Returns the result of {@link Topology#listSparePeers}, which no recovery has to compute. */
   List<WorkerDescriptor> getSparePeers() {
     if (sparePeers == null) {
       sparePeers =
-          Arrays.stream(topology.listSparePeers(membership.workerIndex()))
-              .mapToObj(index -> membership.assignment().getWorkers(index).getWorker())
+          Arrays.stream(topology.listSparePeers(routes.getWorkerIndex()))
+              .mapToObj(index -> routes.getAssignment().getWorkers(index).getWorker())
               .toList();
     }
     return sparePeers;
@@ -184,7 +176,7 @@ public final class EpochChannels {
 
   /** Adds the router that sends {@code inputs} over a hop, and returns the receiving ends. */
   private List<ChannelReader> addHop(int hop, List<ChannelReader> inputs, CreditWindow window) {
-    int self = membership.workerIndex();
+    int self = routes.getWorkerIndex();
     int channelId = nextChannelId++;
     var localChannel = createChannel(NO_WAKE_UP, wakeUpExchange);
     var localOutput = new ChannelWriter(localChannel, pool);
@@ -192,7 +184,7 @@ public final class EpochChannels {
     for (int receiver : topology.listReceivers(hop, self)) {
       outputs.add(receiver == self ? localOutput : addOutbound(receiver, channelId));
     }
-    routers.add(new Router(inputs, outputs, List.of(localOutput), hopTables.get(hop), window));
+    routers.add(new Router(inputs, outputs, List.of(localOutput), routes.getHopTable(hop), window));
     List<ChannelReader> readers = new ArrayList<>();
     for (int sender : topology.listSenders(hop, self)) {
       readers.add(
@@ -224,7 +216,7 @@ public final class EpochChannels {
   private static void skipWakeUp() {}
 
   private PeerLink getLink(int workerIndex) {
-    WorkerDescriptor peer = membership.assignment().getWorkers(workerIndex).getWorker();
+    WorkerDescriptor peer = routes.getAssignment().getWorkers(workerIndex).getWorker();
     return linksByIncarnation.computeIfAbsent(
         peer.getIncarnation(),
         _ ->
@@ -232,7 +224,7 @@ public final class EpochChannels {
                 membership.epoch().value(),
                 topology.getHopCount(),
                 peer,
-                topology.getLinkKind(membership.workerIndex(), workerIndex),
+                topology.getLinkKind(routes.getWorkerIndex(), workerIndex),
                 membership.failureHandler(),
                 () -> {
                   contactedPeerCount++;

@@ -89,6 +89,12 @@ public final class Exchange {
     return new EpochChannels(membership, config, pool, roundClock, this::wakeUp);
   }
 
+  /** Opens the missing connections of an epoch that may start soon. They close if it does not. */
+  public void prepareConnections(WorkerRoutes routes) {
+    List<WorkerDescriptor> peers = routes.listPeers();
+    scheduler.execute(() -> connections.openMissingConnections(peers));
+  }
+
   /** Discards everything in flight and starts to use {@code channels}. */
   public void startEpoch(EpochChannels channels) {
     scheduler.execute(

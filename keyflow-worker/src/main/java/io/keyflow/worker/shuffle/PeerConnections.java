@@ -106,6 +106,14 @@ final class PeerConnections implements PeerConnection.Listener {
     linksByEpoch.put(epoch.value(), linksByIncarnation);
   }
 
+  void openMissingConnections(List<WorkerDescriptor> peers) {
+    for (WorkerDescriptor peer : peers) {
+      if (mustConnectTo(peer)) {
+        openConnection(peer);
+      }
+    }
+  }
+
   void enterEpoch(OwnershipEpoch epoch) {
     enteredEpoch = epoch;
   }

@@ -3,19 +3,23 @@ package io.keyflow.worker.task;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.SplitId;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
 /** Numbers the splits of an attempt, so that any worker can name a record's origin. Immutable. */
 public final class SplitCatalog {
+  private static final Comparator<SplitId> ORDER =
+      Comparator.comparing(SplitId::getSource).thenComparing(SplitId::getSplit);
+
   private final List<SplitId> splits;
 
   public SplitCatalog(Assignment assignment) {
     splits =
         assignment.getWorkersList().stream()
             .flatMap(worker -> worker.getSplitsList().stream())
-            .sorted(Comparator.comparing(SplitId::getSource).thenComparing(SplitId::getSplit))
+            .sorted(ORDER)
             .toList();
   }
 
@@ -28,8 +32,9 @@ public final class SplitCatalog {
     return splits.size();
   }
 
+  /** Returns -1 for an unknown split. */
   public int getNumber(SplitId split) {
-    return splits.indexOf(split);
+    return Math.max(-1, Collections.binarySearch(splits, split, ORDER));
   }
 
   /** Returns the splits with that name, in any source. */

@@ -55,6 +55,9 @@ final class FakeDataflow implements Dataflow {
   }
 
   @Override
+  public void prepareAttempt(Assignment assignment, List<SplitPosition> splits) {}
+
+  @Override
   public void startWarmUp(DataflowPlan plan) {
     isWarmingUp = true;
   }
