@@ -9,6 +9,7 @@ import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.AttemptPreview;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
@@ -84,6 +85,51 @@ class ReplicatedRecoveryTest {
     assertThat(leader.getStatus().recoveries().getLast().restoredCheckpointKind())
         .isEqualTo(CheckpointKind.REPLICATED);
     leader.waitUntil(() -> leader.getStatus().unprotectedKeyGroupCount() == 0);
+  }
+
+  @Test
+  void previewsTheAttemptBeforeCommittingIt() {
+    lost.process.loseMachine();
+    leader.waitUntil(
+        () -> survivors.stream().allMatch(worker -> worker.listPreviews().size() == 1));
+    assertThat(leader.getMetadata().getAttempt().getNumber()).isEqualTo(1);
+    waitUntilPlanned(2);
+
+    for (ScriptedWorker survivor : survivors) {
+      AttemptPreview preview = survivor.listPreviews().getLast();
+      AttemptPlan plan = survivor.getLatestPlan();
+      assertThat(plan.hasAssignment()).isFalse();
+      assertThat(plan.getPreviewId()).isEqualTo(preview.getId());
+      assertThat(plan.getEpoch()).isEqualTo(preview.getEpoch());
+      assertThat(plan.getInput().getSplitsList()).isEqualTo(preview.getSplitsList());
+    }
+  }
+
+  @Test
+  void sendsTheAssignmentOfAnAttemptThatDiffersFromThePreview() {
+    lost.process.pauseFor(Duration.ofMillis(700));
+    leader.events.runFor(Duration.ofSeconds(1));
+    restartAttempt();
+    waitUntilPlanned(2);
+
+    assertThat(survivors)
+        .allMatch(
+            worker ->
+                worker.listPreviews().size() == 1
+                    && worker.getLatestPlan().getPreviewId() == 0
+                    && worker.getLatestPlan().hasAssignment());
+  }
+
+  @Test
+  void limitsThePreviewsOfRepeatedFalseSuspicions() {
+    for (int count = 0; count < 8; count++) {
+      lost.process.pauseFor(Duration.ofMillis(600));
+      leader.events.runFor(Duration.ofMillis(1200));
+    }
+
+    assertThat(leader.listEvents("worker_suspected")).hasSize(8);
+    assertThat(survivors.getFirst().listPreviews()).hasSize(3);
+    assertThat(leader.getMetadata().getAttempt().getNumber()).isEqualTo(1);
   }
 
   @Test

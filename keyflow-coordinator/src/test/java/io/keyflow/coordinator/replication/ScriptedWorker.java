@@ -7,6 +7,7 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AssignmentUpdate;
 import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.AttemptPreview;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.HandoffStep;
@@ -110,6 +111,11 @@ final class ScriptedWorker implements ConnectionHandler {
         message -> message.getAbortCheckpoint().getCheckpointId());
   }
 
+  List<AttemptPreview> listPreviews() {
+    return listReceived(
+        CoordinatorMessage::hasAttemptPreview, CoordinatorMessage::getAttemptPreview);
+  }
+
   AttemptPlan getLatestPlan() {
     return listReceived(CoordinatorMessage::hasAttemptPlan, CoordinatorMessage::getAttemptPlan)
         .getLast();
@@ -125,7 +131,11 @@ final class ScriptedWorker implements ConnectionHandler {
     messages.add(message);
     if (message.hasAttemptPlan()) {
       AttemptPlan plan = message.getAttemptPlan();
-      applyAssignment(plan.getEpoch(), plan.getAssignment());
+      applyAssignment(
+          plan.getEpoch(),
+          plan.getPreviewId() == 0
+              ? plan.getAssignment()
+              : listPreviews().getLast().getAssignment());
       report
           .setAttempt(plan.getAttempt())
           .setPhase(WorkerPhase.WORKER_PHASE_CAUGHT_UP)

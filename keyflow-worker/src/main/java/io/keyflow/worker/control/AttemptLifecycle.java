@@ -82,15 +82,16 @@ final class AttemptLifecycle {
                     : plan.getRestoreCheckpoint().getCheckpointId()),
             environment.getClock().getElapsedNanos());
     recordEvent("attempt_entered");
+  }
+
+  /** Records that the tasks have their plans, for which no log line may make them wait. */
+  void finishLaunch() {
+    progress.launchMicros = getElapsedMicros();
     LOG.info(
         "Entered attempt {} from checkpoint {} with {} key groups",
         progress.attempt.value(),
         progress.restoreCheckpointId.value(),
         progress.ownedKeyGroups.cardinality());
-  }
-
-  void finishLaunch() {
-    progress.launchMicros = getElapsedMicros();
   }
 
   void recordMarkers() {

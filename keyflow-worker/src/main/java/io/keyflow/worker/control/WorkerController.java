@@ -11,6 +11,7 @@ import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.DrainState;
 import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.control.TriggerCheckpoint;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.AttemptId;
@@ -52,6 +53,9 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerController {
   private static final long STATISTICS_INTERVAL_NANOS = 900_000_000;
 
+  /** A sample is work for every task, so none is taken during a recovery from backups. */
+  private static final long STATISTICS_DELAY_AFTER_PLAN_NANOS = 300_000_000;
+
   private final ControlSettings settings;
   private final Clock clock;
   private final Scheduler scheduler;
@@ -76,6 +80,7 @@ public final class WorkerController {
   private boolean isStopped;
 
   private long nextStatisticsNanos;
+  private long statisticsDelayEndNanos;
 
   /**
    * Creates the control plane. {@code dataflowFactory} receives the control thread and the
@@ -239,7 +244,7 @@ public final class WorkerController {
       case CLUSTER_STATE -> applyClusterState(message.getClusterState());
       case ATTEMPT_PREVIEW -> ownership.prepareAttempt(message.getAttemptPreview());
       case ATTEMPT_PLAN -> startAttempt(message.getAttemptPlan());
-      case TRIGGER_CHECKPOINT -> checkpoints.triggerCheckpoint(message.getTriggerCheckpoint());
+      case TRIGGER_CHECKPOINT -> triggerCheckpoint(message.getTriggerCheckpoint());
       case ABORT_CHECKPOINT -> checkpoints.abortCheckpoint(message.getAbortCheckpoint());
       case HELD_EVENTS_REQUEST ->
           dataflow.handleHeldEventsRequest(
@@ -262,11 +267,23 @@ public final class WorkerController {
           .resolvePlannedAssignment(plan)
           .ifPresent(
               assignment -> {
+                statisticsDelayEndNanos =
+                    plan.hasReplicatedRestore()
+                        ? clock.getElapsedNanos() + STATISTICS_DELAY_AFTER_PLAN_NANOS
+                        : 0;
                 attempts.startAttempt(plan, assignment);
                 checkpoints.onAttemptStarted();
                 ownership.onAttemptStarted();
               });
     }
+  }
+
+  private void triggerCheckpoint(TriggerCheckpoint trigger) {
+    if (trigger.hasBaseCheckpointId() && clock.getElapsedNanos() < statisticsDelayEndNanos) {
+      statisticsDelayEndNanos = 0; // The acknowledgement takes the state's size from a sample.
+      reports.requestReport();
+    }
+    checkpoints.triggerCheckpoint(trigger);
   }
 
   private void applyClusterState(ClusterState state) {
@@ -321,7 +338,7 @@ public final class WorkerController {
         .addAllWaitConditions(queryBackend.getWaitConditions())
         .setLeaseHeld(lifecycle.holdsLease())
         .setDrainRequested(drain.isRequested());
-    if (clock.getElapsedNanos() >= nextStatisticsNanos) {
+    if (clock.getElapsedNanos() >= Math.max(nextStatisticsNanos, statisticsDelayEndNanos)) {
       nextStatisticsNanos = clock.getElapsedNanos() + STATISTICS_INTERVAL_NANOS;
       report.setStatistics(metrics.sampleStatistics(lifecycle.getProgress().attempt));
     }

@@ -132,6 +132,7 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public void prepareAttempt(Assignment assignment, List<SplitPosition> splits) {
+    TaskLauncher.prefetchSplits(tasks, splits);
     exchange.prepareConnections(epochs.prepareRoutes(assignment));
   }
 

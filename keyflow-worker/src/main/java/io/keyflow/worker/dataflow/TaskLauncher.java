@@ -70,6 +70,16 @@ final class TaskLauncher {
     }
   }
 
+  /** Lets each source task prefetch the splits that {@link #launchSources} would add to its own. */
+  static void prefetchSplits(Tasks tasks, List<SplitPosition> splits) {
+    for (List<SourceTask<?>> sourceTasks : tasks.sources()) {
+      List<List<SplitPosition>> splitsByTask = distributeSplits(splits, sourceTasks);
+      for (int taskIndex = 0; taskIndex < sourceTasks.size(); taskIndex++) {
+        sourceTasks.get(taskIndex).startPrefetch(splitsByTask.get(taskIndex));
+      }
+    }
+  }
+
   /** Passes each keyed task with its plan to {@code launcher}. */
   void planStages(BiConsumer<KeyedTask<?>, KeyedTaskPlan> launcher) {
     for (int stageIndex = 0; stageIndex < tasks.stages().size(); stageIndex++) {
@@ -101,12 +111,7 @@ final class TaskLauncher {
   }
 
   private void launchSource(List<SourceTask<?>> sourceTasks, InputPosition input) {
-    String sourceName = sourceTasks.getFirst().getDefinition().node().name();
-    List<SplitPosition> splits =
-        input.getSplitsList().stream()
-            .filter(split -> split.getId().getSource().equals(sourceName))
-            .toList();
-    List<List<SplitPosition>> splitsByTask = distributeSplits(splits, sourceTasks);
+    List<List<SplitPosition>> splitsByTask = distributeSplits(input.getSplitsList(), sourceTasks);
     for (int taskIndex = 0; taskIndex < sourceTasks.size(); taskIndex++) {
       SourceTask<?> task = sourceTasks.get(taskIndex);
       task.startAttempt(epoch, splitsByTask.get(taskIndex), getOutputs(task));
@@ -119,8 +124,13 @@ final class TaskLauncher {
   private static List<List<SplitPosition>> distributeSplits(
       List<SplitPosition> splits, List<SourceTask<?>> sourceTasks) {
     Map<SplitId, SplitPosition> unassigned = new LinkedHashMap<>();
-    splits.forEach(split -> unassigned.put(split.getId(), split));
-    int maxSplitCount = Math.ceilDiv(splits.size(), sourceTasks.size());
+    String sourceName = sourceTasks.getFirst().getDefinition().node().name();
+    for (SplitPosition split : splits) {
+      if (split.getId().getSource().equals(sourceName)) {
+        unassigned.put(split.getId(), split);
+      }
+    }
+    int maxSplitCount = Math.ceilDiv(unassigned.size(), sourceTasks.size());
     List<List<SplitPosition>> splitsByTask = new ArrayList<>();
     for (SourceTask<?> task : sourceTasks) {
       List<SplitPosition> kept = new ArrayList<>();

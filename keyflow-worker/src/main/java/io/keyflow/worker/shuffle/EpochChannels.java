@@ -136,7 +136,7 @@ public final class EpochChannels {
   /** A mesh is too small to need it, and the job's code must not delay a gateway. */
   boolean canShareThread() {
     return topology instanceof GatewayTopology gateways
-        ? !gateways.isGateway(membership.workerIndex())
+        ? !gateways.isGateway(routes.getWorkerIndex())
         : topology.getHopCount() > 1;
   }
 

@@ -123,6 +123,10 @@ public final class ReferenceTables {
         .toList();
   }
 
+  public boolean isEmpty() {
+    return loaders.isEmpty();
+  }
+
   public void stopThreads() {
     loaders.forEach(TableLoader::stopThread);
   }

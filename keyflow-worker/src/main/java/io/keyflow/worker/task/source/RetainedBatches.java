@@ -1,6 +1,7 @@
 package io.keyflow.worker.task.source;
 
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.state.SharedBytes;
 import io.keyflow.worker.shuffle.ChannelWriter;
@@ -8,9 +9,12 @@ import io.keyflow.worker.shuffle.RecordBatch;
 import io.keyflow.worker.task.SplitCatalog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
@@ -163,13 +167,36 @@ final class RetainedBatches {
     openBytes = 0;
   }
 
+  boolean isRecording() {
+    return isRecording;
+  }
+
+  /**
+   * Also queues the pending replay of {@code other}, unless the two have a split in common, and
+   * clears {@code other}.
+   */
+  void takePendingReplay(RetainedBatches other) {
+    if (Collections.disjoint(
+        getReplayEndPositions().keySet(), other.getReplayEndPositions().keySet())) {
+      pendingReplay.addAll(other.pendingReplay);
+      other.pendingReplay.clear();
+    }
+    other.clear();
+  }
+
   boolean hasPendingReplay() {
     return !pendingReplay.isEmpty();
   }
 
   /** Returns the positions, after the replay, of the splits that it covers. */
-  List<SplitPosition> getReplayEndPositions() {
-    return pendingReplay.isEmpty() ? List.of() : pendingReplay.getLast().endPositions;
+  Map<SplitId, SplitPosition> getReplayEndPositions() {
+    Map<SplitId, SplitPosition> endsBySplit = new HashMap<>();
+    for (Segment segment : pendingReplay) {
+      for (SplitPosition end : segment.endPositions) {
+        endsBySplit.put(end.getId(), end);
+      }
+    }
+    return endsBySplit;
   }
 
   /** Sends the next segment and returns its end positions. */

@@ -82,20 +82,7 @@ final class SourceEpoch<T> {
     this.clock = definition.clock();
     this.status = task.getStatus();
     this.epoch = epoch;
-    long startNanos = clock.getElapsedNanos();
-    EventTime<T> declaration = definition.node().eventTime();
-    for (SplitPosition position : positions) {
-      SplitWatermark watermark =
-          declaration == null
-              ? null
-              : new SplitWatermark(declaration, definition.config().timeJumpDelay(), startNanos);
-      splits.add(
-          new SplitState(
-              position,
-              epoch.splits().getNumber(position.getId()),
-              watermark,
-              new SplitRetrySchedule(clock, definition.jobFingerprint(), epoch.isRecovery())));
-    }
+    positions.forEach(position -> splits.add(createSplit(position, epoch.isRecovery())));
     output = new TaskOutput<>(definition.node().outputs(), channelsByStage, epoch.outputQuota());
     var caller = new SourceCaller<>(definition, output, task.getCallGuard());
     poller = new SourcePoller<>(task, epoch, splits, caller);
@@ -110,6 +97,8 @@ final class SourceEpoch<T> {
         channelsByStage.isEmpty() ? null : channelsByStage.values().iterator().next().getRounds();
     retainedBatches = task.getReplayBuffer();
     retainedBatches.startAttempt(positions, epoch.splits());
+    task.getPrefetchedBatches().startAttempt(positions, epoch.splits());
+    retainedBatches.takePendingReplay(task.getPrefetchedBatches());
     channelsByStage.forEach(
         (stageIndex, channel) ->
             channel.setBatchObserver(batch -> retainedBatches.recordBatch(stageIndex, batch)));
@@ -184,7 +173,40 @@ final class SourceEpoch<T> {
   }
 
   SourceWarmUp<T> createWarmUp(SplitPosition start, Duration duration) {
-    return new SourceWarmUp<>(task, epoch, channelsByStage, start, duration);
+    return new SourceWarmUp<>(
+        clock,
+        new DetachedPoller<>(task, epoch, channelsByStage, List.of(createSplit(start, true))),
+        duration);
+  }
+
+  /**
+   * Returns null if there is nothing to prefetch, or this epoch needs its reader. Otherwise {@link
+   * #readRecords} must not be called until the prefetch has ended.
+   */
+  @Nullable SplitPrefetch<T> createPrefetch(List<SplitPosition> positions) {
+    List<SplitState> futureSplits = new ArrayList<>();
+    for (SplitPosition position : positions) {
+      SplitState split = createSplit(position, true);
+      if (!splitsById.containsKey(split.getId()) && !split.isInterrupted()) {
+        futureSplits.add(split);
+      }
+    }
+    // The lost worker may have seen rows that this worker's tables still lack (K9).
+    if (futureSplits.isEmpty()
+        || !definition.tables().isEmpty()
+        || definition.config().replayBufferSize().bytes() == 0
+        || !catchUp.isConfirmed()
+        || splits.stream().anyMatch(SplitState::isInterrupted)) {
+      return null;
+    }
+    needsSeek = true;
+    isPollingOnSchedule = false;
+    return new SplitPrefetch<>(
+        clock,
+        epoch,
+        futureSplits,
+        new DetachedPoller<>(task, epoch, channelsByStage, futureSplits),
+        task.getPrefetchedBatches());
   }
 
   /** Returns whether the next poll does not wait for records. */
@@ -251,6 +273,18 @@ final class SourceEpoch<T> {
     retainedBatches.endSegment(listPositions());
   }
 
+  private SplitState createSplit(SplitPosition position, boolean isRecovery) {
+    EventTime<T> declaration = definition.node().eventTime();
+    return new SplitState(
+        position,
+        epoch.splits().getNumber(position.getId()),
+        declaration == null
+            ? null
+            : new SplitWatermark(
+                declaration, definition.config().timeJumpDelay(), clock.getElapsedNanos()),
+        new SplitRetrySchedule(clock, definition.jobFingerprint(), isRecovery));
+  }
+
   private void flushOutput() {
     output.flush();
     if (output.hasSinkRecords()) {
@@ -264,8 +298,7 @@ final class SourceEpoch<T> {
 
   /** The reader starts where the replay from memory ends. */
   private List<ResumePosition> listReaderPositions() {
-    Map<SplitId, SplitPosition> replayEnds = new HashMap<>();
-    retainedBatches.getReplayEndPositions().forEach(end -> replayEnds.put(end.getId(), end));
+    Map<SplitId, SplitPosition> replayEnds = retainedBatches.getReplayEndPositions();
     return splits.stream()
         .map(split -> replayEnds.getOrDefault(split.getId(), split.prepareSeek()))
         .map(SplitState::toResumePosition)

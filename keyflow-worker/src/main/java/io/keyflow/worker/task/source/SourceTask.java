@@ -64,6 +64,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   private final Definition<T> definition;
   private final SourceStatus status;
   private final RetainedBatches retainedBatches;
+  private final RetainedBatches prefetchedBatches;
 
   /** The decodes in progress, including those of earlier attempts. */
   private final Queue<DecodeJob<T>> supervisedJobs = new ConcurrentLinkedQueue<>();
@@ -81,6 +82,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   private @Nullable SourceEpoch<T> current;
   private @Nullable TaskListener listener;
   private @Nullable SourceWarmUp<T> warmUp;
+  private @Nullable SplitPrefetch<T> prefetch;
   private boolean isWarmUpNeeded = true;
   private boolean isBacklogged;
   private volatile @Nullable DecodeJob<T> oldestJob;
@@ -88,6 +90,9 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   public SourceTask(Definition<T> definition) {
     this.definition = definition;
     this.retainedBatches =
+        new RetainedBatches(
+            definition.config().replayBufferSize().bytes(), definition.replayBufferBytes());
+    this.prefetchedBatches =
         new RetainedBatches(
             definition.config().replayBufferSize().bytes(), definition.replayBufferBytes());
     this.status = new SourceStatus(definition.node().name());
@@ -129,11 +134,23 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
         });
   }
 
+  /** Starts a {@link SplitPrefetch} of those of {@code futureSplits} that this task lacks. */
+  public void startPrefetch(List<SplitPosition> futureSplits) {
+    postCommand(
+        () -> {
+          prefetch = current == null ? null : current.createPrefetch(futureSplits);
+          if (prefetch != null) {
+            warmUp = null;
+          }
+        });
+  }
+
   /** Abandons the current attempt without starting another. */
   public void stopAttempt() {
     epochChangeCount++;
     postCommand(this::clearAttempt);
     postCommand(retainedBatches::clear);
+    postCommand(this::discardPrefetch);
   }
 
   /** Returns the splits of the latest attempt. Only the control thread may call this. */
@@ -154,6 +171,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   public void triggerCheckpoint(CheckpointId checkpointId, CheckpointId baseCheckpointId) {
     postCommand(
         () -> {
+          discardPrefetch(); // The leader starts no barrier while it has suspects.
           if (current != null) {
             current.takeSnapshot(checkpointId, baseCheckpointId, () -> {});
           }
@@ -185,6 +203,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
     epochChangeCount++;
     postCommand(
         () -> {
+          discardPrefetch();
           if (current != null) {
             current.takeSnapshot(
                 checkpointId,
@@ -241,6 +260,10 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
     return retainedBatches;
   }
 
+  RetainedBatches getPrefetchedBatches() {
+    return prefetchedBatches;
+  }
+
   void setOldestJob(@Nullable DecodeJob<T> job) {
     oldestJob = job;
   }
@@ -268,6 +291,9 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
     try {
       // The reader is created before the first attempt, because that can take a second.
       SourceReader openReader = openReader();
+      if (prefetch != null) {
+        return continuePrefetch(prefetch, openReader);
+      }
       long waitNanos = current == null ? WAIT_FOR_WAKE_UP : current.readRecords(openReader);
       if (warmUp != null && current != null) {
         return Math.min(waitNanos, continueWarmUp(warmUp, openReader));
@@ -313,7 +339,26 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   @Override
   public void onStop() {
     retainedBatches.clear();
+    discardPrefetch();
     closeReader();
+  }
+
+  /** A failure only ends the prefetch. The attempt that gets the split reports it. */
+  private long continuePrefetch(SplitPrefetch<T> running, SourceReader openReader) {
+    try {
+      if (!running.isFinished()) {
+        return running.readRecords(openReader);
+      }
+    } catch (IOException e) {
+      LOG.debug("The prefetch of source '{}' has ended early", definition.node().name(), e);
+    }
+    prefetch = null;
+    return RUN_AGAIN;
+  }
+
+  private void discardPrefetch() {
+    prefetch = null;
+    prefetchedBatches.clear();
   }
 
   /** A failure only ends the warm-up. The split's own reader reports it. */
@@ -334,6 +379,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   }
 
   private void clearAttempt() {
+    prefetch = null;
     warmUp = null;
     current = null;
     listener = null;

@@ -60,6 +60,10 @@ final class SplitState {
     return start.getId();
   }
 
+  SplitPosition getStartPosition() {
+    return start;
+  }
+
   static ResumePosition toResumePosition(SplitPosition position) {
     return new ResumePosition(
         new io.keyflow.api.connector.SplitPosition(

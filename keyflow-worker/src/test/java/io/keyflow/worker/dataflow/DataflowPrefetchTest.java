@@ -1,0 +1,116 @@
+package io.keyflow.worker.dataflow;
+
+import static io.keyflow.worker.dataflow.CountingJob.appendEvents;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.JobBuilder;
+import io.keyflow.protocol.control.Assignment;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The first of two workers prepares for the loss of the second, which reads split 1. */
+class DataflowPrefetchTest {
+  private final TestCluster cluster = new TestCluster(2, 1).startJob(this::defineJob, 2, Map.of());
+  private final List<TestWorker> survivors = cluster.workers.subList(0, 1);
+  private int decodedEventCount;
+
+  @BeforeEach
+  void processEventsAroundACheckpoint() {
+    processEvents(100);
+    cluster.takeCheckpoint();
+    processEvents(200);
+  }
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void theAttemptDecodesOnlyTheEventsThatFollowThePrefetch() {
+    prepareAttempt();
+    assertThat(cluster.sumCounts(0)).isEqualTo(300);
+    cluster.source.appendRecord(
+        1, new CountingJob.Event(TestCluster.KEYS.getFirst(), "", 0).toJson());
+    cluster.waitUntil(() -> cluster.sumCounts(0) == 301);
+    decodedEventCount = 0;
+
+    assertRecoveredCount(301);
+    assertThat(decodedEventCount).isEqualTo(1);
+    assertRecoveredCount(301);
+    assertThat(decodedEventCount).isEqualTo(1);
+  }
+
+  @Test
+  void aPreviewWithoutAnAttemptChangesNoResult() {
+    appendEvents(cluster, 200);
+    prepareAttempt();
+    cluster.advanceMillis(1000);
+    assertThat(cluster.sumCounts(0)).isEqualTo(500);
+    cluster.takeCheckpoint();
+    processEvents(100);
+
+    assertRecoveredCount(600);
+  }
+
+  @Test
+  void theAttemptRejectsAMalformedRecordThatThePrefetchHasRead() {
+    cluster.source.appendRecord(1, "malformed");
+    processEvents(100);
+    prepareAttempt();
+    assertThat(countRejectedRecords()).isZero();
+
+    assertRecoveredCount(400);
+    assertThat(countRejectedRecords()).isEqualTo(1);
+  }
+
+  @Test
+  void anUnreadableSplitStopsTheTasksOwnOnlyBriefly() {
+    cluster.source.stallSplit(1);
+    prepareAttempt();
+    cluster.source.appendRecord(
+        0, new CountingJob.Event(TestCluster.KEYS.getFirst(), "", 0).toJson());
+    cluster.advanceMillis(300);
+
+    assertThat(cluster.sumCounts(0)).isEqualTo(301);
+  }
+
+  private void defineJob(JobBuilder job) {
+    CountingJob.countEvents(
+        "first",
+        CountingJob.readEvents(job).filter(_ -> ++decodedEventCount > 0),
+        CountingJob.Event::key);
+  }
+
+  private void processEvents(int eventCount) {
+    long expectedCount = cluster.sumCounts(0) + eventCount;
+    appendEvents(cluster, eventCount);
+    cluster.waitUntil(() -> cluster.sumCounts(0) == expectedCount);
+  }
+
+  private void prepareAttempt() {
+    cluster.members = survivors;
+    Assignment assignment = cluster.createAssignment();
+    cluster.members = cluster.workers;
+    survivors
+        .getFirst()
+        .dataflow
+        .prepareAttempt(
+            assignment,
+            cluster.saved.getInput(assignment.getWorkers(0).getSplitsList()).getSplitsList());
+    cluster.advanceMillis(200);
+  }
+
+  private void assertRecoveredCount(long expectedCount) {
+    cluster.startAttempt(survivors);
+    cluster.waitUntilCaughtUp();
+    assertThat(cluster.sumCounts(0)).isEqualTo(expectedCount);
+  }
+
+  private long countRejectedRecords() {
+    return survivors.getFirst().dataflow.sampleStatistics().getRejectedRecordCount();
+  }
+}
