@@ -80,8 +80,15 @@ class WaitReasonScenarioTest extends SimulationScenario {
 
     cluster.getStore().getOutage().activateFor(PERMANENT);
 
-    assertThat(waitForReason(WaitReason.Code.STORE_UNAVAILABLE).message())
-        .contains("Cannot renew the ownership");
+    // A deletion that the outage interrupts is reported earlier, with the same code.
+    driver.waitUntil(
+        () -> "status to report the failed renewal",
+        () ->
+            driver.getStatus().waitReasons().stream()
+                .anyMatch(
+                    reason ->
+                        reason.code() == WaitReason.Code.STORE_UNAVAILABLE
+                            && reason.message().contains("Cannot renew the ownership")));
   }
 
   private void collectReportedCodes() {
