@@ -26,12 +26,17 @@ final class SurvivingCopies {
 
   SurvivingCopies(ReplicatedCheckpoint checkpoint) {
     checkpointId = checkpoint.getCheckpointId();
+    List<Long> participants =
+        checkpoint.getHoldingsList().stream().map(Holding::getIncarnation).toList();
     for (Holding holding : checkpoint.getHoldingsList()) {
       List<Long> owner = List.of(holding.getIncarnation());
       KeyGroupSets.decode(holding.getKeyGroups()).stream()
           .forEach(keyGroup -> holdersByKeyGroup.put(keyGroup, new ArrayList<>(owner)));
       outputs.add(new Output(holding.getLastOutputCheckpointId(), new ArrayList<>(owner)));
       for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
+        if (!participants.contains(backup.getHolderIncarnation())) {
+          continue; // A joining worker has not passed the barrier, so its copy cannot be promoted.
+        }
         KeyGroupSets.decode(backup.getKeyGroups()).stream()
             .forEach(
                 keyGroup -> holdersByKeyGroup.get(keyGroup).add(backup.getHolderIncarnation()));
