@@ -47,7 +47,7 @@ so the fault redefines `SystemClock` through the debugger.
 
 ## What remains
 
-A witness bounds the lease, but does not correct the clock. So `lag_ms` omits a pause that the worker survives, until newer input arrives.
+A witness bounds the lease, but does not correct the clock. `lag_ms` takes the length of a pause from the grants instead ([audit](audit-moves-and-guards.md)), and can still omit it for input that passes between a paused and a running machine.
 
 ## The client's connection after an outage
 
