@@ -54,7 +54,7 @@ A recorder that shares no code with the project's checkers ran 3 coordinators an
 
 All three fail the recorder, whose rules are those of c92d8e4. Neither cause is the machine's load:
 
-- **S3.** Two paused workers that hold both copies of a key group are awaited for 10 s. If they stay paused, that costs far more than the fallback, which took under 3 s in the other faults of these runs.
+- **S3.** Two paused workers that hold both copies of a key group are awaited for 10 s. If they stay paused, that costs far more than the fallback, which took under 3 s in the other faults with that limit.
 - **R2.** In seed 7301, 2,783 answers had less than a discarded replicated checkpoint, and none less than the durable one. All came from four attempts that logged `catch_up_stalled`,
   while a machine's link was limited to 6 Mbit/s. Their `lag_ms` was 10 to 28 s. A link that is merely slow can thus count as a stalled replay.
 
