@@ -1,6 +1,5 @@
 package io.keyflow.worker;
 
-
 import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.query.QueryConfig;
 import io.keyflow.query.QueryServer;
