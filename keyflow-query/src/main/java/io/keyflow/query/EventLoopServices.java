@@ -95,6 +95,7 @@ final class EventLoopServices implements AutoCloseable {
     if (confirmer != null) {
       confirmer.applyTable(shared.locations().getCurrentTable());
     }
+    scheduler.onStatusChanged();
     respService.publishStatusChange();
     subscriptions.checkOwnership();
   }

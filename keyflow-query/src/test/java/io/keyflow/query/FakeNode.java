@@ -41,6 +41,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
 
   private final Set<Runnable> watches = ConcurrentHashMap.newKeySet();
   private final AtomicLong version = new AtomicLong(42);
+  private final AtomicLong arrivingQueryCount = new AtomicLong();
   private final QueryServer server;
   private final String host;
   private final WitnessedLease lease;
@@ -51,6 +52,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile Consumer<String> readListener = _ -> {};
   private volatile byte[] largeValue = LARGE_VALUE;
   private volatile List<String> viewProblems = List.of();
+  private volatile boolean areKeyGroupsArriving;
   private volatile boolean ready = true;
   private volatile boolean tableCurrent = true;
 
@@ -104,7 +106,11 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
     server.notifyStatusChanged();
   }
 
-  /** Changes readiness without notifying the server, as the expiry of a lease does. */
+  public void setKeyGroupsArriving(boolean areArriving) {
+    areKeyGroupsArriving = areArriving;
+    server.notifyStatusChanged();
+  }
+
   public void setJoiningWorkers(List<Endpoint> addresses) {
     joiningWorkers = addresses;
     server.notifyStatusChanged();
@@ -115,6 +121,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
     return joiningWorkers;
   }
 
+  /** Changes readiness without notifying the server, as the expiry of a lease does. */
   public void setReady(boolean ready) {
     this.ready = ready;
   }
@@ -186,6 +193,15 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
       }
 
       @Override
+      public boolean isArriving(int keyGroup) {
+        boolean isArriving = areKeyGroupsArriving;
+        if (isArriving) {
+          arrivingQueryCount.incrementAndGet();
+        }
+        return isArriving;
+      }
+
+      @Override
       public Runnable watchKey(int viewIndex, int keyGroup, byte[] key, Runnable listener) {
         watches.add(listener);
         return () -> watches.remove(listener);
@@ -205,6 +221,11 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   public void changeAllKeys() {
     version.incrementAndGet();
     watches.forEach(Runnable::run);
+  }
+
+  /** Returns how often a query has found its key group arriving. */
+  public long getArrivingQueryCount() {
+    return arrivingQueryCount.get();
   }
 
   public int getWatchCount() {

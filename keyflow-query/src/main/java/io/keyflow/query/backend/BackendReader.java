@@ -21,6 +21,14 @@ public interface BackendReader extends AutoCloseable {
   }
 
   /**
+   * Returns whether this node has the state of {@code keyGroup} from a handoff, and waits only for
+   * the previous owner's release. The end of that wait is reported as a status change.
+   */
+  default boolean isArriving(int keyGroup) {
+    return false;
+  }
+
+  /**
    * Runs {@code listener}, on any thread, whenever {@code key} may have changed within an attempt,
    * until the returned action runs. A change that is concurrent with this call may be unreported.
    *

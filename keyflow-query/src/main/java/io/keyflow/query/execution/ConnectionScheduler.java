@@ -34,6 +34,7 @@ public final class ConnectionScheduler {
   private final Supplier<QueryExecutor> executorFactory;
   private final ReadPool pool;
   private final @Nullable LeaseConfirmer confirmer;
+  private final ArrivalWaiters arrivalWaiters;
   private final Queue<Turn> interactiveTurns = new ArrayDeque<>();
   private final Queue<Turn> bulkTurns = new ArrayDeque<>();
   private final List<Turn> group = new ArrayList<>();
@@ -60,6 +61,12 @@ public final class ConnectionScheduler {
     this.pool = pool;
     this.confirmer = confirmer;
     executor = executorFactory.get();
+    arrivalWaiters = new ArrivalWaiters(executor.getMaxQueueDelayNanos());
+  }
+
+  /** Resumes the queries that wait for a key group. */
+  public void onStatusChanged() {
+    arrivalWaiters.onStatusChanged();
   }
 
   /** Returns the executor of the loop's current thread. Any thread may call this method. */
@@ -81,6 +88,11 @@ public final class ConnectionScheduler {
     return confirmer == null
         ? null
         : new InputConfirmation(confirmer, this::scheduleIteration, resultListener);
+  }
+
+  /** Returns whether a query of {@code connection} must wait for a handoff of {@code keyGroup}. */
+  boolean awaitKeyGroup(int keyGroup, ScheduledConnection connection) {
+    return executor.getReader().isArriving(keyGroup) && arrivalWaiters.tryAddConnection(connection);
   }
 
   ReadPool getPool() {

@@ -104,6 +104,10 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     return reader;
   }
 
+  long getMaxQueueDelayNanos() {
+    return maxQueueDelayNanos;
+  }
+
   ReadMonitor getMonitor() {
     return monitor;
   }

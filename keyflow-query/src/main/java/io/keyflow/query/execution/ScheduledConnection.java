@@ -22,10 +22,10 @@ import org.jspecify.annotations.Nullable;
  * ConnectionScheduler}. A subclass supplies the protocol.
  *
  * <p>A connection gets no turn while its client does not read the replies, while another thread
- * computes the next reply, or while the next query waits for a witness (L11). The socket is not
- * read while it has a backlog of complete requests. A pipeline of any length therefore takes
- * bounded memory. A reply from the {@link ReadPool} is sent one chunk per turn, so its size delays
- * no other connection.
+ * computes the next reply, or while the next query waits for a witness (L11) or its key group. The
+ * socket is not read while it has a backlog of complete requests. A pipeline of any length
+ * therefore takes bounded memory. A reply from the {@link ReadPool} is sent one chunk per turn, so
+ * its size delays no other connection.
  *
  * <p>While a connection has both requests and {@linkplain PushQueue pushes}, they alternate by
  * turns.
@@ -67,7 +67,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   private boolean turnQueued;
   private boolean turnRunning;
   private boolean awaitingResult;
-  private boolean awaitingWitness;
+  private boolean isQuerySuspended;
   private boolean inputShutDown;
   private boolean closing;
 
@@ -76,7 +76,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     this.channel = channel;
     this.scheduler = scheduler;
     slot = ConnectionSlot.getSlot(channel);
-    confirmation = scheduler.createInputConfirmation(this::resumeAfterWitness);
+    confirmation = scheduler.createInputConfirmation(this::resumeQuery);
   }
 
   /** Adds the queries that the next {@link #answerRequests} is going to execute. */
@@ -187,17 +187,21 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   /**
    * Executes the query of the next request. If this returns false or throws {@link
    * ReadAbandonedError}, the result is passed to {@link #startDeferredReply} later. Only a query
-   * that waits for a witness has no result: a later turn executes it again.
+   * that waits for a witness or its key group has no result: a later turn executes it again.
    */
   protected final boolean tryExecuteQuery(Query query, long waitStartNanos) {
     QueryExecutor executor = getExecutor();
     slot.recordActivity(Rank.HAS_READ_STATE, executor.getClockNanos());
+    if (scheduler.awaitKeyGroup(query.getKeyGroup(), this)) {
+      isQuerySuspended = true;
+      return false;
+    }
     Decision decision =
         confirmation == null || isConfirmedByClient(confirmation, query)
             ? Decision.READ
             : confirmation.checkQuery(getInputSize());
     if (decision == Decision.WAIT) {
-      awaitingWitness = true;
+      isQuerySuspended = true;
       return false;
     }
     return tryRead(query, waitStartNanos, decision == Decision.READ);
@@ -348,13 +352,14 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     return readingNanos != Query.NO_READING && confirmation.applyClientReading(readingNanos);
   }
 
-  private void resumeAfterWitness() {
-    awaitingWitness = false;
+  /** Executes the suspended query again in the next turn. */
+  final void resumeQuery() {
+    isQuerySuspended = false;
     requestTurn(hasBacklog());
   }
 
   private boolean canTakeTurn() {
-    return !closing && !awaitingResult && !awaitingWitness && channel.isWritable();
+    return !closing && !awaitingResult && !isQuerySuspended && channel.isWritable();
   }
 
   private <T> void resumeTurns(T result, Consumer<T> consumer, Runnable discardListener) {

@@ -157,10 +157,15 @@ final class AttemptLifecycle {
 
   /** Returns a worker that the handoff has left without a share to STANDBY. */
   void leaveHandoff() {
+    setArrivingKeyGroups(new BitSet());
     if (progress.workerIndex < 0) {
       changePhase(WorkerPhase.WORKER_PHASE_CAUGHT_UP, WorkerPhase.WORKER_PHASE_STANDBY);
       serving.stopServing();
     }
+  }
+
+  void setArrivingKeyGroups(BitSet keyGroups) {
+    serving.setArrivingKeyGroups(keyGroups);
   }
 
   /** Refuses all queries for these key groups, including those in progress (H2). */

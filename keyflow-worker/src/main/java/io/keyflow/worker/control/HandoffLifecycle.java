@@ -169,6 +169,7 @@ final class HandoffLifecycle implements Handoff.Listener {
   @Override
   public void onTransferred() {
     advanceTo(HandoffStep.HANDOFF_STEP_TRANSFERRED);
+    attempt.setArrivingKeyGroups(unreleasedKeyGroups);
     statusListener.run();
   }
 
@@ -177,6 +178,7 @@ final class HandoffLifecycle implements Handoff.Listener {
   public void onReleased(BitSet keyGroups) {
     attempt.acquireKeyGroups(epoch, keyGroups);
     unreleasedKeyGroups.andNot(keyGroups);
+    attempt.setArrivingKeyGroups(unreleasedKeyGroups);
     finishIfAnswering();
   }
 

@@ -67,6 +67,11 @@ final class LeasedStateReader implements BackendReader {
   }
 
   @Override
+  public boolean isArriving(int keyGroup) {
+    return serving.isArriving(keyGroup);
+  }
+
+  @Override
   public Runnable watchKey(int viewIndex, int keyGroup, byte[] key, Runnable listener) {
     return routesByView.get(viewIndex).getReader(keyGroup).watchKey(keyGroup, key, listener);
   }

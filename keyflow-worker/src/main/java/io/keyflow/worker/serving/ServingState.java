@@ -31,6 +31,7 @@ public final class ServingState {
   private final LongAdder answeredQueryCount = new LongAdder();
   private final LongAdder refusedQueryCount = new LongAdder();
   private volatile Ownership ownership = NOT_SERVING;
+  private volatile BitSet arrivingKeyGroups = new BitSet();
   private volatile @Nullable LocationTable locationTable;
   private volatile List<Endpoint> joiningWorkers = List.of();
   private volatile long leaderDeadlineNanos;
@@ -62,7 +63,20 @@ public final class ServingState {
   /** Refuses all queries, including those in progress. Call it before any state rolls back (L4). */
   public void stopServing() {
     ownership = NOT_SERVING;
+    arrivingKeyGroups = new BitSet();
     statusListener.run();
+  }
+
+  /** Makes queries for {@code keyGroups} wait until their previous owners have released them. */
+  public void setArrivingKeyGroups(BitSet keyGroups) {
+    if (!keyGroups.equals(arrivingKeyGroups)) {
+      arrivingKeyGroups = (BitSet) keyGroups.clone();
+      statusListener.run();
+    }
+  }
+
+  boolean isArriving(int keyGroup) {
+    return arrivingKeyGroups.get(keyGroup);
   }
 
   /** Extends the lease; see {@link OwnershipLease#applyGrant}. */

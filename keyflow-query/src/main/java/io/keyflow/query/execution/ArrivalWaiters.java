@@ -1,0 +1,59 @@
+package io.keyflow.query.execution;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The connections whose next query reads a key group that a handoff is about to give to this node.
+ * The previous owner may already redirect here, so a refusal would fail the query of a stock
+ * client, and a redirect would loop.
+ *
+ * <p>All connections share one timeout, which starts with the first of them. If it expires, no
+ * query waits until the node's status changes.
+ *
+ * <p>Thread ownership: confined to one event loop.
+ */
+final class ArrivalWaiters {
+  private final Set<ScheduledConnection> connections = new LinkedHashSet<>();
+  private final long timeoutNanos;
+  private boolean isTimeoutScheduled;
+  private boolean hasTimedOut;
+
+  ArrivalWaiters(long timeoutNanos) {
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  /** Returns whether {@code connection} must wait until its query is resumed. */
+  boolean tryAddConnection(ScheduledConnection connection) {
+    if (hasTimedOut) {
+      return false;
+    }
+    connections.add(connection);
+    if (!isTimeoutScheduled) {
+      isTimeoutScheduled = true;
+      var _ =
+          connection
+              .channel
+              .eventLoop()
+              .schedule(this::onTimeout, timeoutNanos, TimeUnit.NANOSECONDS);
+    }
+    return true;
+  }
+
+  void onStatusChanged() {
+    hasTimedOut = false;
+    resumeQueries();
+  }
+
+  private void onTimeout() {
+    isTimeoutScheduled = false;
+    hasTimedOut = !connections.isEmpty();
+    resumeQueries();
+  }
+
+  private void resumeQueries() {
+    connections.forEach(ScheduledConnection::resumeQuery);
+    connections.clear();
+  }
+}

@@ -1,0 +1,60 @@
+package io.keyflow.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.runtime.security.NodeSecurity;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ArrivingKeyGroupTest {
+  @AutoClose private final FakeNode oldOwner = new FakeNode();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void answersQueriesThatPrecedeTheRelease(boolean hasNewTable) throws IOException {
+    try (var node = new FakeNode();
+        var single = new RawConnection(node.getAddress().getRespEndpoint());
+        var multiple = new RawConnection(node.getAddress().getRespEndpoint());
+        var http = new RawConnection(node.getAddress().getHttpEndpoint())) {
+      node.setReady(false);
+      node.setTable(FakeNode.createTable("cluster", 1, hasNewTable ? node : oldOwner));
+      node.setKeyGroupsArriving(true);
+      single.sendBytes("GET a\nPING\n");
+      multiple.sendBytes("EXISTS {a}1 {a}2\n");
+      http.sendBytes(
+          "GET /v1/state/length/a HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n");
+      await().until(() -> node.getArrivingQueryCount() >= 3);
+
+      node.setTable(FakeNode.createTable("cluster", 2, node));
+      node.setReady(true);
+      node.setKeyGroupsArriving(false);
+
+      assertThat(single.readReply()).startsWith("{\"key\":\"a\"");
+      assertThat(single.readReply()).isEqualTo("+PONG");
+      assertThat(multiple.readReply()).isEqualTo(":2");
+      assertThat(http.readUntilClosed()).startsWith("HTTP/1.1 200");
+    }
+  }
+
+  @Test
+  void refusesWholePipelineAfterOneTimeout() throws IOException {
+    int queryCount = 10_000;
+    try (var node = new FakeNode(Map.of("max-queue-delay", "100ms"), NodeSecurity.DISABLED);
+        var connection = new RawConnection(node.getAddress().getRespEndpoint())) {
+      node.setReady(false);
+      node.setKeyGroupsArriving(true);
+
+      connection.sendBytes("GET a\n".repeat(queryCount));
+
+      for (int index = 0; index < queryCount; index++) {
+        assertThat(connection.readReply()).startsWith("-TRYAGAIN");
+        assertThat(node.getArrivingQueryCount()).isLessThan(queryCount + 10);
+      }
+    }
+  }
+}
