@@ -40,6 +40,9 @@ final class PeerConnections implements PeerConnection.Listener {
   /** After this long without a reply, a new connection is faster than TCP's retransmission. */
   private static final long RECONNECT_TIMEOUT_NANOS = 3_000_000_000L;
 
+  /** The peer may already use a connection whose handshake is slow here, and a close fails it. */
+  private static final long HANDSHAKE_TIMEOUT_NANOS = 15_000_000_000L;
+
   /** A peer that is about to use a connection again sends something within this time. */
   private static final long UNUSED_TIMEOUT_NANOS = 10_000_000_000L;
 
@@ -179,7 +182,8 @@ final class PeerConnections implements PeerConnection.Listener {
     WorkerDescriptor peer = link.getPeer();
     PeerConnection existing = connectionsByIncarnation.get(peer.getIncarnation());
     if (existing != null
-        && existing.isUnansweredFor(RECONNECT_TIMEOUT_NANOS)
+        && existing.isUnansweredFor(
+            existing.isEstablished() ? RECONNECT_TIMEOUT_NANOS : HANDSHAKE_TIMEOUT_NANOS)
         && listLinks(peer.getIncarnation()).stream().allMatch(PeerLink::needsConnection)) {
       existing.close("the peer does not answer");
       existing = null;
