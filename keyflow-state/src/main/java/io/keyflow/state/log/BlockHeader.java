@@ -1,7 +1,6 @@
 package io.keyflow.state.log;
 
 import io.keyflow.api.codec.ByteReader;
-import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.DecodeException;
 
 /**
@@ -27,12 +26,26 @@ record BlockHeader(int keyGroup, boolean isSelfContained, int entryCount) {
   }
 
   byte[] toByteArray() {
-    var output = new ByteWriter(32);
-    output.writeByte(FORMAT_VERSION);
-    output.writeVarInt(keyGroup);
-    output.writeBoolean(isSelfContained);
-    output.writeVarInt(entryCount);
-    return output.toByteArray();
+    var bytes = new byte[getSizeBytes()];
+    writeTo(bytes, 0);
+    return bytes;
+  }
+
+  /** Writes {@link #getSizeBytes} bytes. */
+  void writeTo(byte[] destination, int offset) {
+    destination[offset] = FORMAT_VERSION;
+    int position = writeVarInt(destination, offset + 1, keyGroup);
+    destination[position] = (byte) (isSelfContained ? 1 : 0);
+    writeVarInt(destination, position + 1, entryCount);
+  }
+
+  private static int writeVarInt(byte[] destination, int offset, int value) {
+    int lastIndex = getVarIntBytes(value) - 1;
+    for (int index = 0; index <= lastIndex; index++) {
+      destination[offset + index] =
+          (byte) ((value >>> (7 * index)) | (index < lastIndex ? 0x80 : 0));
+    }
+    return offset + lastIndex + 1;
   }
 
   private static int getVarIntBytes(int value) {

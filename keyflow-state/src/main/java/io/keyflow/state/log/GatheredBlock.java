@@ -37,10 +37,12 @@ final class GatheredBlock implements SnapshotBlock {
 
   @Override
   public void copyTo(int blockOffset, byte[] destination, int destinationOffset, int length) {
-    Objects.checkFromIndexSize(blockOffset, length, sizeBytes);
+    Objects.checkFromToIndex(blockOffset, blockOffset + length, sizeBytes);
     int end = blockOffset + length;
     int sliceStart = header.getSizeBytes();
-    if (blockOffset < sliceStart) {
+    if (blockOffset == 0 && length >= sliceStart) {
+      header.writeTo(destination, destinationOffset);
+    } else if (blockOffset < sliceStart) {
       System.arraycopy(
           header.toByteArray(),
           blockOffset,

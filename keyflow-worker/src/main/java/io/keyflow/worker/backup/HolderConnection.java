@@ -2,6 +2,7 @@ package io.keyflow.worker.backup;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.protocol.backup.HolderMessage;
 import io.keyflow.protocol.backup.OwnerItem;
 import io.keyflow.protocol.backup.OwnerMessage;
@@ -17,6 +18,10 @@ import java.io.IOException;
  * <p>Thread ownership: the transfer thread.
  */
 abstract class HolderConnection implements ConnectionHandler {
+  /** Protobuf would copy each direct buffer to a new array. */
+  private static final ThreadLocal<ByteWriter> FRAME_BUFFER =
+      ThreadLocal.withInitial(ByteWriter::new);
+
   private final Connection connection;
   private long receivedBytes;
   private long confirmedCheckpointId;
@@ -38,7 +43,10 @@ abstract class HolderConnection implements ConnectionHandler {
     if (isClosed) {
       return;
     }
-    CodedInputStream input = UnsafeByteOperations.unsafeWrap(frame.nioBuffer()).newCodedInput();
+    int sizeBytes = frame.readableBytes();
+    byte[] array = FRAME_BUFFER.get().ensureWritable(sizeBytes);
+    frame.getBytes(frame.readerIndex(), array, 0, sizeBytes);
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(array, 0, sizeBytes).newCodedInput();
     input.enableAliasing(true);
     for (OwnerItem item : OwnerMessage.parseFrom(input).getItemsList()) {
       receivedBytes += item.getContent().size();
