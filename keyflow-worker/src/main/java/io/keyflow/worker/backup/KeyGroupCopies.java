@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the transfer thread.
  */
 final class KeyGroupCopies {
-  /** With the next constant, bounds one call of {@link #maintainCopies} to about a millisecond. */
-  private static final long MAINTENANCE_BUDGET_BYTES = 2 << 20;
+  /** One call of {@link #maintainCopies} takes 1 to 4 ms, in proportion to the number of copies. */
+  private static final long MAINTENANCE_BYTES_PER_COPY = 8 << 10;
+
+  private static final long MIN_MAINTENANCE_BYTES = 2 << 20;
+  private static final long MAX_MAINTENANCE_BYTES = 8 << 20;
 
   private static final int MAX_MAINTAINED_COPY_COUNT = 128;
 
@@ -58,11 +61,14 @@ final class KeyGroupCopies {
 
     void maintainCopies() {
       int keyGroup = keyGroups.nextSetBit(nextMaintainedKeyGroup);
+      long budgetBytes =
+          Math.clamp(
+              keyGroups.cardinality() * MAINTENANCE_BYTES_PER_COPY,
+              MIN_MAINTENANCE_BYTES,
+              MAX_MAINTENANCE_BYTES);
       long costBytes = 0;
       for (int count = 0;
-          keyGroup >= 0
-              && count < MAX_MAINTAINED_COPY_COUNT
-              && costBytes < MAINTENANCE_BUDGET_BYTES; ) {
+          keyGroup >= 0 && count < MAX_MAINTAINED_COPY_COUNT && costBytes < budgetBytes; ) {
         long stepBytes = loader.maintainCopy(getCopy(keyGroup));
         costBytes += stepBytes;
         if (stepBytes == 0) {
