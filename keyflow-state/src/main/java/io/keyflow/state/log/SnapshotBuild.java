@@ -32,8 +32,8 @@ final class SnapshotBuild {
 
   private final SnapshotRequest request;
   private final List<BlockRun> earlierRuns;
-  private final List<Part> parts = new ArrayList<>();
-  private final List<CheckpointChain> encodedChains = new ArrayList<>();
+  private final List<Part> parts;
+  private final List<CheckpointChain> encodedChains;
   private final BlockRun.Builder deltas;
   private final BlockRun.Builder bases;
   private int nextChainIndex;
@@ -47,6 +47,8 @@ final class SnapshotBuild {
   SnapshotBuild(SnapshotRequest request, List<BlockRun> earlierRuns, int maxKeyGroupCount) {
     this.request = request;
     this.earlierRuns = earlierRuns;
+    parts = new ArrayList<>(maxKeyGroupCount);
+    encodedChains = new ArrayList<>(maxKeyGroupCount);
     deltas = new BlockRun.Builder(maxKeyGroupCount);
     boolean mayHaveBases = request.isUploaded() || !request.seedKeyGroups().isEmpty();
     bases = new BlockRun.Builder(mayHaveBases ? maxKeyGroupCount : 0);
@@ -58,6 +60,7 @@ final class SnapshotBuild {
 
   /** Marks the barrier in a key group. The calls must be in ascending key group order. */
   void addKeyGroup(CheckpointChain chain, long earlierBytes, boolean isStoredBase) {
+    chain.getGroup().recordBarrier();
     boolean isChanged = chain.estimateChangedBytes() > 0;
     boolean isSeed =
         request.needsChanges() && request.seedKeyGroups().get(chain.getGroup().getId());
@@ -105,7 +108,7 @@ final class SnapshotBuild {
     List<BlockRun> deltaRuns = List.of(deltaRun);
     List<BlockRun> baseRuns = List.of(baseRun);
     var storedBlocks = new ArrayList<SnapshotBlock>();
-    var changedBlocks = new ArrayList<SnapshotBlock>();
+    var changedBlocks = new ArrayList<SnapshotBlock>(encodedChains.size());
     int deltaIndex = 0;
     for (Part part : parts) {
       int keyGroup = part.chain.getGroup().getId();

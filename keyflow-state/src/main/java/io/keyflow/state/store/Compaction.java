@@ -9,6 +9,13 @@ import io.keyflow.state.table.KeyGroup;
 final class Compaction {
   private static final int URGENT_DIVISOR = 4;
   private static final int BACKGROUND_DIVISOR = 40;
+
+  /**
+   * A key group that changes by more than this fraction between barriers may have as much garbage.
+   * Each reclaimed byte then costs a fifth as many copied bytes, and its deltas are larger anyway.
+   */
+  private static final int HEAVY_LOAD_DIVISOR = 8;
+
   private static final int MIN_URGENT_GARBAGE_BYTES = 2048;
 
   private Compaction() {}
@@ -44,6 +51,8 @@ final class Compaction {
   }
 
   static boolean exceedsBackgroundThreshold(KeyGroup group) {
-    return group.getGarbageBytes() * BACKGROUND_DIVISOR > group.getEntryBytes();
+    boolean hasHeavyLoad = group.getRecentDirtyBytes() * HEAVY_LOAD_DIVISOR > group.getEntryBytes();
+    return group.getGarbageBytes() * (hasHeavyLoad ? HEAVY_LOAD_DIVISOR : BACKGROUND_DIVISOR)
+        > group.getEntryBytes();
   }
 }

@@ -33,6 +33,7 @@ public final class KeyGroup {
   private long versionFloor;
   private long oldestTimestamp = Long.MAX_VALUE;
   private long dirtyBytes;
+  private long previousDirtyBytes;
   private int intervalParity;
   private boolean isSnapshotInProgress;
 
@@ -157,6 +158,16 @@ public final class KeyGroup {
   /** Returns the estimated size of the next delta, which is 0 only if nothing has changed. */
   public long getDirtyBytes() {
     return dirtyBytes;
+  }
+
+  /** Returns the larger of {@link #getDirtyBytes} and its value at {@link #recordBarrier}. */
+  public long getRecentDirtyBytes() {
+    return Math.max(dirtyBytes, previousDirtyBytes);
+  }
+
+  /** Call it at every barrier, also at one for which the key group has no block. */
+  public void recordBarrier() {
+    previousDirtyBytes = dirtyBytes;
   }
 
   /** Returns true if the entry has changed since the last barrier. */
