@@ -39,6 +39,7 @@ public final class ReplicationBenchmark {
     ENCODE,
     COPY,
     APPLY,
+    MAINTAIN_COPIES,
     STORED_MARK,
     STORED_ENCODE,
     STORED_COPY
@@ -98,6 +99,7 @@ public final class ReplicationBenchmark {
             passBarrier(
                 barrier < barriersPerCheckpoint ? SnapshotMode.NONE : SnapshotMode.INCREMENTAL);
       }
+      measurePhase(Phase.MAINTAIN_COPIES, this::maintainCopies);
       printInterval(stored);
     }
     applyEvents();
@@ -112,6 +114,14 @@ public final class ReplicationBenchmark {
         (rollbackNanos - startNanos) / 1e6,
         isRolledBack,
         (THREADS.getCurrentThreadCpuTime() - droppedNanos) / 1e6);
+  }
+
+  private void maintainCopies() {
+    for (int index = 0; index < copies.size(); ) {
+      if (loader.maintainCopy(copies.get(index)) == 0) {
+        index++;
+      }
+    }
   }
 
   private void applyEvents() {
@@ -200,13 +210,15 @@ public final class ReplicationBenchmark {
     var line = new StringBuilder("ns/event");
     nanosByPhase.forEach((phase, nanos) -> line.append(" " + phase + " " + nanos / eventCount));
     System.out.printf(
-        "%s, total %d | MB changes %.1f, %s, live %.0f, copies %.0f, resident %.0f%n",
+        "%s, total %d | MB changes %.1f, %s, live %.0f, copies %.0f, undo %.1f, allocated %.0f, resident %.0f%n",
         line,
         nanosByPhase.values().stream().mapToLong(Long::longValue).sum() / eventCount,
         changedBytes / 1e6,
         stored,
         operator.getStatistics().stateBytes() / 1e6,
         copies.stream().mapToLong(DetachedKeyGroup::getSizeBytes).sum() / 1e6,
+        operator.getStatistics().undoLogBytes() / 1e6,
+        StateMemory.getAllocatedBytes() / 1e6,
         StateMemory.getResidentBytes() / 1e6);
   }
 }
