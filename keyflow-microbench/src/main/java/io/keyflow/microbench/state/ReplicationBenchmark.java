@@ -1,6 +1,5 @@
 package io.keyflow.microbench.state;
 
-import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.state.BarrierSnapshot;
@@ -19,7 +18,6 @@ import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -56,7 +54,6 @@ public final class ReplicationBenchmark {
   private final BitSet seeds = new BitSet();
   private final ByteWriter buffer = new ByteWriter();
   private final Map<Phase, Long> nanosByPhase = new EnumMap<>(Phase.class);
-  private final Map<Integer, List<byte[]>> deferredDeltas = new TreeMap<>();
   private long checkpointId;
   private long durableCheckpointId;
   private long changedBytes;
@@ -102,7 +99,6 @@ public final class ReplicationBenchmark {
             passBarrier(
                 barrier < barriersPerCheckpoint ? SnapshotMode.NONE : SnapshotMode.INCREMENTAL);
       }
-      measurePhase(Phase.APPLY, this::applyDeferredDeltas);
       measurePhase(Phase.MAINTAIN_COPIES, this::maintainCopies);
       printInterval(stored);
     }
@@ -166,38 +162,7 @@ public final class ReplicationBenchmark {
     }
   }
 
-  /** Applies each key group's deltas as one block, with the header of the last. */
-  private void applyDeferredDeltas() {
-    deferredDeltas.forEach(
-        (keyGroup, deltas) -> {
-          buffer.reset();
-          buffer.writeBytes(deltas.getLast(), 0, measureHeader(deltas.getLast()));
-          for (byte[] delta : deltas) {
-            int headerBytes = measureHeader(delta);
-            buffer.writeBytes(delta, headerBytes, delta.length - headerBytes);
-          }
-          copies.get(keyGroup).applyBlock(checkpointId, buffer.getArray(), 0, buffer.getPosition());
-        });
-    deferredDeltas.clear();
-  }
-
-  private static int measureHeader(byte[] block) {
-    var input = new ByteReader(block);
-    for (int fieldIndex = 0; fieldIndex < 4; fieldIndex++) {
-      input.readVarInt();
-    }
-    return input.getPosition();
-  }
-
   private void applyBlocks(List<SnapshotBlock> blocks) {
-    if (Boolean.getBoolean("keyflow.lazyDeltas") && seeds.isEmpty()) {
-      blocks.forEach(
-          block ->
-              deferredDeltas
-                  .computeIfAbsent(block.getKeyGroup(), _ -> new ArrayList<>())
-                  .add(block.toByteArray()));
-      return;
-    }
     buffer.reset();
     measurePhase(Phase.COPY, () -> blocks.forEach(this::appendBlock));
     int[] sizes = blocks.stream().mapToInt(SnapshotBlock::getSizeBytes).toArray();
