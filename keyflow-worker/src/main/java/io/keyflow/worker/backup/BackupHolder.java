@@ -12,6 +12,7 @@ import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.worker.memory.BackupMemory;
+import io.keyflow.worker.task.TaggedOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -156,13 +157,13 @@ final class BackupHolder {
         || !restoredOutputsByOrigin.keySet().containsAll(outputOrigins)) {
       return Optional.empty();
     }
-    return Optional.of(
-        new PromotedCopies(
-            restoredCopies.takeCopies(keyGroupsByStage),
-            outputOrigins.stream()
-                .flatMap(origin -> restoredOutputsByOrigin.getOrDefault(origin, List.of()).stream())
-                .map(OutputCopy::copyToHeap)
-                .toList()));
+    List<TaggedOutput> outputs = new ArrayList<>();
+    for (long origin : outputOrigins) {
+      for (OutputCopy output : requireNonNull(restoredOutputsByOrigin.get(origin))) {
+        outputs.add(output.copyToHeap());
+      }
+    }
+    return Optional.of(new PromotedCopies(restoredCopies.takeCopies(keyGroupsByStage), outputs));
   }
 
   void returnCopies(CheckpointId checkpointId, PromotedCopies copies) {

@@ -10,7 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Completes the restore of a replicated checkpoint with the key groups and the output that this
@@ -19,22 +19,22 @@ import java.util.function.BooleanSupplier;
  * <p>Invariant: the listener learns of no progress after the rollback until they are adopted, so no
  * barrier precedes them.
  *
+ * <p>It has no lambdas, because linking one takes about 0.4 ms of a worker's first recovery.
+ *
  * <p>Thread ownership: the control thread.
  */
 final class Promotion implements DataflowListener {
   /** The parts of the dataflow that a promotion uses. */
   record Host(
-      Tasks tasks,
-      BackupService backups,
-      SnapshotCollector snapshots,
-      Executor controlExecutor,
-      BooleanSupplier isAttemptCurrent) {}
+      Tasks tasks, BackupService backups, SnapshotCollector snapshots, Executor controlExecutor) {}
 
   private final Host host;
   private final DataflowPlan plan;
   private final DataflowListener listener;
-  private final List<Runnable> deferredReports = new ArrayList<>();
   private boolean isAdopted;
+  private boolean isRestored;
+  private boolean isCaughtUp;
+  private boolean isAbandoned;
 
   Promotion(Host host, DataflowPlan plan, DataflowListener listener) {
     this.host = host;
@@ -42,16 +42,31 @@ final class Promotion implements DataflowListener {
     this.listener = listener;
   }
 
+  /** Returns any copies that still arrive to the backup service, because the attempt has ended. */
+  void abandon() {
+    isAbandoned = true;
+  }
+
   @Override
   public void onRolledBack(AttemptId attempt, List<BitSet> missingKeyGroups) {
-    // An earlier attempt may have taken the copies. Its result precedes this one, and returns them.
-    takeCopies(missingKeyGroups, () -> takeCopies(missingKeyGroups, this::reportMissingCopy));
-    listener.onRolledBack(attempt, missingKeyGroups.stream().map(_ -> new BitSet()).toList());
+    isAdopted = plan.replicatedRestore().getOutputOriginsCount() == 0;
+    List<BitSet> keyGroupsToLoad = new ArrayList<>();
+    for (BitSet missing : missingKeyGroups) {
+      isAdopted &= missing.isEmpty();
+      keyGroupsToLoad.add(new BitSet());
+    }
+    if (!isAdopted) {
+      new CopyRequest(missingKeyGroups).submit();
+    }
+    listener.onRolledBack(attempt, keyGroupsToLoad);
   }
 
   @Override
   public void onRestored(AttemptId attempt) {
-    reportAfterAdoption(() -> listener.onRestored(attempt));
+    isRestored = true;
+    if (isAdopted) {
+      listener.onRestored(attempt);
+    }
   }
 
   @Override
@@ -61,7 +76,10 @@ final class Promotion implements DataflowListener {
 
   @Override
   public void onCaughtUp(AttemptId attempt) {
-    reportAfterAdoption(() -> listener.onCaughtUp(attempt));
+    isCaughtUp = true;
+    if (isAdopted) {
+      listener.onCaughtUp(attempt);
+    }
   }
 
   @Override
@@ -72,24 +90,6 @@ final class Promotion implements DataflowListener {
   @Override
   public void onFailure(AttemptId attempt, AttemptFailure failure) {
     listener.onFailure(attempt, failure);
-  }
-
-  private void takeCopies(List<BitSet> keyGroups, Runnable onMissing) {
-    host.backups()
-        .takeCopies(
-            plan.attempt(),
-            keyGroups,
-            plan.replicatedRestore().getOutputOriginsList(),
-            result -> host.controlExecutor().execute(() -> receiveCopies(result, onMissing)));
-  }
-
-  private void receiveCopies(Optional<PromotedCopies> result, Runnable onMissing) {
-    if (host.isAttemptCurrent().getAsBoolean()) {
-      result.ifPresentOrElse(this::adoptCopies, onMissing);
-    } else {
-      result.ifPresent(
-          copies -> host.backups().returnCopies(plan.getRestoreCheckpointId(), copies));
-    }
   }
 
   private void reportMissingCopy() {
@@ -111,14 +111,52 @@ final class Promotion implements DataflowListener {
     }
     host.snapshots().adoptOutput(copies.outputs());
     isAdopted = true;
-    deferredReports.forEach(Runnable::run);
+    if (isRestored) {
+      listener.onRestored(plan.attempt());
+    }
+    if (isCaughtUp) {
+      listener.onCaughtUp(plan.attempt());
+    }
   }
 
-  private void reportAfterAdoption(Runnable report) {
-    if (isAdopted) {
-      report.run();
-    } else {
-      deferredReports.add(report);
+  /** Receives the copies on the transfer thread, and then runs on the control thread. */
+  private final class CopyRequest implements Consumer<Optional<PromotedCopies>>, Runnable {
+    private final List<BitSet> keyGroups;
+    private Optional<PromotedCopies> result = Optional.empty();
+    private boolean isRepeated;
+
+    CopyRequest(List<BitSet> keyGroups) {
+      this.keyGroups = keyGroups;
+    }
+
+    void submit() {
+      host.backups()
+          .takeCopies(
+              plan.attempt(), keyGroups, plan.replicatedRestore().getOutputOriginsList(), this);
+    }
+
+    @Override
+    public void accept(Optional<PromotedCopies> copies) {
+      result = copies;
+      host.controlExecutor().execute(this);
+    }
+
+    @Override
+    public void run() {
+      if (isAbandoned) {
+        if (result.isPresent()) {
+          host.backups().returnCopies(plan.getRestoreCheckpointId(), result.get());
+        }
+      } else if (result.isPresent()) {
+        adoptCopies(result.get());
+      } else if (isRepeated) {
+        reportMissingCopy();
+      } else {
+        // An earlier attempt may have taken the copies. Its result precedes this one, and returns
+        // them.
+        isRepeated = true;
+        submit();
+      }
     }
   }
 }

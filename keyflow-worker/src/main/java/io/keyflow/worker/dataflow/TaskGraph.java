@@ -66,6 +66,7 @@ public final class TaskGraph implements Dataflow {
 
   private @Nullable HandoffRun handoff;
 
+  private @Nullable Promotion promotion;
   private boolean isWarmingUp;
 
   /** Starts the tasks and listens for other workers. {@code sources} are keyed by logical name. */
@@ -120,10 +121,14 @@ public final class TaskGraph implements Dataflow {
       if (previous != null) {
         attempt.snapshots().inheritOutput(previous.snapshots());
       }
-      launchAttempt(
-          attempt,
-          plan,
-          plan.restoresReplicatedCheckpoint() ? createPromotion(attempt, plan) : listener);
+      if (plan.restoresReplicatedCheckpoint()) {
+        promotion =
+            new Promotion(
+                new Promotion.Host(tasks, backups, attempt.snapshots(), controlExecutor),
+                plan,
+                listener);
+      }
+      launchAttempt(attempt, plan, promotion == null ? listener : promotion);
     } else {
       exchange.skipEpoch(plan.epoch());
       stopTasks();
@@ -133,7 +138,7 @@ public final class TaskGraph implements Dataflow {
   @Override
   public void prepareAttempt(Assignment assignment, List<SplitPosition> splits) {
     TaskLauncher.prefetchSplits(tasks, splits);
-    exchange.prepareConnections(epochs.prepareRoutes(assignment));
+    exchange.prepareEpoch(epochs.prepareRoutes(assignment));
   }
 
   @Override
@@ -312,14 +317,6 @@ public final class TaskGraph implements Dataflow {
     tasks.listKeyedTasks().forEach(KeyedTask::stopThread);
   }
 
-  private Promotion createPromotion(DataflowAttempt attempt, DataflowPlan plan) {
-    return new Promotion(
-        new Promotion.Host(
-            tasks, backups, attempt.snapshots(), controlExecutor, () -> attempt.equals(current)),
-        plan,
-        listener);
-  }
-
   private void launchAttempt(
       DataflowAttempt attempt, DataflowPlan plan, DataflowListener attemptListener) {
     current = attempt;
@@ -352,6 +349,10 @@ public final class TaskGraph implements Dataflow {
 
   private void abandonAttempt() {
     isWarmingUp = false;
+    if (promotion != null) {
+      promotion.abandon();
+      promotion = null;
+    }
     if (handoff != null) {
       handoff.abandon();
       handoff = null;

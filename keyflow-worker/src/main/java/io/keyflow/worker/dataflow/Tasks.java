@@ -1,7 +1,6 @@
 package io.keyflow.worker.dataflow;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.groupingBy;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.Edge;
@@ -153,11 +152,18 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       List<DetachedKeyGroup> keyGroups,
       BiConsumer<KeyedTask<?>, List<DetachedKeyGroup>> receiver) {
     List<KeyedTask<?>> stage = stages.get(stageIndex);
-    keyGroups.stream()
-        .collect(
-            groupingBy(
-                keyGroup -> TaskPartitioner.getTaskIndex(keyGroup.getKeyGroup(), stage.size())))
-        .forEach((taskIndex, share) -> receiver.accept(stage.get(taskIndex), share));
+    List<List<DetachedKeyGroup>> shares = new ArrayList<>();
+    for (int taskIndex = 0; taskIndex < stage.size(); taskIndex++) {
+      shares.add(new ArrayList<>());
+    }
+    for (DetachedKeyGroup keyGroup : keyGroups) {
+      shares.get(TaskPartitioner.getTaskIndex(keyGroup.getKeyGroup(), stage.size())).add(keyGroup);
+    }
+    for (int taskIndex = 0; taskIndex < stage.size(); taskIndex++) {
+      if (!shares.get(taskIndex).isEmpty()) {
+        receiver.accept(stage.get(taskIndex), shares.get(taskIndex));
+      }
+    }
   }
 
   List<SourceTask<?>> listSourceTasks() {

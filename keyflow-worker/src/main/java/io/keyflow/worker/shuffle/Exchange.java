@@ -9,6 +9,7 @@ import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.DistributionSummary;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -89,8 +90,12 @@ public final class Exchange {
     return new EpochChannels(membership, config, pool, roundClock, this::wakeUp);
   }
 
-  /** Opens the missing connections of an epoch that may start soon. They close if it does not. */
-  public void prepareConnections(WorkerRoutes routes) {
+  /**
+   * Moves the tasks to their own threads, and opens the missing connections of an epoch that may
+   * start soon. Both are undone later if it does not.
+   */
+  public void prepareEpoch(WorkerRoutes routes) {
+    extendPromptMode(PROMPT_NANOS_AFTER_EPOCH_CHANGE);
     List<WorkerDescriptor> peers = routes.listPeers();
     scheduler.execute(() -> connections.openMissingConnections(peers));
   }
@@ -180,10 +185,11 @@ public final class Exchange {
   }
 
   private void endEpochs(Predicate<OwnershipEpoch> isEnded) {
-    for (RunningEpoch epoch : List.copyOf(epochs)) {
+    for (Iterator<RunningEpoch> iterator = epochs.iterator(); iterator.hasNext(); ) {
+      RunningEpoch epoch = iterator.next();
       if (isEnded.test(epoch.channels().getEpoch())) {
         epoch.flushPolicy().cancelTimers();
-        epochs.remove(epoch);
+        iterator.remove();
       }
     }
   }

@@ -136,12 +136,12 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
 
   /** Hands over key groups that the latest attempt lacks. */
   public void adoptKeyGroups(List<DetachedKeyGroup> keyGroups) {
-    postCommand(() -> keyGroups.forEach(keyGroup -> adoptKeyGroup(keyGroup, false)));
+    postCommand(() -> addKeyGroups(keyGroups, false));
   }
 
   /** Like {@link #adoptKeyGroups}, for key groups that this worker has held as a backup. */
   public void adoptBackups(List<DetachedKeyGroup> keyGroups) {
-    postCommand(() -> keyGroups.forEach(keyGroup -> adoptKeyGroup(keyGroup, true)));
+    postCommand(() -> addKeyGroups(keyGroups, true));
   }
 
   /**
@@ -330,6 +330,12 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
     if (handoff != null) {
       handoff.close();
       handoff = null;
+    }
+  }
+
+  private void addKeyGroups(List<DetachedKeyGroup> keyGroups, boolean areBackups) {
+    for (DetachedKeyGroup keyGroup : keyGroups) {
+      adoptKeyGroup(keyGroup, areBackups);
     }
   }
 

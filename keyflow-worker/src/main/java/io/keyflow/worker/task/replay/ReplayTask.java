@@ -68,6 +68,10 @@ public final class ReplayTask extends MailboxTask {
 
   private final Definition definition;
   private @Nullable Attempt current;
+
+  /** Confined to the control thread. */
+  private boolean isStarted;
+
   private volatile boolean isCheckpointRequested;
   private volatile @Nullable String readFailure;
 
@@ -78,10 +82,15 @@ public final class ReplayTask extends MailboxTask {
   /** Continues at {@code position}. The previous attempt must have been stopped. */
   public void startAttempt(
       TaskEpoch epoch, ReplayPosition position, Map<Integer, ChannelWriter> channelsByStage) {
+    isStarted = true;
     postCommand(() -> current = new Attempt(epoch, position, channelsByStage));
   }
 
   public void stopAttempt() {
+    if (!isStarted) {
+      return;
+    }
+    isStarted = false;
     postCommand(
         () -> {
           current = null;

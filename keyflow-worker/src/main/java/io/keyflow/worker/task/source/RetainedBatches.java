@@ -1,5 +1,7 @@
 package io.keyflow.worker.task.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
@@ -17,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -200,13 +201,12 @@ final class RetainedBatches {
   }
 
   /** Sends the next segment and returns its end positions. */
-  List<SplitPosition> replaySegment(IntFunction<ChannelWriter> channelsByStage) {
+  List<SplitPosition> replaySegment(Map<Integer, ChannelWriter> channelsByStage) {
     Segment segment = pendingReplay.remove();
     for (Batch batch : segment.batches) {
       // Before the batch is sent, which records it again.
       usedBytes.addAndGet(-batch.records.getLength());
-      channelsByStage
-          .apply(batch.stageIndex)
+      requireNonNull(channelsByStage.get(batch.stageIndex))
           .writeBatch(batch.unpackedBytes, array -> packer.unpackBatch(batch.records, array));
       batch.records.release();
     }

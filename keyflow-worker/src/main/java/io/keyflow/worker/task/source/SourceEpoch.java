@@ -306,9 +306,7 @@ final class SourceEpoch<T> {
   }
 
   private long replaySegment() {
-    for (SplitPosition end :
-        retainedBatches.replaySegment(
-            stageIndex -> requireNonNull(channelsByStage.get(stageIndex)))) {
+    for (SplitPosition end : retainedBatches.replaySegment(channelsByStage)) {
       requireNonNull(splitsById.get(end.getId())).advanceTo(end);
     }
     status.setLag(catchUp.measureLag());
