@@ -29,7 +29,7 @@ final class EpochWatches {
   /** Starts the watches that have not started yet or have failed. */
   void addMissingWatches(LocationTable table) {
     hasStarted = true;
-    while (watches.size() < Math.min(WATCH_COUNT, table.getWorkers().size())) {
+    while (hasMissingWatch(table)) {
       Endpoint worker = selectWorker(table.getWorkers());
       if (worker == null) {
         return;
@@ -38,6 +38,10 @@ final class EpochWatches {
       watches.add(watch);
       watch.subscribe();
     }
+  }
+
+  boolean hasMissingWatch(LocationTable table) {
+    return watches.size() < Math.min(WATCH_COUNT, table.getWorkers().size());
   }
 
   /** Replaces the watches of workers that have left. */

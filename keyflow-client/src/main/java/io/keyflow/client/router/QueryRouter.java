@@ -1,5 +1,6 @@
 package io.keyflow.client.router;
 
+import org.jspecify.annotations.Nullable;
 import io.keyflow.client.router.PendingQuery.KeyRead;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroups;
@@ -44,7 +45,7 @@ public final class QueryRouter {
   private final Map<String, Long> highestAttemptsOfOtherClusters = new HashMap<>();
   private String clusterId = "";
   private long highestAttempt;
-  private boolean stallCheckScheduled;
+  private @Nullable Cancellable stallCheck;
   private boolean hasAbandonedReads;
   private boolean closed;
 
@@ -159,6 +160,7 @@ public final class QueryRouter {
     }
     if (query.isFullyAnswered()) {
       queries.remove(query);
+      cancelNeedlessStallCheck();
       query.finish().onAnswers(query.getAnswers());
     }
   }
@@ -224,14 +226,21 @@ public final class QueryRouter {
   }
 
   void scheduleStallCheck() {
-    if (!stallCheckScheduled) {
-      stallCheckScheduled = true;
-      environment.timers().schedule(STALL_CHECK_INTERVAL_NANOS, this::checkForStalls);
+    if (stallCheck == null) {
+      stallCheck = environment.timers().schedule(STALL_CHECK_INTERVAL_NANOS, this::checkForStalls);
+    }
+  }
+
+  /** Saves a client with few queries a third of its wake-ups. */
+  private void cancelNeedlessStallCheck() {
+    if (stallCheck != null && queries.isEmpty() && !hasAbandonedReads && !discovery.isRunning() && !epochWatches.hasMissingWatch(getTable())) {
+      stallCheck.cancel();
+      stallCheck = null;
     }
   }
 
   private void checkForStalls() {
-    stallCheckScheduled = false;
+    stallCheck = null;
     // An expired read counts as a stall, so that short deadlines cannot hide a lost worker.
     Set<Endpoint> stalledWorkers = new HashSet<>();
     queues.forEach(

@@ -70,6 +70,10 @@ final class TableDiscovery {
     stopRequested = true;
   }
 
+  boolean isRunning() {
+ return probe != null;
+ }
+
   void stop() {
     if (probe != null) {
       probe.timer.cancel();

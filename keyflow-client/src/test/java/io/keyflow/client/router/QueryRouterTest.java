@@ -36,6 +36,15 @@ class QueryRouterTest {
   }
 
   @Test
+  void keepsNoTimerAfterATimelyAnswer() {
+    Result result = submitQuery(router, 60_000, FIRST_KEY);
+    cluster.advanceMillis(5);
+
+    assertThat(result.attempts).containsExactly(5L);
+    assertThat(cluster.isIdleWithWatchers(2)).isTrue();
+  }
+
+  @Test
   void leavesSilentWorkerWithoutTimeoutOrCoordinator() {
     third.silent = true;
     Result result = submitQuery(router, 60_000, THIRD_KEY);
