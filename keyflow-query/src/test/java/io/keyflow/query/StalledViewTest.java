@@ -111,12 +111,41 @@ class StalledViewTest {
     }
   }
 
+  /**
+   * Fast reads end the watchdog's samples, and those of the other loop keep postponing its timer.
+   */
+  @Test
+  void findsAStallWhileAnotherLoopServesFastReads() throws IOException {
+    startNode("epoll", "300ms", 2);
+    try (var stalled = openRespConnection();
+        var busy = openRespConnection()) {
+      long endNanos = System.nanoTime() + Duration.ofSeconds(2).toNanos();
+      while (System.nanoTime() < endNanos) {
+        stalled.executeCommand("GET", "other");
+        busy.executeCommand("GET", "other");
+      }
+
+      stalled.sendBytes("GET block\n");
+
+      long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+      while (node.getViewProblems().isEmpty()) {
+        assertThat(System.nanoTime()).isLessThan(deadlineNanos);
+        assertThat(busy.executeCommand("GET", "other")).startsWith("{");
+      }
+      assertThat(stalled.readReply()).contains("query.view-timeout");
+    }
+  }
+
   private void startNode(String socketApi, String viewTimeout) {
+    startNode(socketApi, viewTimeout, 1);
+  }
+
+  private void startNode(String socketApi, String viewTimeout, int threadCount) {
     node =
         new FakeNode(
             Map.of(
                 "thread-count",
-                "1",
+                Integer.toString(threadCount),
                 "socket-api",
                 socketApi,
                 "max-queue-delay",

@@ -146,8 +146,12 @@ public final class NodeProcesses {
   static CommandException createExitException(LocalNode node) {
     String message = "%s is not running. Its log is %s".formatted(node.name(), node.getLogFile());
     try {
+      // A node that writes an ahead-of-time cache does so after it has reported its error.
       List<String> lines =
-          new String(Files.readAllBytes(node.getLogFile()), UTF_8).lines().toList();
+          new String(Files.readAllBytes(node.getLogFile()), UTF_8)
+              .lines()
+              .filter(line -> !line.contains("AOT") && !line.contains("[aot"))
+              .toList();
       return new CommandException(
           message
               + ", which ends with:\n"

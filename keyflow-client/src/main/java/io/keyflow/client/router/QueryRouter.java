@@ -1,6 +1,5 @@
 package io.keyflow.client.router;
 
-import org.jspecify.annotations.Nullable;
 import io.keyflow.client.router.PendingQuery.KeyRead;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroups;
@@ -16,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends each key to its owner, and retries until the query's deadline.
@@ -233,7 +233,11 @@ public final class QueryRouter {
 
   /** Saves a client with few queries a third of its wake-ups. */
   private void cancelNeedlessStallCheck() {
-    if (stallCheck != null && queries.isEmpty() && !hasAbandonedReads && !discovery.isRunning() && !epochWatches.hasMissingWatch(getTable())) {
+    if (stallCheck != null
+        && queries.isEmpty()
+        && !hasAbandonedReads
+        && !discovery.isRunning()
+        && !epochWatches.hasMissingWatch(getTable())) {
       stallCheck.cancel();
       stallCheck = null;
     }

@@ -71,8 +71,8 @@ final class TableDiscovery {
   }
 
   boolean isRunning() {
- return probe != null;
- }
+    return probe != null;
+  }
 
   void stop() {
     if (probe != null) {
