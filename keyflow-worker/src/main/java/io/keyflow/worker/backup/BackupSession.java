@@ -27,7 +27,10 @@ import org.slf4j.LoggerFactory;
 final class BackupSession {
   private static final Logger LOG = LoggerFactory.getLogger(BackupSession.class);
 
-  /** Blocks accumulate while no checkpoint completes. One barrier's may exceed this size. */
+  /**
+   * Blocks accumulate while no checkpoint completes. Neither the latest barrier's count, nor the
+   * largest set: a large seed outlasts its own barrier.
+   */
   private static final long MAX_PENDING_BYTES = 256 << 20;
 
   /** The parts of one checkpoint that the session holds. */
@@ -187,12 +190,14 @@ final class BackupSession {
 
   private void addBlocks(PendingBlocks blocks) throws IOException {
     long earlierBytes = 0;
+    long largestBytes = 0;
     for (PendingBlocks earlier : pendingBlocks) {
       if (earlier.getCheckpointId().isBefore(blocks.getCheckpointId())) {
         earlierBytes += earlier.getSizeBytes();
+        largestBytes = Math.max(largestBytes, earlier.getSizeBytes());
       }
     }
-    if (earlierBytes > MAX_PENDING_BYTES) {
+    if (earlierBytes - largestBytes > MAX_PENDING_BYTES) {
       throw new IOException(earlierBytes + " bytes of a backup wait for a checkpoint to complete");
     }
     pendingBlocks.add(blocks);

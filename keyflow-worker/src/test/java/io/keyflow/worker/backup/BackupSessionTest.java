@@ -1,8 +1,10 @@
 package io.keyflow.worker.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.keyflow.protocol.backup.BlocksHeader;
 import io.keyflow.protocol.backup.CheckpointEnd;
 import io.keyflow.protocol.backup.OutputHeader;
 import io.keyflow.protocol.backup.OwnerItem;
@@ -62,6 +64,32 @@ class BackupSessionTest {
     assertThat(restored.getFirst().copyToHeap().block().records())
         .isEqualTo(createRecords(2).toByteArray());
     restored.forEach(OutputCopy::close);
+  }
+
+  /** B3: the seed's own checkpoint has timed out while the seed was sent. */
+  @Test
+  void keepsOneLargeSeedButNotTwoWhileNoCheckpointCompletes() throws IOException {
+    sendBlocks(1, 257);
+    sendBlocks(2, 1);
+    sendBlocks(3, 257);
+
+    assertThatThrownBy(() -> sendBlocks(4, 1)).hasMessageContaining("wait for a checkpoint");
+  }
+
+  private void sendBlocks(long checkpointId, int sizeMib) throws IOException {
+    session.addItem(
+        OwnerItem.newBuilder()
+            .setBlocksHeader(
+                BlocksHeader.newBuilder()
+                    .setCheckpointId(checkpointId)
+                    .addKeyGroups(0)
+                    .addSizesBytes(sizeMib << 20))
+            .build());
+    OwnerItem content =
+        OwnerItem.newBuilder().setContent(ByteString.copyFrom(new byte[1 << 20])).build();
+    for (int count = 0; count < sizeMib; count++) {
+      session.addItem(content);
+    }
   }
 
   private void sendFirstPart(long checkpointId) throws IOException {
