@@ -140,6 +140,11 @@ public final class AnswerChecker {
         .recordCommit(metadata, latestCheckpoint, events.getWallMillis());
   }
 
+  /** Returns whether a later attempt has had a lease. */
+  public boolean isSuperseded(long attempt) {
+    return attempt < activatedAttempt;
+  }
+
   /** Returns whether this is the attempt's first lease, which activates it. */
   public boolean recordLease(long attempt) {
     events.checkInvariant(

@@ -350,6 +350,13 @@ public final class SimulatedCluster implements AutoCloseable {
    * After a stop of its clock, its answers are checked instead (L11).
    */
   private void checkLease(String holder, long attempt) {
+    // A grant that was in transit when the clock stopped seems unexpired when it is read.
+    if (answerChecker.isSuperseded(attempt)
+        && workers.values().stream()
+            .anyMatch(
+                worker -> worker.getName().equals(holder) && worker.hasClockStoppedDuringLease())) {
+      return;
+    }
     if (answerChecker.recordLease(attempt)) {
       for (SimulatedWorker worker : workers.values()) {
         events.checkInvariant(
