@@ -16,15 +16,18 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Decides when the leader stops waiting for suspected members (L6, L7, S3). Confined to the control
- * thread.
+ * Decides when the leader stops waiting for suspected members (L6, L7, S3, S4). Confined to the
+ * control thread.
  */
 final class EvictionPolicy {
+  private static final Duration JOB_WARM_UP_DURATION = Duration.ofSeconds(30);
+
   private final LeaderContext context;
   private final Membership membership;
   private final FollowerViews followerViews;
   private final Duration evictionTimeout;
   private long lastMajoritySilenceNanos = Long.MIN_VALUE;
+  private long jobStartNanos;
   private AttemptId jobStartAttempt = AttemptId.NONE;
 
   EvictionPolicy(LeaderContext context, Membership membership, FollowerViews followerViews) {
@@ -134,6 +137,7 @@ final class EvictionPolicy {
 
   /** Records that the next attempt starts the job on workers none of which is running it. */
   void expectJobStart() {
+    jobStartNanos = context.getNowNanos();
     jobStartAttempt = MetadataQueries.getNextAttempt(context.getMetadata());
   }
 
@@ -177,13 +181,32 @@ final class EvictionPolicy {
    */
   private boolean hasTimedOut(WorkerSession suspect) {
     ControlLoop loop = context.getLoop();
-    if (isJobStarting()) {
+    boolean isStarved = isStarved(suspect);
+    if (isStarved) {
+      suspect.getLiveness().repeatProbeIfDue(context.getNowNanos());
+    }
+    if (isJobStarting() || isStarved) {
       return loop.hasElapsed(
           Math.max(suspect.getSilenceStartNanos(), lastMajoritySilenceNanos),
           context.getConfig().recovery().majorityEvictionTimeout());
     }
     return suspect.getLiveness().getState().isFailed()
         && loop.hasElapsed(lastMajoritySilenceNanos, evictionTimeout);
+  }
+
+  /** Such a worker returns by itself, and its machine is drained if that keeps happening (S4). */
+  private boolean isStarved(WorkerSession suspect) {
+    return suspect.getLiveness().isPaused()
+        && !suspect.getLiveness().isControlStuck()
+        && (membership.isMachineStarved(suspect) || isAwaitingFirstBackups());
+  }
+
+  /** Cold workers stall before they have reported it, and an eviction would need the store. */
+  private boolean isAwaitingFirstBackups() {
+    return context.getConfig().checkpoint().backups()
+        && context.getAttemptNumber().equals(jobStartAttempt)
+        && !context.getLoop().hasElapsed(jobStartNanos, JOB_WARM_UP_DURATION)
+        && !ReplicaIndex.isCurrent(context.getMetadata());
   }
 
   private boolean isJobStarting() {

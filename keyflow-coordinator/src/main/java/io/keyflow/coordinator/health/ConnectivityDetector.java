@@ -43,18 +43,19 @@ final class ConnectivityDetector {
     /** An outage between machines continues when other workers become their gateways. */
     OutageKey getOutageKey() {
       return isBetweenMachines()
-          ? new OutageKey(getMachine(reporter), getMachine(peer))
-          : new OutageKey(reporter.formatIncarnation(), peer.formatIncarnation());
+          ? new OutageKey(getMachine(reporter), getMachine(peer), true)
+          : new OutageKey(reporter.formatIncarnation(), peer.formatIncarnation(), false);
     }
   }
 
-  private record OutageKey(String reporter, String peer) {}
+  private record OutageKey(String reporter, String peer, boolean isBetweenMachines) {}
 
   private record Outage(long startNanos, long lastReportNanos) {}
 
   private final Membership membership;
   private final Predicate<WorkerFault> canRunWithout;
   private final Map<OutageKey, Outage> outages = new LinkedHashMap<>();
+  private long replicatedId;
   private CheckpointId checkpointId = CheckpointId.INITIAL;
 
   ConnectivityDetector(Membership membership, Predicate<WorkerFault> canRunWithout) {
@@ -62,7 +63,13 @@ final class ConnectivityDetector {
     this.membership = membership;
   }
 
-  Optional<WorkerFault> findFault(CheckpointId latestCheckpointId, long nowNanos) {
+  Optional<WorkerFault> findFault(
+      CheckpointId latestCheckpointId, long latestReplicatedId, long nowNanos) {
+    if (latestReplicatedId > replicatedId) {
+      // Connections that keep closing can pass these frequent barriers, but a cut cannot.
+      replicatedId = latestReplicatedId;
+      outages.keySet().removeIf(OutageKey::isBetweenMachines);
+    }
     if (!checkpointId.equals(latestCheckpointId)) {
       // The checkpoint's barriers have crossed every link.
       checkpointId = latestCheckpointId;

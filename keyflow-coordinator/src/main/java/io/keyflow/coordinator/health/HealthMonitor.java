@@ -90,7 +90,14 @@ public final class HealthMonitor implements LeaderComponent {
   /** Returns whether the worker gets key groups only if the job cannot run without it. */
   public boolean isQuarantined(WorkerSession worker) {
     return quarantine.isQuarantined(worker)
+        || (quarantine.wasEvicted(worker) && stragglers.isLate(worker.getDescriptor().getMachine()))
         || getRemovalCause().filter(fault -> isOnFaultyMachine(worker, fault)).isPresent();
+  }
+
+  /** Returns whether the worker's machine stalls while most others do not. */
+  public boolean isOnStallingMachine(WorkerSession worker) {
+    return stragglers.isLate(worker.getDescriptor().getMachine())
+        && membership.isMachineStarved(worker);
   }
 
   /** Keeps key groups from a worker that stands by. */
@@ -122,7 +129,9 @@ public final class HealthMonitor implements LeaderComponent {
                 leaseLoss.findFault(nowNanos).filter(this::isLeaseLossLasting),
                 connectivity
                     .findFault(
-                        MetadataQueries.getDurableCheckpointId(context.getMetadata()), nowNanos)
+                        MetadataQueries.getDurableCheckpointId(context.getMetadata()),
+                        context.getMetadata().getReplicatedCheckpoint().getCheckpointId(),
+                        nowNanos)
                     .filter(this::isSustained),
                 storeAccess.findFault(nowNanos).filter(this::isSustained),
                 getRemovalCause().filter(this::isLeaving),
@@ -145,6 +154,7 @@ public final class HealthMonitor implements LeaderComponent {
             ? "It is removed as soon as other workers can take its key groups."
             : "The symptom followed the data of a removed worker, so look for the cause in the job or its input.";
     sustainedFault.ifPresent(fault -> reasons.add(createWaitReason(fault, consequence)));
+    replaceSlowViewReasons(reasons);
     for (WorkerFault fault : slownessFaults) {
       if (!isLeaving(fault)) {
         findDrainRefusal(fault).ifPresent(refusal -> reasons.add(createWaitReason(fault, refusal)));
@@ -156,6 +166,27 @@ public final class HealthMonitor implements LeaderComponent {
               fault,
               "It has been drained, and gets key groups again after its quarantine or a restart of its workers."));
     }
+  }
+
+  /** A read also takes long if its thread is not running. {@link Membership} has added those. */
+  private void replaceSlowViewReasons(List<WaitReason> reasons) {
+    reasons.replaceAll(
+        reason ->
+            reason.code() != WaitReason.Code.SLOW_VIEW
+                ? reason
+                : membership.getMembers().stream()
+                    .filter(
+                        member ->
+                            member.getName().equals(reason.worker()) && isOnStallingMachine(member))
+                    .findFirst()
+                    .map(
+                        member ->
+                            new WaitReason(
+                                WaitReason.Code.DEGRADED_MACHINE,
+                                member.getName(),
+                                "machine %s is short of CPU time, which delays reads."
+                                    .formatted(member.getDescriptor().getMachine())))
+                    .orElse(reason));
   }
 
   private static WaitReason createWaitReason(WorkerFault fault, String consequence) {
@@ -268,14 +299,25 @@ public final class HealthMonitor implements LeaderComponent {
   }
 
   private boolean isSustained(WorkerFault fault) {
-    return context.getLoop().hasElapsed(fault.sinceNanos(), config.unhealthyTimeout());
+    return context
+        .getLoop()
+        .hasElapsed(fault.sinceNanos(), extendTimeout(config.unhealthyTimeout(), fault));
   }
 
   /** The member refuses queries meanwhile, so this is sooner than for other faults. */
   private boolean isLeaseLossLasting(WorkerFault fault) {
     return context
         .getLoop()
-        .hasElapsed(fault.sinceNanos(), context.getConfig().lease().getContactTimeout());
+        .hasElapsed(
+            fault.sinceNanos(),
+            extendTimeout(context.getConfig().lease().getContactTimeout(), fault));
+  }
+
+  /** A starved machine also misses pings and grants, and should be drained, not evicted (S4). */
+  private Duration extendTimeout(Duration timeout, WorkerFault fault) {
+    return isOnStallingMachine(fault.workers().getFirst())
+        ? timeout.plus(config.majorityEvictionTimeout())
+        : timeout;
   }
 
   private List<WorkerFault> findStragglers(long nowNanos) {

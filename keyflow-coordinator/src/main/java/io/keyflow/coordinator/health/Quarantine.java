@@ -31,6 +31,7 @@ final class Quarantine {
   private final Map<Long, Entry> unhealthyByIncarnation = new HashMap<>();
   private final Map<String, Entry> lostByName = new HashMap<>();
   private final Map<String, WorkerFault> faultsByDrainedMachine = new TreeMap<>();
+  private final Map<String, Long> evictedIncarnationsByName = new HashMap<>();
   private Attempt observedAttempt;
 
   Quarantine(LeaderContext context) {
@@ -48,6 +49,11 @@ final class Quarantine {
         || worker.getStatistics().getTaskStallMillis() >= config.unhealthyTimeout().toMillis();
   }
 
+  /** Returns whether an attempt has removed this process, which has kept running. */
+  boolean wasEvicted(WorkerSession worker) {
+    return evictedIncarnationsByName.getOrDefault(worker.getName(), 0L) == worker.getIncarnation();
+  }
+
   /** Records the workers that a new attempt has removed. Call it in every step. */
   void recordRemovedWorkers() {
     if (observedAttempt.getNumber() == context.getAttemptNumber().value()) {
@@ -61,11 +67,13 @@ final class Quarantine {
     lostByName
         .values()
         .removeIf(entry -> nowNanos - entry.endNanos() > config.maxRestartBackoff().toNanos());
+    evictedIncarnationsByName.keySet().retainAll(lostByName.keySet());
     Set<Long> members = AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet();
     Backoff backoff = new Backoff(config.joinDelay(), config.maxRestartBackoff());
     for (WorkerAssignment previous : observedAttempt.getAssignment().getWorkersList()) {
       if (!members.isEmpty() && !members.contains(previous.getWorker().getIncarnation())) {
         String name = previous.getWorker().getName();
+        evictedIncarnationsByName.put(name, previous.getWorker().getIncarnation());
         recordEvent(name, "lost", extendEntry(lostByName, name, backoff));
       }
     }

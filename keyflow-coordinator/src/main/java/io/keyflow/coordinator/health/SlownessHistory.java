@@ -55,6 +55,7 @@ final class SlownessHistory {
   private static final class SlowPeriod {
     private final long startNanos;
     private final boolean followsSteadyState;
+    private boolean hasLongStall;
     private double remainingGapSeconds;
     private double seconds;
     private double recordCount;
@@ -117,6 +118,16 @@ final class SlownessHistory {
     if (period.remainingGapSeconds < 0) {
       period = null;
     }
+  }
+
+  void recordLongStall() {
+    if (period != null) {
+      period.hasLongStall = true;
+    }
+  }
+
+  boolean hasLongStall() {
+    return period != null && period.hasLongStall;
   }
 
   boolean isInSlowPeriod() {

@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.toSet;
 
 import io.keyflow.coordinator.health.SlownessHistory.Durations;
 import io.keyflow.coordinator.health.SlownessHistory.JobSample;
+import io.keyflow.coordinator.membership.WorkerRates;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +32,8 @@ final class StragglerDetector {
   /** A mostly idle worker has high per-record overhead but delays nobody. */
   private static final double MIN_UTILIZATION = 0.3;
 
-  /** A single pause, however long, makes only one heartbeat of a sample late. */
-  private static final double MIN_LATE_HEARTBEATS_PER_SECOND = 1.5;
+  /** A worker that stalls for this much of a sample is suspected, and may soon be evicted. */
+  private static final double MIN_LONG_STALL_FRACTION = 0.45;
 
   /** A measurement is noisy, so a single normal sample does not end a slow period. */
   private static final Duration MAX_WORKER_GAP = Duration.ofMillis(1500);
@@ -61,6 +63,7 @@ final class StragglerDetector {
   private final Map<Long, SlownessHistory> machineHistories = new HashMap<>();
 
   private final Map<String, Straggler> lastResultsByMachine = new HashMap<>();
+  private final Set<String> lateMachines = new HashSet<>();
   private long lastUpdateNanos;
   private long caughtUpSinceNanos;
 
@@ -104,6 +107,7 @@ final class StragglerDetector {
 
     double medianSeverity = computeMedian(machines, machine -> machine.delay().getSeverity());
     List<Straggler> stragglers = new ArrayList<>();
+    lateMachines.clear();
     for (Machine machine : machines) {
       SlownessHistory history = recordMachine(machine, medianSeverity, job);
       Optional<Straggler> degraded = evaluateMachine(machine, history, job);
@@ -123,6 +127,11 @@ final class StragglerDetector {
         Comparator.comparing((Straggler straggler) -> !straggler.isWholeMachine())
             .thenComparingLong(Straggler::sinceNanos));
     return stragglers;
+  }
+
+  /** Returns whether {@code machine} is in a slow period, however short. */
+  boolean isLate(String machine) {
+    return lateMachines.contains(machine);
   }
 
   private static List<Machine> groupByMachine(
@@ -166,6 +175,13 @@ final class StragglerDetector {
     // The square lets a period end soon on a machine that stays at an ordinary fraction of a limit.
     double weight = Math.min(MAX_LATE_SAMPLE_WEIGHT, severity * severity - 1);
     history.recordSample(machine.load(), weight * job.stepSeconds(), job);
+    if (machine.members().stream()
+        .anyMatch(load -> load.queryStallFraction() >= MIN_LONG_STALL_FRACTION)) {
+      history.recordLongStall();
+    }
+    if (history.isInSlowPeriod()) {
+      lateMachines.add(machine.load().machine());
+    }
     return history;
   }
 
@@ -182,7 +198,8 @@ final class StragglerDetector {
     // Warm-up explains neither steal time nor a relapse after a quarantine.
     boolean needsSteadyState = !MachineDelay.exceedsStealLimit(load) && lastResult.isEmpty();
     boolean isConclusive =
-        (history.isConclusive(job) && !history.exceedsCpuCost(MAX_WARM_CPU_COST))
+        history.hasLongStall()
+            || (history.isConclusive(job) && !history.exceedsCpuCost(MAX_WARM_CPU_COST))
             || (!needsSteadyState && job.isCaughtUpFor(machineDurations.steadyState()));
     // Steal time alone harms nobody (S3).
     boolean isHarmful =
@@ -213,7 +230,8 @@ final class StragglerDetector {
               .formatted(Math.round(load.nanosPerRecord()), Math.round(medianCost)));
     }
     if (load.lateHeartbeatsPerSecond()
-        >= Math.max(MIN_LATE_HEARTBEATS_PER_SECOND, MIN_SLOWDOWN * medianStallRate)) {
+        >= Math.max(
+            WorkerRates.MIN_REPEATED_LATE_HEARTBEATS_PER_SECOND, MIN_SLOWDOWN * medianStallRate)) {
       return Optional.of(
           "its process stalls at least %d times a second"
               .formatted(Math.round(load.lateHeartbeatsPerSecond())));

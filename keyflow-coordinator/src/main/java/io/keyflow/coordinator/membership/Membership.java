@@ -46,6 +46,8 @@ public final class Membership implements LeaderComponent {
   /** A supervisor that stops a machine signals all its workers within this time. */
   private static final Duration SIGNAL_SPREAD = Duration.ofMillis(300);
 
+  private static final int MIN_STARVATION_REPORT_COUNT = 3;
+
   private final LeaderContext context;
   private final FailureDetector detector;
   private final NeedlessRollbacks needlessRollbacks;
@@ -173,6 +175,25 @@ public final class Membership implements LeaderComponent {
   public boolean isDraining(WorkerSession worker) {
     return worker.getReport().getDrainRequested()
         || drainedIncarnations.contains(worker.getIncarnation());
+  }
+
+  /**
+   * Returns whether a third of the members on the machine of {@code worker} have recently waited to
+   * run, so that a shortage of CPU time may explain its silence (S4).
+   */
+  public boolean isMachineStarved(WorkerSession worker) {
+    int memberCount = 0;
+    int stalledMemberCount = 0;
+    int reportCount = 0;
+    for (WorkerSession member : members) {
+      if (member.getDescriptor().getMachine().equals(worker.getDescriptor().getMachine())) {
+        int memberReportCount = member.countRecentStallReports();
+        memberCount++;
+        stalledMemberCount += Math.min(1, memberReportCount);
+        reportCount += memberReportCount;
+      }
+    }
+    return reportCount >= MIN_STARVATION_REPORT_COUNT && 3 * stalledMemberCount >= memberCount;
   }
 
   /** Returns whether a member has just received SIGTERM, and another on its machine has not yet. */

@@ -21,6 +21,14 @@ public record WorkerRates(
     double queryStallFraction) {
   public static final WorkerRates ZERO = new WorkerRates(0, 0, 0, 0, 0, 0, 0, 0);
 
+  /** A single pause, however long, makes only one heartbeat of a sample late. */
+  public static final double MIN_REPEATED_LATE_HEARTBEATS_PER_SECOND = 1.5;
+
+  boolean hasStalled() {
+    return queryStallFraction > 0
+        || lateHeartbeatsPerSecond >= MIN_REPEATED_LATE_HEARTBEATS_PER_SECOND;
+  }
+
   static WorkerRates computeRates(WorkerStatistics previous, WorkerStatistics current) {
     double elapsedNanos = (double) (current.getSampleTimeNanos() - previous.getSampleTimeNanos());
     double elapsedSeconds = elapsedNanos / 1e9;

@@ -15,6 +15,8 @@ import io.keyflow.protocol.control.WorkerStatistics;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +31,15 @@ public final class WorkerSession {
   /** Statistics arrive about once a second. */
   private static final Duration MAX_STATISTICS_AGE = Duration.ofSeconds(3);
 
+  /** A machine that is short of CPU time stalls in bursts, with seconds between them. */
+  private static final Duration STALL_WINDOW = Duration.ofSeconds(15);
+
   private final LeaderContext context;
   private final WorkerDescriptor descriptor;
   private final String jobFingerprint;
   private final FailureDetector detector;
   private final long creationNanos;
+  private final Deque<Long> stallReportTimesNanos = new ArrayDeque<>();
   private WorkerLiveness liveness;
   private @Nullable WorkerConnection connection;
   private int connectionCount;
@@ -230,6 +236,17 @@ public final class WorkerSession {
     }
   }
 
+  /** Returns how many recent statistics showed that the process had waited to run. */
+  int countRecentStallReports() {
+    removeOldStallReports();
+    return stallReportTimesNanos.size();
+  }
+
+  private void removeOldStallReports() {
+    stallReportTimesNanos.removeIf(
+        timeNanos -> context.getMillisSince(timeNanos) > STALL_WINDOW.toMillis());
+  }
+
   long getDrainRequestNanos() {
     return drainRequestNanos;
   }
@@ -262,6 +279,10 @@ public final class WorkerSession {
     if (received.getStatistics().getSampleTimeNanos() > statistics.getSampleTimeNanos()) {
       if (statistics.getSampleTimeNanos() > 0) {
         rates = WorkerRates.computeRates(statistics, received.getStatistics());
+        if (rates.hasStalled()) {
+          removeOldStallReports();
+          stallReportTimesNanos.add(context.getNowNanos());
+        }
       }
       statistics = received.getStatistics();
       statisticsReceiptNanos = lastReportNanos;

@@ -36,6 +36,7 @@ final class StatusReporter {
   /** Conditions that do not stop a recovery in progress. */
   private static final Set<WaitReason.Code> NON_BLOCKING_CODES =
       EnumSet.of(
+          WaitReason.Code.DEGRADED_MACHINE,
           WaitReason.Code.LEASE_EXPIRY,
           WaitReason.Code.SOURCE_LAG,
           WaitReason.Code.HELD_EVENTS,
@@ -177,10 +178,7 @@ final class StatusReporter {
     if (MetadataQueries.isServing(context.getMetadata())
         && membership.getMembers().stream()
             .allMatch(
-                member ->
-                    member.isProcessing()
-                        && !member.isSuspected()
-                        && member.getAttemptReport().getLeaseHeld())) {
+                member -> member.isProcessing() && (holdsLease(member) || isStalled(member)))) {
       return ClusterStatus.State.RUNNING;
     }
     boolean isFirstStart = context.getAttemptNumber().value() == 0;
@@ -193,6 +191,16 @@ final class StatusReporter {
       return ClusterStatus.State.WAITING;
     }
     return isFirstStart ? ClusterStatus.State.STARTING : ClusterStatus.State.RECOVERING;
+  }
+
+  private static boolean holdsLease(WorkerSession member) {
+    return !member.isSuspected() && member.getAttemptReport().getLeaseHeld();
+  }
+
+  /** The stalls of a degraded machine start no recovery (S4). */
+  private boolean isStalled(WorkerSession member) {
+    return (!member.isSuspected() || member.getLiveness().isPaused())
+        && health.isOnStallingMachine(member);
   }
 
   private WorkerStatus createWorkerStatus(WorkerSession worker) {

@@ -3,8 +3,10 @@ package io.keyflow.tests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
+import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,40 @@ class MachineFaultScenarioTest extends SimulationScenario {
         .anySatisfy(
             reason ->
                 assertThat(reason.message()).contains("machine-2 is degraded", "1 of 4 machines"));
+  }
+
+  @Test
+  void drainsMachineThatIsStarvedFromTheStartInsteadOfEvictingItsSilentWorkers() {
+    createCluster(
+        new ClusterSpec(9, 3, 4, JobShape.ALL_FEATURES, Map.of("shuffle.exchange", "gateway")));
+    new FaultInjector(cluster).degradeMachine(1, PERMANENT);
+    events.scheduleRepeatedly(
+        () -> Duration.ofSeconds(4),
+        () ->
+            getWorker(events.getRandom().nextInt(3, 6))
+                .getProcess()
+                .pauseFor(Duration.ofMillis(2500)));
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(30));
+
+    assertThat(listMemberMachines()).containsExactly(0, 0, 0, 2, 2, 2);
+    runForSeconds(20);
+    assertNoRollback();
+  }
+
+  @Test
+  void evictsStarvedMachinePromptlyOnceItIsLost() {
+    startCluster(6, 2, Map.of());
+    var injector = new FaultInjector(cluster);
+    injector.degradeMachine(1, PERMANENT);
+    runForSeconds(4);
+    List.of(2, 3).forEach(index -> getWorker(index).getProcess().pauseFor(PERMANENT));
+    runForSeconds(3);
+    assertNoRollback();
+
+    injector.loseMachine(1, PERMANENT);
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(1));
   }
 
   @ParameterizedTest

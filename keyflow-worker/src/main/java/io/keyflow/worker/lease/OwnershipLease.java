@@ -124,7 +124,10 @@ public final class OwnershipLease {
 
   /** Returns how long repeated late renewals have recently needed the lease to last, or 0. */
   public long findRenewalGapNanos() {
-    return gaps.findGapNanos(clock.getElapsedNanos(), REPEATED_GAP_COUNT);
+    long nowNanos = clock.getElapsedNanos();
+    return gaps.findGapNanos(nowNanos, REPEATED_GAP_COUNT) == 0
+        ? 0
+        : gaps.findGapNanos(nowNanos, 1);
   }
 
   /** Returns when the lease of the current attempt ends or ended, or 0 if there has been none. */
@@ -158,10 +161,8 @@ public final class OwnershipLease {
     }
     long nowNanos = clock.getElapsedNanos();
     long gapNanos = nowNanos - renewalRequestNanos;
-    if (validity.term.deadlineNanos() != 0
-        && gapNanos > MIN_GAP_NANOS
-        && gapNanos < LeaseConfig.MAX_LENGTHENED_DURATION.toNanos()) {
-      gaps.recordGap(nowNanos, gapNanos);
+    if (validity.term.deadlineNanos() != 0 && gapNanos > MIN_GAP_NANOS) {
+      gaps.recordGap(nowNanos, Math.min(gapNanos, LeaseConfig.MAX_LENGTHENED_DURATION.toNanos()));
     }
     renewalRequestNanos = requestNanos;
   }
