@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /**
  * Kafka, coordinators and workers as separate processes on this machine, described by {@code
@@ -46,19 +47,12 @@ public final class LocalCluster implements AutoCloseable {
    * or the JVM exits first, it kills the nodes that it started.
    */
   public static LocalCluster start(LocalClusterOptions options) {
-    ClusterFile layout = ClusterLayout.planCluster(options);
-    KeyflowConfig config = KeyflowConfig.load(layout.settings(), Map.of());
-    ConnectorBindings bindings =
-        ConnectorBindings.resolve(
-            config, LoadedJob.load(config.job(), Installation.getExamplesJar()).graph());
-    var cluster =
-        new LocalCluster(
-            options.directory(),
-            layout.withJob(bindings.getInputTopic(), layout.settings()),
-            options.customizer());
+    ClusterFile layout =
+        ClusterFileLock.callLocked(options.directory(), () -> writeLayout(options));
+    var cluster = new LocalCluster(options.directory(), layout, options.customizer());
     List<LocalNode> stoppedNodes =
         layout.nodes().stream().filter(node -> node.findProcess().isEmpty()).toList();
-    stoppedNodes.forEach(PortAllocator::checkBlockIsFree);
+
     Runnable killStartedNodes =
         () ->
             NodeProcesses.killProcesses(
@@ -68,15 +62,17 @@ public final class LocalCluster implements AutoCloseable {
     try {
       stoppedNodes.stream()
           .filter(node -> node.role() == NodeRole.KAFKA)
-          .forEach(cluster::launchNode);
+          .forEach(cluster::launchIfStopped);
       stoppedNodes.stream()
           .filter(node -> node.role() == NodeRole.WORKER)
-          .forEach(cluster::launchNode);
+          .forEach(cluster::launchIfStopped);
       LocalKafka.createTopics(
-          cluster.getNodes(NodeRole.KAFKA), bindings.listKafkaTopics(), options.partitionCount());
+          cluster.getNodes(NodeRole.KAFKA),
+          resolveBindings(layout).listKafkaTopics(),
+          options.partitionCount());
       stoppedNodes.stream()
           .filter(node -> node.role() == NodeRole.COORDINATOR)
-          .forEach(cluster::launchNode);
+          .forEach(cluster::launchIfStopped);
       new ReadinessCheck(cluster.adminClient, cluster.file.nodes()).waitUntilReady(START_TIMEOUT);
       return cluster;
     } catch (RuntimeException e) {
@@ -85,6 +81,23 @@ public final class LocalCluster implements AutoCloseable {
     } finally {
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
     }
+  }
+
+  private static ClusterFile writeLayout(LocalClusterOptions options) {
+    ClusterFile planned = ClusterLayout.planCluster(options);
+    ClusterFile layout =
+        planned.withJob(resolveBindings(planned).getInputTopic(), planned.settings());
+    layout.nodes().stream()
+        .filter(node -> node.findProcess().isEmpty())
+        .forEach(PortAllocator::checkBlockIsFree);
+    layout.writeTo(options.directory());
+    return layout;
+  }
+
+  private static ConnectorBindings resolveBindings(ClusterFile layout) {
+    KeyflowConfig config = KeyflowConfig.load(layout.settings(), Map.of());
+    return ConnectorBindings.resolve(
+        config, LoadedJob.load(config.job(), Installation.getExamplesJar()).graph());
   }
 
   public Path getDirectory() {
@@ -141,21 +154,48 @@ public final class LocalCluster implements AutoCloseable {
    * waiting for it.
    */
   public synchronized LocalNode restartNode(String nodeName) {
-    killNode(nodeName);
-    return launchNode(getNode(nodeName));
+    return changeCluster(
+        () -> {
+          killNode(nodeName);
+          return launchNode(getNode(nodeName));
+        });
   }
 
   /** Starts one more worker, without waiting for it. */
   public synchronized LocalNode addWorker() {
-    return launchNode(ClusterLayout.planNode(file, NodeRole.WORKER, 0, directory, customizer));
+    return changeCluster(
+        () -> launchNode(ClusterLayout.planNode(file, NodeRole.WORKER, 0, directory, customizer)));
   }
 
   /** Kills a worker for good, and starts one with a new name without waiting for it. */
   public synchronized LocalNode replaceWorker(String nodeName) {
-    killNode(nodeName);
-    LocalNode newWorker = ClusterLayout.planNode(file, NodeRole.WORKER, 0, directory, customizer);
-    file = file.withoutNode(nodeName).withNode(newWorker);
-    return launchNode(newWorker);
+    return changeCluster(
+        () -> {
+          killNode(nodeName);
+          LocalNode newWorker =
+              ClusterLayout.planNode(file, NodeRole.WORKER, 0, directory, customizer);
+          file = file.withoutNode(nodeName).withNode(newWorker);
+          return launchNode(newWorker);
+        });
+  }
+
+  /** Applies {@code change} to the latest file, which another command may have written. */
+  private <T> T changeCluster(Supplier<T> change) {
+    return ClusterFileLock.callLocked(
+        directory,
+        () -> {
+          file = ClusterFile.readFrom(directory);
+          return change.get();
+        });
+  }
+
+  private synchronized void launchIfStopped(LocalNode planned) {
+    var _ =
+        changeCluster(
+            () -> {
+              LocalNode node = getNode(planned.name());
+              return node.findProcess().isPresent() ? node : launchNode(node);
+            });
   }
 
   private synchronized LocalNode launchNode(LocalNode node) {
@@ -182,6 +222,16 @@ public final class LocalCluster implements AutoCloseable {
     file = file.withNode(startedNode);
     file.writeTo(directory);
     return startedNode;
+  }
+
+  /** Closes the cluster after any command that is starting a node has recorded its process. */
+  synchronized void stopAllNodes() {
+    var _ =
+        changeCluster(
+            () -> {
+              close();
+              return file;
+            });
   }
 
   /** Kills every process and keeps the data. A later start resumes from the last checkpoint. */

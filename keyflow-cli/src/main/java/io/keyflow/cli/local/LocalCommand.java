@@ -24,7 +24,7 @@ public final class LocalCommand {
 
   @Command(name = "stop", description = "Stops every process and keeps the data.")
   void stopCluster(@Mixin DirectoryOption option) {
-    LocalCluster.open(option.directory).close();
+    LocalCluster.open(option.directory).stopAllNodes();
     System.out.println("Stopped.");
   }
 

@@ -35,14 +35,20 @@ public interface NodeCustomizer {
     return 1;
   }
 
-  /** Returns JVM options that follow the defaults. */
+  /** Returns JVM options that follow those in {@code conf}. */
   default List<String> getJvmOptions(LocalNode node) {
-    return List.of();
+    String options = System.getenv().getOrDefault("KEYFLOW_JAVA_OPTIONS", "").strip();
+    return node.role() == NodeRole.KAFKA || options.isEmpty()
+        ? List.of()
+        : List.of(options.split("\\s+", -1));
   }
 
   /** Returns the JVM options that select an ahead-of-time cache. */
   default List<String> getAotOptions(LocalNode node) {
-    return AotCache.getLoadingOptions(getHome(node), node.role());
+    // The JVM does not start with both a cache and the options of class data sharing.
+    return getJvmOptions(node).stream().anyMatch(option -> option.matches("(-Xshare|-XX:Shared).*"))
+        ? List.of()
+        : AotCache.getLoadingOptions(getHome(node), node.role());
   }
 
   /** Returns settings for this node alone; for Kafka, broker properties. */
