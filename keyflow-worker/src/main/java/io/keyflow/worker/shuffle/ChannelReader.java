@@ -11,12 +11,25 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the reader's thread.
  */
 public final class ChannelReader {
+  private static final long TRAFFIC_PERIOD_NANOS = 1_000_000_000;
+
+  /** An idle channel has this fraction of its greatest window, but at least the minimum. */
+  private static final int IDLE_WINDOW_DIVISOR = 128;
+
+  private static final int MIN_IDLE_WINDOW_BYTES = 2048;
+
   private final Channel channel;
   private final BatchPool pool;
   private @Nullable StreamElement head;
   private int position;
   private long consumedBytes;
   private int windowBytes;
+  private long periodEndNanos = Long.MIN_VALUE;
+
+  /** The negative start gives a new epoch, which may begin with a replay, its whole window. */
+  private long periodStartBytes = Integer.MIN_VALUE;
+
+  private long previousPeriodBytes;
 
   ChannelReader(Channel channel, BatchPool pool) {
     this.channel = channel;
@@ -68,8 +81,24 @@ public final class ChannelReader {
     return windowBytes;
   }
 
+  /**
+   * Sets the window to about a second of the channel's recent traffic, and at most {@code
+   * maxWindowBytes}. In a burst it doubles with each round trip, so the queues do not fill before
+   * the cost of the burst's records is known.
+   */
+  public void adaptWindow(int maxWindowBytes, long nowNanos) {
+    if (nowNanos >= periodEndNanos) {
+      previousPeriodBytes = consumedBytes - periodStartBytes;
+      periodStartBytes = consumedBytes;
+      periodEndNanos = nowNanos + TRAFFIC_PERIOD_NANOS;
+    }
+    long trafficBytes = Math.max(previousPeriodBytes, consumedBytes - periodStartBytes);
+    int idleBytes = Math.max(MIN_IDLE_WINDOW_BYTES, maxWindowBytes / IDLE_WINDOW_DIVISOR);
+    setWindow((int) Math.min(maxWindowBytes, idleBytes + trafficBytes));
+  }
+
   /** Sets how many unconsumed bytes the writer may have in the channel. */
-  public void setWindow(int newWindowBytes) {
+  private void setWindow(int newWindowBytes) {
     if (newWindowBytes != windowBytes) {
       windowBytes = newWindowBytes;
       channel.setCreditLimit(consumedBytes + windowBytes);

@@ -71,7 +71,7 @@ final class Router {
       firstInputIndex = (firstInputIndex + 1) % inputs.length;
     }
     window.recordTransfer(nowNanos, transferredBytes, isStalled);
-    updateFlowControl();
+    updateFlowControl(nowNanos);
   }
 
   boolean isAligning() {
@@ -83,14 +83,14 @@ final class Router {
     return isStalled || transferredBytes >= BUSY_TRANSFER_BYTES;
   }
 
-  private void updateFlowControl() {
+  private void updateFlowControl(long nowNanos) {
     boolean isSourcePauseRequested = false;
     for (ChannelWriter output : outputs) {
       isSourcePauseRequested |= output.isSourcePauseRequested();
     }
     int windowBytes = window.getWindowBytes(inputs.length);
     for (ChannelReader input : inputs) {
-      input.setWindow(windowBytes);
+      input.adaptWindow(windowBytes, nowNanos);
       input.setSourcePauseRequested(isSourcePauseRequested);
     }
   }

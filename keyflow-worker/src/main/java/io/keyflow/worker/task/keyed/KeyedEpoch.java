@@ -38,6 +38,9 @@ final class KeyedEpoch<O> {
 
   private static final int MAX_STEP_BYTES = 128 << 10;
 
+  /** A step's calls start at this size and double, so it ends early if records have become slow. */
+  private static final int FIRST_CALL_BYTES = 2 << 10;
+
   /** The wall clock can jump, so a wait for a processing-time timer is limited. */
   private static final long MAX_TIMER_WAIT_MILLIS = 1000;
 
@@ -91,7 +94,7 @@ final class KeyedEpoch<O> {
 
   /** Fires due timers or handles one element, and returns the result of {@link Tasklet#runStep}. */
   long processInput() {
-    input.setWindow(
+    input.adaptWindow(
         definition
             .shuffle()
             .computeWindowBytes(
@@ -100,7 +103,8 @@ final class KeyedEpoch<O> {
                     .limitRate(
                         statistics.getBytesPerNano() * definition.taskCount(),
                         definition.shuffle().bufferTime()),
-                definition.taskCount()));
+                definition.taskCount()),
+        clock.getElapsedNanos());
     long waitNanos = runOperator();
     output.flush();
     return waitNanos;
@@ -206,8 +210,15 @@ final class KeyedEpoch<O> {
    */
   private void processBatches() {
     double remainingBytes = Math.min(MAX_STEP_BYTES, statistics.getBytesPerNano() * STEP_NANOS);
-    while (remainingBytes > 0 && !isFull() && input.peekElement() instanceof RecordBatch batch) {
-      remainingBytes -= processRecords(batch, remainingBytes);
+    long endProcessingNanos = statistics.getProcessingNanos() + (long) STEP_NANOS;
+    int callBytes = FIRST_CALL_BYTES;
+    while (remainingBytes > 0
+        && statistics.getProcessingNanos() < endProcessingNanos
+        && !isFull()
+        && input.peekElement() instanceof RecordBatch batch) {
+      int processedBytes = processRecords(batch, Math.min(callBytes, remainingBytes));
+      remainingBytes -= processedBytes;
+      callBytes += processedBytes;
     }
   }
 
