@@ -23,6 +23,12 @@ public final class AccessMonitor {
   /** A call that has not returned counts as one failed probe for each such period. */
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(3);
 
+  /** A gap this long between two calls of {@link #advance} may have stopped the probe too. */
+  private static final Duration MIN_OWN_STALL = Duration.ofSeconds(2);
+
+  /** A busy node can need longer than one timeout to load a client library and connect. */
+  private static final Duration CONCLUSIVE_SILENCE = PROBE_TIMEOUT.multipliedBy(2);
+
   private static final int MAX_ERROR_LENGTH = 500;
 
   /** A blocking call that throws if the system is not usable from this node. */
@@ -40,6 +46,8 @@ public final class AccessMonitor {
   private boolean isCalling;
   private long callStartNanos;
   private long nextProbeNanos;
+  private long lastAdvanceNanos;
+  private boolean hasTimedOut;
   private Outcome outcome = Outcome.OUTCOME_PENDING;
   private String error = "";
   private long firstProbeEndNanos;
@@ -62,10 +70,15 @@ public final class AccessMonitor {
   /** Starts the call that is due, if any. Call it a few times a second. */
   public void advance(boolean isProbingRequested) {
     long nowNanos = getNowNanos();
+    if (nowNanos - lastAdvanceNanos >= MIN_OWN_STALL.toNanos()) {
+      callStartNanos = nowNanos;
+    }
+    lastAdvanceNanos = nowNanos;
     if (isCalling) {
       if (isActive && nowNanos - callStartNanos >= PROBE_TIMEOUT.toNanos()) {
         recordOutcome(
             Outcome.OUTCOME_FAILURE, "no reply within %d s".formatted(PROBE_TIMEOUT.toSeconds()));
+        hasTimedOut = true;
         callStartNanos = nowNanos;
       }
     } else if (isProbingRequested || (isActive && outcome != Outcome.OUTCOME_SUCCESS)) {
@@ -92,6 +105,11 @@ public final class AccessMonitor {
     return Optional.of(report.build());
   }
 
+  /** Returns whether the reported failure is only a timeout that this node's load may explain. */
+  public boolean isTimeoutInconclusive() {
+    return hasTimedOut && getNowNanos() - firstProbeEndNanos < CONCLUSIVE_SILENCE.toNanos();
+  }
+
   private void startProbe() {
     isActive = true;
     isCalling = true;
@@ -115,6 +133,7 @@ public final class AccessMonitor {
   private void finishProbe(long startNanos, Outcome result, String message, Duration interval) {
     isCalling = false;
     callStartNanos = startNanos;
+    hasTimedOut = false;
     recordOutcome(result, message);
     nextProbeNanos = getNowNanos() + interval.toNanos();
   }

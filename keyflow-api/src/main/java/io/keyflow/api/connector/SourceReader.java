@@ -116,6 +116,13 @@ public interface SourceReader extends Closeable {
   }
 
   /**
+   * Lets a reader update {@link #estimateLagRecords} while backpressure keeps its task from
+   * polling. Called several times a second then. It delivers no record, moves no position and does
+   * not block.
+   */
+  default void refreshLag() {}
+
+  /**
    * Lets a reader stay connected while its task has no splits, so that a recovery that assigns it
    * one waits for no handshake. Called several times a second until the next assignment, unless it
    * returns false. It may discard the previous assignment, and does not block.

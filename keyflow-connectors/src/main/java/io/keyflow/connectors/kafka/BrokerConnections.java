@@ -166,8 +166,13 @@ final class BrokerConnections implements AutoCloseable {
     }
     boolean isReady = client.ready(broker, TIME.milliseconds());
     hasPendingIo |= !isReady;
+    return isReady && !isThrottled(broker);
+  }
+
+  boolean isThrottled(Node broker) {
     Long throttleEndNanos = throttleEndNanosByConnection.get(broker.idString());
-    return isReady && (throttleEndNanos == null || System.nanoTime() - throttleEndNanos >= 0);
+    return (throttleEndNanos != null && System.nanoTime() - throttleEndNanos < 0)
+        || client.throttleDelayMs(broker, TIME.milliseconds()) > 0;
   }
 
   /** Returns true from a disconnection or a timeout until the next attempt to connect. */

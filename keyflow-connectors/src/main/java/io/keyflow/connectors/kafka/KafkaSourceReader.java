@@ -153,6 +153,11 @@ final class KafkaSourceReader implements SourceReader {
   }
 
   @Override
+  public void refreshLag() {
+    fetcher.refreshEndOffsets();
+  }
+
+  @Override
   public boolean maintainConnections() {
     if (!partitions.isEmpty()) {
       replacePartitions(List.of());

@@ -20,6 +20,7 @@ final class PartitionHealth {
   private final TopicPartition partition;
   private @Nullable String delayCause;
   private long delayNanos;
+  private boolean isThrottled;
   private @Nullable IOException failure;
   private long corruptOffset = -1;
   private @Nullable IOException corruption;
@@ -51,6 +52,21 @@ final class PartitionHealth {
 
   /** Records a cause that retries usually remove. */
   void recordDelay(String cause) {
+    if (isThrottled) {
+      // The time under a quota is no evidence for another cause.
+      isThrottled = false;
+      recordReply();
+    }
+    setDelayCause(cause);
+  }
+
+  /** Records that the broker has replied, but asks the client to wait. */
+  void recordThrottling(String cause) {
+    isThrottled = true;
+    setDelayCause(cause);
+  }
+
+  private void setDelayCause(String cause) {
     if (!cause.equals(delayCause)) {
       delayCause = cause;
       addWaitTime(0);
@@ -89,6 +105,13 @@ final class PartitionHealth {
   void recordLostInput(SplitUnavailableException loss) {
     delayCause = null;
     failure = loss;
+  }
+
+  /** Ends a delay, but no other failure. */
+  void recordReply() {
+    if (delayCause != null && !hasLostInput()) {
+      recordFetch();
+    }
   }
 
   void recordFetch() {

@@ -205,8 +205,7 @@ final class PartitionState {
    * @param canValidateEpoch false for a broker before Kafka 2.7, whose requests lack that field
    */
   FetchRequest.PartitionData startFetch(int maxBytes, boolean canValidateEpoch) {
-    isFetching = true;
-    isResponseObsolete = false;
+    startRequest();
     if (validation == Validation.RECORD && position == 0) {
       validation = Validation.EPOCH;
     }
@@ -221,6 +220,11 @@ final class PartitionState {
         validation == Validation.EPOCH && canValidateEpoch
             ? fingerprint.getLastEpoch()
             : Optional.empty());
+  }
+
+  void startRequest() {
+    isFetching = true;
+    isResponseObsolete = false;
   }
 
   /** Records the end of the request, and returns whether its response may be used. */

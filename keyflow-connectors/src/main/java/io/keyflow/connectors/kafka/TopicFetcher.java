@@ -29,6 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AbstractResponse;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.requests.ListOffsetsResponse;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,7 @@ final class TopicFetcher implements AutoCloseable {
   private static final long CHECK_INTERVAL_MILLIS = 20;
 
   private static final int MIN_TIMED_FETCH_COUNT = 32;
+  private static final long END_OFFSET_INTERVAL_NANOS = SECONDS.toNanos(1);
   private static final long MAX_POLL_MILLIS = 100;
   private static final long LAG_TIMEOUT_MILLIS = 3000;
   private static final long OVERSIZED_RESPONSE_BACKOFF_MILLIS = 5000;
@@ -92,6 +94,7 @@ final class TopicFetcher implements AutoCloseable {
   private final PartitionResponseHandler responseHandler;
   private final String bootstrapFailure;
   private final Map<String, Request> requestsByBroker = new HashMap<>();
+  private final Map<Integer, Long> endOffsetRequestNanosByBroker = new HashMap<>();
 
   /**
    * In request order. A broker fills its response in that order and exceeds the size limits only
@@ -147,6 +150,12 @@ final class TopicFetcher implements AutoCloseable {
       discardFetches();
       deferredFailure = e;
     }
+  }
+
+  /** Performs the I/O of a reader that is not being polled. That time is not a broker's delay. */
+  void refreshEndOffsets() {
+    lastCheckNanos = System.nanoTime();
+    startFetches();
   }
 
   /** Keeps the metadata current and the spare connections open, without fetching. */
@@ -310,6 +319,7 @@ final class TopicFetcher implements AutoCloseable {
       }
     }
     if (queue.countResponses(broker.idString()) >= MAX_QUEUED_RESPONSES_PER_BROKER) {
+      requestEndOffsetsIfDue(broker, candidates);
       return false;
     }
     if (!connections.prepareConnection(broker)) {
@@ -325,6 +335,20 @@ final class TopicFetcher implements AutoCloseable {
     }
     sendRequest(broker, candidates, topicId, areAllIdle);
     return true;
+  }
+
+  private void requestEndOffsetsIfDue(Node broker, Map<Integer, PartitionState> candidates) {
+    long nowNanos = System.nanoTime();
+    Long lastNanos = endOffsetRequestNanosByBroker.get(broker.id());
+    if ((lastNanos == null || nowNanos - lastNanos >= END_OFFSET_INTERVAL_NANOS)
+        && candidates.values().iterator().next().getLagAgeNanos() >= END_OFFSET_INTERVAL_NANOS
+        && connections.prepareConnection(broker)) {
+      endOffsetRequestNanosByBroker.put(broker.id(), nowNanos);
+      requestsByBroker.put(
+          broker.idString(), new Request(broker, candidates, false, nowNanos, nowNanos));
+      candidates.values().forEach(PartitionState::startRequest);
+      connections.sendRequest(broker, EndOffsetRequests.createRequest(candidates.values()));
+    }
   }
 
   private void sendRequest(
@@ -403,7 +427,14 @@ final class TopicFetcher implements AutoCloseable {
         > (queue.isEmpty() ? OVERDUE_NANOS : BUSY_OVERDUE_NANOS);
   }
 
-  private static void recordSilence(Node broker, Map<Integer, PartitionState> delayed) {
+  private void recordSilence(Node broker, Map<Integer, PartitionState> delayed) {
+    if (connections.isThrottled(broker)) {
+      String quota =
+          describeBroker(broker)
+              + " throttles this client, which exceeds its quota. Raise consumer_byte_rate or request_percentage for its user or kafka.client.id";
+      delayed.values().forEach(partition -> partition.getHealth().recordThrottling(quota));
+      return;
+    }
     String cause = describeBroker(broker) + " does not reply";
     delayed.values().forEach(partition -> partition.getHealth().recordDelay(cause));
   }
@@ -416,7 +447,9 @@ final class TopicFetcher implements AutoCloseable {
         .values()
         .removeIf(partition -> !partition.endFetch() || !partitions.contains(partition));
     Queue<FetchQueue.Batch> batches = new ArrayDeque<>();
-    if (!(response instanceof FetchResponse body)) {
+    if (response instanceof ListOffsetsResponse offsets) {
+      EndOffsetRequests.applyResponse(offsets, current, request.sendNanos());
+    } else if (!(response instanceof FetchResponse body)) {
       handleMissingResponse(request, current);
     } else if (body.error() != Errors.NONE) {
       for (PartitionState partition : current.values()) {

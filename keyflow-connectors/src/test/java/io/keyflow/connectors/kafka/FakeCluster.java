@@ -40,6 +40,7 @@ final class FakeCluster implements AutoCloseable {
   private final Queue<AbstractRequest> requests = new ConcurrentLinkedQueue<>();
   private final AtomicInteger heldFetchCount = new AtomicInteger();
   private volatile boolean holdsWaitingFetches;
+  private volatile int throttledBrokerId = -1;
   private volatile FakePartition deposedView;
   private volatile Uuid topicId = Uuid.randomUuid();
   private volatile short maxFetchVersion = ApiKeys.FETCH.latestVersion();
@@ -77,6 +78,10 @@ final class FakeCluster implements AutoCloseable {
   /** Leaves every later fetch that may wait unanswered, as a long wait without records does. */
   void holdWaitingFetches() {
     holdsWaitingFetches = true;
+  }
+
+  void throttleFetches(int brokerId) {
+    throttledBrokerId = brokerId;
   }
 
   int getHeldFetchCount() {
@@ -125,6 +130,8 @@ final class FakeCluster implements AutoCloseable {
     List<FakePartition> view =
         brokerId == 0 && deposedView != null ? List.of(deposedView, partitions.get(1)) : partitions;
     return switch (request) {
+      case FetchRequest _ when brokerId == throttledBrokerId ->
+          new FetchResponseData().setThrottleTimeMs(60_000);
       case FetchRequest fetch -> readLogs(view, brokerId, fetch);
       case MetadataRequest _ -> createMetadata(view);
       case ListOffsetsRequest list -> listOffset(view, list);
@@ -162,6 +169,7 @@ final class FakeCluster implements AutoCloseable {
     FakePartition partition = view.get(target.partitionIndex());
     var result =
         new ListOffsetsResponseData.ListOffsetsPartitionResponse()
+            .setPartitionIndex(target.partitionIndex())
             .setOffset(
                 target.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP
                     ? partition.getStartOffset()

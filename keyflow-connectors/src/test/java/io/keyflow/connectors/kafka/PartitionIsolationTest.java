@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
@@ -51,6 +52,33 @@ class PartitionIsolationTest {
     cluster.getSilentBrokerIds().clear();
     appendAndRead(1);
     assertThat(reader.getSplitFailure(1)).isNull();
+  }
+
+  @Test
+  void namesTheQuotaOfAThrottlingBroker() throws IOException {
+    appendAndRead(1);
+
+    cluster.throttleFetches(1);
+
+    assertOnlyPartition1Fails("throttles this client, which exceeds its quota");
+  }
+
+  @Test
+  void followsTheEndOfAPartitionWhileItsFetchedBatchesWait() throws IOException {
+    appendAndRead(0);
+
+    for (int expectedLag = 1; expectedLag <= 4; expectedLag++) {
+      cluster.getPartition(0).appendValues("value");
+      while (reader.estimateLagRecords(0) < expectedLag
+          && !Thread.currentThread().isInterrupted()) {
+        reader.refreshLag();
+        Utils.sleep(10);
+      }
+    }
+
+    assertThat(reader.estimateLagRecords(0)).isEqualTo(4);
+    assertThat(reader.getPosition(0)).isOne();
+    pollUntil(() -> reader.getPosition(0) == 5);
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.keyflow.coordinator.membership;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.id.AttemptId;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -11,11 +10,11 @@ import java.util.Map;
 import java.util.function.Predicate;
 
 /**
- * Counts this term's attempts whose evicted workers have all returned within a minute, so that a
- * longer timeout would have avoided the rollback. Confined to the control thread.
+ * Counts this term's attempts whose evicted workers have all returned within the greatest value of
+ * {@code recovery.eviction-timeout}, so that a longer timeout could have avoided the rollback.
+ * Confined to the control thread.
  */
 final class NeedlessRollbacks {
-  private static final Duration RETURN_TIMEOUT = Duration.ofSeconds(60);
 
   private record Eviction(AttemptId attempt, List<WorkerSession> workers, long proposalNanos) {}
 
@@ -48,7 +47,8 @@ final class NeedlessRollbacks {
 
   void countReturns() {
     for (Eviction eviction : List.copyOf(evictions)) {
-      if (context.getMillisSince(eviction.proposalNanos()) > RETURN_TIMEOUT.toMillis()) {
+      if (context.getMillisSince(eviction.proposalNanos())
+          > context.getConfig().recovery().majorityEvictionTimeout().toMillis()) {
         evictions.remove(eviction);
       } else if (hasReturned(eviction)) {
         evictions.remove(eviction);

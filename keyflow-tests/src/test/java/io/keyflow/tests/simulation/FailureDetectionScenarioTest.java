@@ -244,6 +244,16 @@ class FailureDetectionScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void doesNotCountARollbackForAMachineThatWasGoneFor40Seconds() {
+    startServing(3, 1);
+
+    new FaultInjector(cluster).freezeMachine(1, Duration.ofSeconds(40));
+    driver.waitUntilServing(3);
+
+    assertThat(driver.getStatus().needlessRollbackCount()).isZero();
+  }
+
+  @Test
   void doesNotCountARollbackThatOneOfItsWorkersNeeded() {
     startServing(5, 1);
 

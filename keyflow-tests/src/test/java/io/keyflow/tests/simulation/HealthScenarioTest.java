@@ -134,6 +134,24 @@ class HealthScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void doesNotBlameTheStoreForAJoiningWorkerThatIsBusy() {
+    startCluster(3);
+    cluster.addEventListener(
+        (_, type) -> {
+          if (type.equals("handoff_started")) {
+            var process = getWorker(3).getProcess();
+            process.setHoldsBlockingCalls(true);
+            events.schedule(Duration.ofSeconds(5), () -> process.setHoldsBlockingCalls(false));
+          }
+        });
+
+    cluster.startWorker(3);
+    driver.waitUntilServing(2);
+
+    assertThat(cluster.getEventCount("handoff_started")).isOne();
+  }
+
+  @Test
   void removesNoWorkerWhenHotKeySaturatesOneWorker() {
     startCluster(3);
 

@@ -217,10 +217,11 @@ final class HandoffLifecycle implements Handoff.Listener {
   }
 
   private void collectProbes() {
-    isStoreReachable = isStoreReachable.or(probes::findRecentStoreOutcome);
+    boolean isJoining = attempt.getProgress().workerIndex < 0;
+    isStoreReachable = isStoreReachable.or(() -> probes.findRecentStoreOutcome(isJoining));
     for (String source : List.copyOf(unprobedSources)) {
       probes
-          .findRecentOutcome(source)
+          .findRecentOutcome(source, isJoining)
           .ifPresent(
               isReachable -> {
                 unprobedSources.remove(source);

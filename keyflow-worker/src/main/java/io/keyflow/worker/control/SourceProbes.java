@@ -65,21 +65,26 @@ final class SourceProbes {
     requestEndNanos = clock.getElapsedNanos() + REQUEST_DURATION.toNanos();
   }
 
-  /** Returns whether a recent probe has reached the source. Without one, it requests probes. */
-  Optional<Boolean> findRecentOutcome(String source) {
+  /**
+   * Returns whether a recent probe has reached the source. Without one, it requests probes.
+   *
+   * @param isJoining whether this worker is new, and so may be too busy to finish a probe in time
+   */
+  Optional<Boolean> findRecentOutcome(String source, boolean isJoining) {
     requestProbes();
-    return findRecentOutcome(requireNonNull(monitors.get(source)));
+    return findRecentOutcome(requireNonNull(monitors.get(source)), isJoining);
   }
 
-  /** Like {@link #findRecentOutcome(String)}, for the checkpoint store. */
-  Optional<Boolean> findRecentStoreOutcome() {
+  /** Like {@link #findRecentOutcome(String, boolean)}, for the checkpoint store. */
+  Optional<Boolean> findRecentStoreOutcome(boolean isJoining) {
     storeMonitor.advance(true);
-    return findRecentOutcome(storeMonitor);
+    return findRecentOutcome(storeMonitor, isJoining);
   }
 
-  private static Optional<Boolean> findRecentOutcome(AccessMonitor monitor) {
+  private static Optional<Boolean> findRecentOutcome(AccessMonitor monitor, boolean isJoining) {
     return monitor
         .createReport()
+        .filter(_ -> !(isJoining && monitor.isTimeoutInconclusive()))
         .filter(
             report ->
                 report.getOutcome() != AccessReport.Outcome.OUTCOME_PENDING

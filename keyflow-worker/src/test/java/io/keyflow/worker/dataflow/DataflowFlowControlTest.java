@@ -47,6 +47,50 @@ class DataflowFlowControlTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"mesh", "gateway"})
+  void leavesABurstInTheSourceUntilTheTasksHaveShownTheirSpeed(String exchange) {
+    try (var cluster =
+        new TestCluster(2, 1)
+            .startJob(CountingJob::defineOneStage, 2, Map.of("shuffle.exchange", exchange))) {
+      appendEvents(cluster, EVENT_COUNT);
+      cluster.advanceMillis(5000);
+      cluster.workers.forEach(worker -> worker.setKeyedTasksPaused(true));
+
+      appendEvents(cluster, 5 * EVENT_COUNT);
+      cluster.advanceMillis(5000);
+
+      assertThat(
+              cluster.workers.stream()
+                  .mapToLong(worker -> worker.dataflow.sampleStatistics().getSourceLagRecords())
+                  .sum())
+          .isGreaterThan(3 * EVENT_COUNT);
+      cluster.workers.forEach(worker -> worker.setKeyedTasksPaused(false));
+      cluster.advanceMillis(10_000);
+      assertThat(cluster.sumCounts(0)).isEqualTo(6 * EVENT_COUNT);
+    }
+  }
+
+  @Test
+  void countsTheGrowingBacklogOfASourceWithoutCredit() {
+    try (var cluster =
+        new TestCluster(1, 1)
+            .startJob(CountingJob::defineOneStage, 1, Map.of("shuffle.buffer-size", "4KiB"))) {
+      cluster.waitUntilCaughtUp();
+      cluster.workers.getFirst().setKeyedTasksPaused(true);
+      for (int round = 0; round < 2; round++) {
+        appendEvents(cluster, 2000);
+        cluster.advanceMillis(5000);
+      }
+
+      var statistics = cluster.workers.getFirst().dataflow.sampleStatistics();
+
+      assertThat(statistics.getSourceLagOutdated()).isFalse();
+      assertThat(statistics.getSourceLagRecords())
+          .isEqualTo(4000 - statistics.getSourceRecordCount());
+    }
+  }
+
   @Test
   void deliversRecordsLargerThanTheCreditWindow() {
     Map<String, String> settings =

@@ -93,8 +93,6 @@ final class CatchUpTracker {
 
   /** Records what the reader knows after a poll. */
   void sampleReader(SourceReader reader, boolean wasPollEmpty, long nowNanos) {
-    lagRecordCount = 0;
-    lagRecordCountNanos = Progress.NO_INPUT;
     for (int index = 0; index < splits.size(); index++) {
       TrackedSplit split = splits.get(index);
       long recordCount = reader.estimateLagRecords(index);
@@ -111,7 +109,18 @@ final class CatchUpTracker {
               && ageNanos == 0
               && reader.getPosition(index) == nextOffset,
           nowNanos);
-      lagRecordCount += Math.max(0, recordCount) + split.state.getBlockedRecords().getRecordCount();
+    }
+    countUnreadRecords(reader, nowNanos);
+  }
+
+  void countUnreadRecords(SourceReader reader, long nowNanos) {
+    lagRecordCount = 0;
+    lagRecordCountNanos = Progress.NO_INPUT;
+    for (int index = 0; index < splits.size(); index++) {
+      long recordCount = reader.estimateLagRecords(index);
+      long ageNanos = reader.getLagAgeNanos(index);
+      lagRecordCount +=
+          Math.max(0, recordCount) + splits.get(index).state.getBlockedRecords().getRecordCount();
       lagRecordCountNanos =
           Math.min(
               lagRecordCountNanos, recordCount < 0 ? Progress.UNKNOWN_TIME : nowNanos - ageNanos);

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class SourceEpoch<T> {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final long LAG_SAMPLE_INTERVAL_NANOS = 20_000_000;
+  private static final long LAG_REFRESH_INTERVAL_NANOS = 100_000_000;
 
   /** Keeps a reader that returns early without records from occupying a core. */
   private static final long MIN_EMPTY_POLL_INTERVAL_NANOS = 10_000_000;
@@ -144,15 +145,17 @@ final class SourceEpoch<T> {
       }
       return output.hasCredit() ? replaySegment() : Tasklet.WAIT_FOR_WAKE_UP;
     }
-    if (splits.isEmpty() || !output.hasCredit() || !poller.canPoll()) {
+    if (splits.isEmpty() || !poller.canPoll()) {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
+    if (!output.hasCredit()) {
+      return refreshLag(reader);
+    }
     if (output.isQuotaExhausted() && deferredSnapshot == null) {
-      return OutputQuota.RETRY_NANOS;
+      return Math.min(OutputQuota.RETRY_NANOS, refreshLag(reader));
     }
     if (!definition.tables().areCurrent()) {
-
-      return ReferenceTables.RETRY_NANOS;
+      return Math.min(ReferenceTables.RETRY_NANOS, refreshLag(reader));
     }
     needsSeek |= poller.needsSeek();
     boolean isRetryDue = failures.isRetryDue(clock.getElapsedNanos());
@@ -311,6 +314,20 @@ final class SourceEpoch<T> {
     }
     status.setLag(catchUp.measureLag());
     return Tasklet.RUN_AGAIN;
+  }
+
+  /** Measures the backlog of a task that may not poll, and returns when to do so again. */
+  private long refreshLag(SourceReader reader) {
+    long nowNanos = clock.getElapsedNanos();
+    if (nowNanos - nextLagSampleNanos >= LAG_REFRESH_INTERVAL_NANOS
+        && !needsSeek
+        && !poller.needsSeek()) {
+      reader.refreshLag();
+      catchUp.countUnreadRecords(reader, nowNanos);
+      status.setLag(catchUp.measureLag());
+      nextLagSampleNanos = nowNanos;
+    }
+    return LAG_REFRESH_INTERVAL_NANOS;
   }
 
   private long pollReader(SourceReader reader) throws IOException {
