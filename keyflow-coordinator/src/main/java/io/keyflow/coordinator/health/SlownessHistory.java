@@ -21,6 +21,7 @@ final class SlownessHistory {
   private static final double MIN_BACKLOG_THROUGHPUT = 0.9;
 
   private static final double MAX_STEADY_THROUGHPUT = 1.5;
+  private static final double MAX_INPUT_VARIATION = 0.15;
   private static final double MAX_DENIED_UTILIZATION = 0.25;
   private static final double MIN_WASTEFUL_CPU_COST = 4;
 
@@ -73,6 +74,7 @@ final class SlownessHistory {
   private long steadySinceNanos;
   private long lastSteadyNanos = NEVER;
   private double steadyRecordsPerSecond;
+  private double steadyRateDeviation;
   private @Nullable SlowPeriod period;
 
   SlownessHistory(Durations durations, long nowNanos) {
@@ -105,6 +107,9 @@ final class SlownessHistory {
     }
     if (period == null) {
       double weight = Math.min(1, 2e9 * job.stepSeconds() / durations.steadyState().toNanos());
+      steadyRateDeviation +=
+          weight
+              * (Math.abs(load.recordsPerSecond() - steadyRecordsPerSecond) - steadyRateDeviation);
       steadyRecordsPerSecond += weight * (load.recordsPerSecond() - steadyRecordsPerSecond);
       return;
     }
@@ -147,17 +152,12 @@ final class SlownessHistory {
     return period != null && period.cpuCostSum > factor * period.medianCpuCostSum;
   }
 
-  boolean isConclusive(JobSample job) {
+  /** {@code isBeyondSaturation} tells that a saturated machine would not be this slow. */
+  boolean isConclusive(JobSample job, boolean isBeyondSaturation) {
     if (period == null) {
       return false;
     }
-    // A small loss of throughput is told from noise by a longer average.
-    double maxBacklogThroughput =
-        hasLasted(durations.steadyState().multipliedBy(2), job) ? 1 : MIN_BACKLOG_THROUGHPUT;
-    double maxRecordCount =
-        (job.isCaughtUp() ? MAX_STEADY_THROUGHPUT : maxBacklogThroughput)
-            * steadyRecordsPerSecond
-            * period.seconds;
+    double maxRecordCount = computeMaxSteadyRate(job, isBeyondSaturation) * period.seconds;
     if (period.followsSteadyState && period.recordCount <= maxRecordCount) {
       return hasLasted(durations.shortPeriod(), job);
     }
@@ -165,5 +165,17 @@ final class SlownessHistory {
         && (job.isCaughtUpFor(durations.longPeriod())
             || period.machineBusySeconds < MAX_DENIED_UTILIZATION * period.seconds
             || exceedsCpuCost(MIN_WASTEFUL_CPU_COST));
+  }
+
+  /** Returns the greatest throughput of the slow period that does not indicate more input. */
+  private double computeMaxSteadyRate(JobSample job, boolean isBeyondSaturation) {
+    if (job.isCaughtUp() || isBeyondSaturation) {
+      return MAX_STEADY_THROUGHPUT * steadyRecordsPerSecond;
+    }
+    // A longer average is reliable enough to be compared with the input's ordinary variation.
+    return hasLasted(durations.steadyState().multipliedBy(2), job)
+        ? steadyRecordsPerSecond
+            + Math.min(steadyRateDeviation, MAX_INPUT_VARIATION * steadyRecordsPerSecond)
+        : MIN_BACKLOG_THROUGHPUT * steadyRecordsPerSecond;
   }
 }

@@ -29,6 +29,9 @@ import java.util.function.ToDoubleFunction;
 final class StragglerDetector {
   private static final double MIN_SLOWDOWN = 4;
 
+  /** Twice the greatest multiple of the median that a healthy, saturated worker has reached. */
+  private static final double MAX_SATURATION_SLOWDOWN = 50;
+
   /** A mostly idle worker has high per-record overhead but delays nobody. */
   private static final double MIN_UTILIZATION = 0.3;
 
@@ -118,7 +121,11 @@ final class StragglerDetector {
               && history.isInSlowPeriod()
               && (degraded.isPresent() || !history.hasLasted(machineDurations.longPeriod(), job));
       for (MemberLoad load : machine.members()) {
-        evaluateWorker(load, Optional.ofNullable(evidenceByWorker.get(load.incarnation())), job)
+        evaluateWorker(
+                load,
+                Optional.ofNullable(evidenceByWorker.get(load.incarnation())),
+                medianCost,
+                job)
             .filter(_ -> !defersToMachine)
             .ifPresent(stragglers::add);
       }
@@ -152,14 +159,17 @@ final class StragglerDetector {
   }
 
   private Optional<Straggler> evaluateWorker(
-      MemberLoad load, Optional<String> evidence, JobSample job) {
+      MemberLoad load, Optional<String> evidence, double medianCost, JobSample job) {
     SlownessHistory history =
         workerHistories.computeIfAbsent(
             load.incarnation(), _ -> new SlownessHistory(workerDurations, job.nowNanos()));
     history.recordSample(
         load, evidence.isPresent() ? Double.POSITIVE_INFINITY : -job.stepSeconds(), job);
     return evidence
-        .filter(_ -> history.isConclusive(job))
+        .filter(
+            _ ->
+                history.isConclusive(
+                    job, load.nanosPerRecord() > MAX_SATURATION_SLOWDOWN * medianCost))
         .map(text -> new Straggler(load.incarnation(), false, text, history.getPeriodStartNanos()));
   }
 
@@ -199,7 +209,7 @@ final class StragglerDetector {
     boolean needsSteadyState = !MachineDelay.exceedsStealLimit(load) && lastResult.isEmpty();
     boolean isConclusive =
         history.hasLongStall()
-            || (history.isConclusive(job) && !history.exceedsCpuCost(MAX_WARM_CPU_COST))
+            || (history.isConclusive(job, false) && !history.exceedsCpuCost(MAX_WARM_CPU_COST))
             || (!needsSteadyState && job.isCaughtUpFor(machineDurations.steadyState()));
     // Steal time alone harms nobody (S3).
     boolean isHarmful =

@@ -74,6 +74,26 @@ class StragglerDetectorTest {
         .hasValue(10);
   }
 
+  @Test
+  void findsWorkerThatIsSlowerThanSaturationExplainsDespiteSlightlyMoreInput() {
+    runSteadyState();
+    var load =
+        new MemberLoad(
+            0,
+            1.1 * STEADY_RATE,
+            100 * NORMAL_COST_NANOS,
+            CPU_COST_NANOS,
+            1,
+            0.95,
+            0,
+            false,
+            "machine",
+            0,
+            CpuContention.NONE);
+
+    assertThat(runUntilVerdict(600, load, false)).hasValue(5);
+  }
+
   private void runSteadyState() {
     assertThat(runUntilVerdict(20, createNormalLoad(0), true)).isEmpty();
   }
