@@ -30,12 +30,14 @@ public final class AvroFormats {
    */
   public static <T> SourceFormat<T> createFormat(SchemaRegistry registry, Class<T> type) {
     Codec<T> codec = Codecs.of(type);
-    return SchemaRegistry.frameFormat(id -> new AvroReader<>(fetchSchema(registry, id), codec));
+    JavaType javaType = JavaType.of(type);
+    return SchemaRegistry.frameFormat(
+        id -> new AvroReader<>(fetchSchema(registry, id), codec, javaType));
   }
 
   /** Reads records that have no registry's prefix and all have {@code writerSchema}. */
   public static <T> SourceFormat<T> createFormat(Schema writerSchema, Class<T> type) {
-    return new AvroReader<>(writerSchema, Codecs.of(type));
+    return new AvroReader<>(writerSchema, Codecs.of(type), JavaType.of(type));
   }
 
   /**
@@ -61,7 +63,7 @@ public final class AvroFormats {
 
   /** Writes {@code type} without a registry's prefix. */
   public static <T> ValueEncoder<T> createEncoder(Schema schema, Class<T> type) {
-    return new AvroWriter<>(schema, Codecs.of(type));
+    return new AvroWriter<>(schema, Codecs.of(type), JavaType.of(type));
   }
 
   /** Writes generated or generic records. {@code writer} is shared by all threads. */

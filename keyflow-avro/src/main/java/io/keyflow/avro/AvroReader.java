@@ -69,8 +69,8 @@ final class AvroReader<T> implements SourceFormat<T> {
       return bytes;
     }
 
-    String readText() throws IOException {
-      byte[] bytes = readBytes(input.readLong());
+    String readText(long length) throws IOException {
+      byte[] bytes = readBytes(length);
       return new ByteReader(bytes).readUtf8(bytes.length);
     }
   }
@@ -81,9 +81,9 @@ final class AvroReader<T> implements SourceFormat<T> {
   private final Codec<T> codec;
   private final Step root;
 
-  AvroReader(Schema writerSchema, Codec<T> codec) {
+  AvroReader(Schema writerSchema, Codec<T> codec, JavaType type) {
     this.codec = codec;
-    this.root = compileValue(writerSchema, new JavaType(codec.getSchema()));
+    this.root = compileValue(writerSchema, type);
   }
 
   @Override
@@ -180,11 +180,11 @@ final class AvroReader<T> implements SourceFormat<T> {
       };
     }
     boolean isText =
-        schema.getType() == Schema.Type.STRING
-            ? type.getKind() != Kind.BYTES
-            : !isFixed && type.getKind() == Kind.STRING;
+        schema.getType() == Schema.Type.STRING ? type.getKind() != Kind.BYTES : type.isText();
     return isText
-        ? cursor -> cursor.output.writeString(cursor.readText())
+        ? cursor ->
+            cursor.output.writeString(
+                cursor.readText(isFixed ? schema.getFixedSize() : cursor.input.readLong()))
         : cursor ->
             BYTES.writeJson(
                 cursor.readBytes(isFixed ? schema.getFixedSize() : cursor.input.readLong()),
@@ -210,7 +210,7 @@ final class AvroReader<T> implements SourceFormat<T> {
       for (long count = cursor.input.readMapStart();
           count > 0;
           count = count > 1 ? count - 1 : cursor.input.mapNext()) {
-        cursor.output.writeName(cursor.readText());
+        cursor.output.writeName(cursor.readText(cursor.input.readLong()));
         value.copyValue(cursor);
       }
       cursor.output.endObject();
@@ -243,7 +243,7 @@ final class AvroReader<T> implements SourceFormat<T> {
     }
     JavaType recordType = type;
     if (type.getKind() == Kind.UNION) {
-      String name = type.findRecordName(schema);
+      String name = type.findRecordNameOrFallback(schema);
       recordType = type.getMemberType(name);
       fields.add(createField(type.getDiscriminator(), cursor -> cursor.output.writeString(name)));
     }

@@ -3,6 +3,7 @@ package io.keyflow.avro;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
@@ -18,6 +19,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,9 +59,9 @@ final class AvroWriter<T> implements ValueEncoder<T> {
   private final Step root;
   private final ValueEncoder<Object> datumEncoder;
 
-  AvroWriter(Schema schema, Codec<T> codec) {
+  AvroWriter(Schema schema, Codec<T> codec, JavaType type) {
     this.codec = codec;
-    this.root = compileValue(schema, new JavaType(codec.getSchema()));
+    this.root = compileValue(schema, type);
     this.datumEncoder = createDatumEncoder(new GenericDatumWriter<>(schema));
   }
 
@@ -102,11 +104,12 @@ final class AvroWriter<T> implements ValueEncoder<T> {
             throw new IllegalArgumentException("Expected null");
           };
       case BOOLEAN -> Boolean.class::cast;
-      case STRING -> String.class::cast;
+      case STRING ->
+          type.getKind() == Kind.BYTES ? AvroWriter::convertBase64ToText : String.class::cast;
       case INT -> value -> Math.toIntExact(convertInteger(value, time));
       case LONG -> value -> convertInteger(value, time);
-      case FLOAT -> value -> Float.valueOf(((JsonNumber) value).toString());
-      case DOUBLE -> value -> ((JsonNumber) value).toDouble();
+      case FLOAT -> compileFloatingPoint(Codecs.of(Float.class), Float::valueOf, type);
+      case DOUBLE -> compileFloatingPoint(Codecs.DOUBLE, Double::valueOf, type);
       case BYTES, FIXED -> value -> convertBytes(value, schema, type);
       case ENUM -> {
         Map<String, Object> symbols = new HashMap<>();
@@ -141,11 +144,35 @@ final class AvroWriter<T> implements ValueEncoder<T> {
     };
   }
 
-  /** Selects the first branch that can hold the value. */
+  /** The codec rejects an overflow and a changed integer. JSON has NaN and infinities as text. */
+  private static Function<Object, Object> compileFloatingPoint(
+      Codec<?> codec, Function<String, Object> nonFiniteParser, JavaType type) {
+    boolean isFloatingPoint = type.getKind() == Kind.FLOAT || type.getKind() == Kind.DOUBLE;
+    return value -> {
+      if (isFloatingPoint && value instanceof String text) {
+        return nonFiniteParser.apply(text);
+      }
+      byte[] json = ((JsonNumber) value).toString().getBytes(UTF_8);
+      return new JsonReader().readDocument(codec, json, 0, json.length);
+    };
+  }
+
+  /** Ranks the Java type's own branch first, and those that round or reinterpret a value last. */
+  private static int rankBranch(Schema branch, Kind kind) {
+    return switch (branch.getType()) {
+      case FLOAT -> kind == Kind.FLOAT ? -1 : 2;
+      case DOUBLE -> kind == Kind.DOUBLE ? -1 : 1;
+      case BYTES, FIXED -> kind == Kind.BYTES ? -1 : branch.getLogicalType() == null ? 1 : 0;
+      default -> 0;
+    };
+  }
+
+  /** Selects the first branch, by {@link #rankBranch}, that can hold the value. */
   private Step compileUnion(Schema schema, JavaType type) {
     List<Step> branches =
         schema.getTypes().stream()
             .filter(branch -> !branch.isNullable())
+            .sorted(Comparator.comparingInt(branch -> rankBranch(branch, type.getKind())))
             .map(branch -> compileValue(branch, type))
             .toList();
     return value -> {
@@ -236,6 +263,11 @@ final class AvroWriter<T> implements ValueEncoder<T> {
         : ((JsonNumber) value).toBigDecimal().longValueExact();
   }
 
+  private static Object convertBase64ToText(Object value) {
+    byte[] bytes = Base64.getDecoder().decode((String) value);
+    return new ByteReader(bytes).readUtf8(bytes.length);
+  }
+
   private static Object convertBytes(Object value, Schema schema, JavaType type) {
     boolean isFixed = schema.getType() == Schema.Type.FIXED;
     if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
@@ -250,7 +282,7 @@ final class AvroWriter<T> implements ValueEncoder<T> {
           .toFixed(UUID.fromString((String) value), schema, uuid);
     }
     byte[] bytes =
-        type.getKind() == Kind.STRING
+        type.isText()
             ? ((String) value).getBytes(UTF_8)
             : Base64.getDecoder().decode((String) value);
     if (isFixed && bytes.length != schema.getFixedSize()) {

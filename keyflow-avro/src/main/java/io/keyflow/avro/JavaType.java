@@ -1,15 +1,30 @@
 package io.keyflow.avro;
 
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.Schema.Kind;
+import io.keyflow.codec.ConvertedField;
+import io.keyflow.codec.SealedType;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
-/** The job's type at one position in an Avro schema. Optional types stand for their content. */
-record JavaType(io.keyflow.api.codec.Schema schema) {
+/**
+ * The job's type at one position in an Avro schema. Optional types stand for their content.
+ *
+ * @param fallbackNames the fallback record of each sealed interface within the root type
+ */
+record JavaType(
+    io.keyflow.api.codec.Schema schema, Map<io.keyflow.api.codec.Schema, String> fallbackNames) {
   /** Accepts any value. A codec rejects what does not fit the job's actual type. */
-  static final JavaType ANY = new JavaType(io.keyflow.api.codec.Schema.of(Kind.JSON));
+  static final JavaType ANY = new JavaType(io.keyflow.api.codec.Schema.of(Kind.JSON), Map.of());
 
   JavaType {
     while (schema.kind() == Kind.OPTIONAL) {
@@ -17,14 +32,25 @@ record JavaType(io.keyflow.api.codec.Schema schema) {
     }
   }
 
+  static JavaType of(Class<?> rootType) {
+    var type = new JavaType(Codecs.of(rootType).getSchema(), new HashMap<>());
+    type.collectFallbackNames(rootType);
+    return type;
+  }
+
   Kind getKind() {
     return schema.kind();
+  }
+
+  /** Returns whether Avro's bytes stand for UTF-8 text at this position. */
+  boolean isText() {
+    return getKind() == Kind.STRING || getKind() == Kind.ENUM;
   }
 
   /** Returns the type of a list's elements or of a map's values. */
   JavaType getElementType() {
     return getKind() == Kind.LIST || getKind() == Kind.MAP
-        ? new JavaType(schema.children().getLast())
+        ? new JavaType(schema.children().getLast(), fallbackNames)
         : ANY;
   }
 
@@ -36,7 +62,7 @@ record JavaType(io.keyflow.api.codec.Schema schema) {
   JavaType getMemberType(String name) {
     int index = schema.names().indexOf(name);
     return index >= 0 && index < schema.children().size()
-        ? new JavaType(schema.children().get(index))
+        ? new JavaType(schema.children().get(index), fallbackNames)
         : ANY;
   }
 
@@ -51,6 +77,40 @@ record JavaType(io.keyflow.api.codec.Schema schema) {
 
   String findRecordName(Schema record) {
     return findName(record.getName(), Set.of(record.getFullName()), _ -> false);
+  }
+
+  /** Like {@link #findRecordName}, but an unknown record has the name of the fallback. */
+  String findRecordNameOrFallback(Schema record) {
+    String name = findRecordName(record);
+    return schema.names().subList(0, schema.children().size()).contains(name)
+        ? name
+        : fallbackNames.getOrDefault(schema, name);
+  }
+
+  /** It terminates because a type that has a codec is not recursive. */
+  private void collectFallbackNames(Type type) {
+    switch (type) {
+      case ParameterizedType generic -> {
+        collectFallbackNames(generic.getRawType());
+        Stream.of(generic.getActualTypeArguments()).forEach(this::collectFallbackNames);
+      }
+      case Class<?> record when record.isRecord() -> {
+        for (RecordComponent component : requireNonNull(record.getRecordComponents())) {
+          ConvertedField converted = ConvertedField.findConverter(component);
+          collectFallbackNames(
+              converted == null ? component.getGenericType() : converted.wireType().getType());
+        }
+      }
+      case Class<?> union when SealedType.isSupported(union) -> {
+        SealedType sealed = SealedType.of(union);
+        if (sealed.fallbackIndex() >= 0) {
+          fallbackNames.put(
+              Codecs.of(union).getSchema(), sealed.names().get(sealed.fallbackIndex()));
+        }
+        sealed.variants().forEach(this::collectFallbackNames);
+      }
+      default -> {}
+    }
   }
 
   /**

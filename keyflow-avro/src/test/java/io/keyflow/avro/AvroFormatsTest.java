@@ -57,6 +57,28 @@ class AvroFormatsTest {
 
   record Scan(String parcelId, long count, Status status, Optional<String> note) {}
 
+  sealed interface Event {}
+
+  record Loaded(String truck) implements Event {}
+
+  @JsonFallback
+  record OtherEvent(Optional<String> parcelId, Instant time) implements Event {}
+
+  record Events(List<Event> value) {}
+
+  record TextField(String value) {}
+
+  record StatusField(Status value) {}
+
+  record LongField(long value) {}
+
+  record DoubleField(double value) {}
+
+  record ObjectField(Object value) {}
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record BytesField(byte[] value) {}
+
   record Delivery(
       Instant time,
       long rawTime,
@@ -245,6 +267,74 @@ class AvroFormatsTest {
     assertThatThrownBy(
             () -> encodeValue(encoder, new Scan("A", 1, Status.UNKNOWN, Optional.empty())))
         .hasMessageContaining("no symbol UNKNOWN");
+  }
+
+  @Test
+  void convertsBetweenTextAndBytesAsUtf8() throws IOException {
+    String fixed = "{'type':'fixed','name':'Code','size':7}";
+
+    assertThat(readField(fixed, "'ARRIVED'", TextField.class).value()).isEqualTo("ARRIVED");
+    assertThat(readField("'bytes'", "'ARRIVED'", StatusField.class).value())
+        .isEqualTo(Status.ARRIVED);
+    assertWritesField(new TextField("ARRIVED"), fixed, "'ARRIVED'");
+    assertWritesField(new StatusField(Status.ARRIVED), "'bytes'", "'ARRIVED'");
+    assertWritesField(new BytesField(new byte[] {'A'}), "'string'", "'A'");
+  }
+
+  @Test
+  void selectsTheUnionBranchThatKeepsTheValue() throws IOException {
+    assertWritesField(
+        new DoubleField(0.1234567891), "['float','double']", "{'double':0.1234567891}");
+    assertWritesField(new DoubleField(2), "['int','double']", "{'double':2}");
+    assertWritesField(new DoubleField(Double.NaN), "['string','double']", "{'double':'NaN'}");
+    assertWritesField(
+        new LongField(9007199254740993L), "['double','long']", "{'long':9007199254740993}");
+    assertWritesField(new BytesField(new byte[] {'A'}), "['string','bytes']", "{'bytes':'A'}");
+    assertWritesField(new ObjectField("text"), "['bytes','string']", "{'string':'text'}");
+  }
+
+  @Test
+  void refusesToWriteANumberThatFloatingPointWouldChange() {
+    assertThatThrownBy(() -> writeField(new LongField(9007199254740993L), "'double'"))
+        .hasMessageContaining("9007199254740993");
+    assertThatThrownBy(() -> writeField(new LongField(16777217), "'float'"))
+        .hasMessageContaining("16777217");
+    assertThatThrownBy(() -> writeField(new DoubleField(1e300), "'float'"))
+        .hasMessageContaining("1.0E300");
+  }
+
+  @Test
+  void bindsTheFieldsOfAnUnknownRecordToTheFallback() throws IOException {
+    String type =
+        """
+        {'type':'array','items':{'type':'record','name':'Weighed','fields':[{'name':'parcelId','type':'string'},
+         {'name':'type','type':'int'},{'name':'time','type':{'type':'long','logicalType':'timestamp-millis'}}]}}""";
+
+    assertThat(readField(type, "[{'parcelId':'A','type':1,'time':5}]", Events.class).value())
+        .containsExactly(new OtherEvent(Optional.of("A"), Instant.ofEpochMilli(5)));
+  }
+
+  private static <T> T readField(String avroType, String json, Class<T> type) throws IOException {
+    Schema schema = parseField(avroType);
+    return decodeRecord(
+        AvroFormats.createFormat(schema, type), encodeWithAvro(schema, "{'value':" + json + "}"));
+  }
+
+  private static void assertWritesField(Object record, String avroType, String expectedJson)
+      throws IOException {
+    assertThat(writeField(record, avroType))
+        .as(avroType)
+        .isEqualTo(encodeWithAvro(parseField(avroType), "{'value':" + expectedJson + "}"));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static byte[] writeField(Object record, String avroType) {
+    return encodeValue(
+        AvroFormats.createEncoder(parseField(avroType), (Class<Object>) record.getClass()), record);
+  }
+
+  private static Schema parseField(String avroType) {
+    return parseRecord("Field", "{'name':'value','type':" + avroType + "}");
   }
 
   private byte[] publishRecord(Schema schema, String json) throws IOException {

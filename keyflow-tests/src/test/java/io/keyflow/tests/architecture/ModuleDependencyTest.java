@@ -43,7 +43,7 @@ class ModuleDependencyTest {
       connectors,  api
       server,      api routing protocol runtime http checkpoint operators query coordinator worker connectors
       registry,    api
-      avro,        api registry
+      avro,        api codec registry
       protobuf,    api registry
       examples,    api
       testsupport, api routing runtime
