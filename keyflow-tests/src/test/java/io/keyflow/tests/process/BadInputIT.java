@@ -58,21 +58,25 @@ class BadInputIT {
             .send(new ProducerRecord<>("scans", PARTITION, null, VALID_SCAN.getBytes(ISO_8859_1)))
             .get();
       }
-      // A tombstone is not a bad record.
+      // A tombstone is not a bad record. The scan after it proves that it has been read.
       producer.send(new ProducerRecord<>("scans", PARTITION, new byte[] {1}, null)).get();
+      producer
+          .send(new ProducerRecord<>("scans", PARTITION, null, VALID_SCAN.getBytes(ISO_8859_1)))
+          .get();
+      int expectedScanCount = BAD_RECORDS.size() + 1;
       var view = client.getRawView("location");
       await()
           .atMost(WAIT_TIMEOUT)
           .until(
               () ->
                   LocationAnswer.parseJson(view.get("P1").getEnvelope()).getScanCount()
-                      >= BAD_RECORDS.size());
+                      >= expectedScanCount);
 
       cluster.getProcesses().restartNode("worker-0");
       String clusterId = cluster.getAdmin().waitForNewCheckpoint().clusterId();
 
       assertThat(LocationAnswer.parseJson(view.get("P1").getEnvelope()).getScanCount())
-          .isEqualTo(BAD_RECORDS.size());
+          .isEqualTo(expectedScanCount);
       assertThat(cluster.getAdmin().waitForNewCheckpoint().rejectedRecordCount())
           .isEqualTo(BAD_RECORDS.size());
       cluster
