@@ -38,8 +38,7 @@ the owner serves. 2,000 clients connecting to every new owner would put their ha
 ## Classes
 
 `ClassPreloader` covers named classes. About 30 lambdas of a worker, and 12 of a client, are still linked in the first recovery, because only running a call site links it.
-A client's are linked while it waits for the owner. Kafka's response buffers, of up to 4 MiB, can also be allocated then. Not built: an AOT cache, whose training run would have to
-include a recovery on the user's class path.
+A client's are linked while it waits for the owner. Kafka's response buffers, of up to 4 MiB, can also be allocated then. [The ahead-of-time cache](aot-cache.md) came later.
 
 ## The replay buffer
 

@@ -29,8 +29,7 @@ is one pause every 10 minutes. Its duration was not measured alone; a full colle
 A later measurement under steady `dense` load found only 0.055 MB/s of promotion, mostly the handles of log segments, so one collection in about
 40 minutes. Four full collections, with 43 MB live, took 114-150 ms.
 
-`TrimNativeHeapInterval` returns freed `malloc` memory; one trim returned 20 MB. Not built: an AOT cache. It must be created for the
-exact JDK and class path after installation, and its pages are resident too.
+`TrimNativeHeapInterval` returns freed `malloc` memory; one trim returned 20 MB. [The ahead-of-time cache](aot-cache.md) came later.
 
 ## From the serial collector to G1
 

@@ -66,7 +66,8 @@ public final class Connector {
   /** Creates event loops of the type that this class's sockets require. */
   @SuppressWarnings("FutureReturnValueIgnored") // The shutdown cancels the timers.
   public static EventLoopGroup createEventLoops(int threadCount, ThreadFactory threadFactory) {
-    var loops = new MultiThreadIoEventLoopGroup(threadCount, threadFactory, NioIoHandler.newFactory());
+    var loops =
+        new MultiThreadIoEventLoopGroup(threadCount, threadFactory, NioIoHandler.newFactory());
     // Netty's NIO loop wakes up every second unless it has a timer.
     loops.forEach(loop -> loop.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.HOURS));
     return loops;
