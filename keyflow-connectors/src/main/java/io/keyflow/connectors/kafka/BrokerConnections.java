@@ -67,6 +67,7 @@ final class BrokerConnections implements AutoCloseable {
   private final long requestTimeoutNanos;
   private final Map<String, Long> throttleEndNanosByConnection = new HashMap<>();
   private final String topicName;
+  private final String clientId;
   private final ResponseBufferPool buffers;
   private final ConnectionPairs pairs;
   private final MetadataProber prober;
@@ -85,7 +86,7 @@ final class BrokerConnections implements AutoCloseable {
     requestTimeoutNanos =
         MILLISECONDS.toNanos(config.getInt(CommonClientConfigs.REQUEST_TIMEOUT_MS_CONFIG));
     buffers = new ResponseBufferPool(config.getInt(ConsumerConfig.FETCH_MAX_BYTES_CONFIG));
-    String clientId = config.getString(CommonClientConfigs.CLIENT_ID_CONFIG);
+    clientId = config.getString(CommonClientConfigs.CLIENT_ID_CONFIG);
     var logContext = new LogContext("[Source clientId=" + clientId + "] ");
     List<String> servers = config.getList(CommonClientConfigs.BOOTSTRAP_SERVERS_CONFIG);
     var bootstrap = ClientUtils.bootstrapConfiguration(config, servers);
@@ -186,13 +187,18 @@ final class BrokerConnections implements AutoCloseable {
   }
 
   /** Requires that {@link #prepareConnection} has returned true. */
-  void sendRequest(Node broker, AbstractRequest.Builder<?> request) {
+  void sendRequest(Node broker, EncodedRequest request) {
+    selector.sendRequest(broker.idString(), request);
+    hasPendingIo |= !selector.canReceiveDirectly();
+  }
+
+  /** Uses the latest version that {@code broker}, which must be connected, supports. */
+  EncodedRequest encodeRequest(Node broker, AbstractRequest.Builder<?> request) {
     short version =
         requireNonNull(apiVersions.get(broker.idString()))
             .latestUsableVersion(
                 request.apiKey(), request.oldestAllowedVersion(), request.latestAllowedVersion());
-    selector.sendRequest(broker.idString(), request.build(version));
-    hasPendingIo |= !selector.canReceiveDirectly();
+    return EncodedRequest.encodeRequest(request.build(version), clientId);
   }
 
   /** Returns whether a caller that needs no response yet should poll nevertheless. */

@@ -13,13 +13,11 @@ import org.apache.kafka.clients.consumer.internals.ConsumerUtils;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.memory.MemoryPool;
 import org.apache.kafka.common.metrics.Metrics;
-import org.apache.kafka.common.network.ByteBufferSend;
 import org.apache.kafka.common.network.ChannelBuilder;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.NetworkSend;
 import org.apache.kafka.common.network.Selector;
-import org.apache.kafka.common.requests.AbstractRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
@@ -101,12 +99,10 @@ final class DirectSelector extends Selector {
   }
 
   /** Writes {@code request} to a ready connection. {@link #poll} writes whatever remains. */
-  void sendRequest(String connectionId, AbstractRequest request) {
+  void sendRequest(String connectionId, EncodedRequest request) {
     int correlationId = MIN_CORRELATION_ID + (callCount++ & CORRELATION_ID_MASK);
     var header = new RequestHeader(request.apiKey(), request.version(), clientId, correlationId);
-    var send =
-        new NetworkSend(
-            connectionId, ByteBufferSend.sizePrefixed(request.serializeWithHeader(header)));
+    var send = new NetworkSend(connectionId, request.createSend(correlationId));
     var call = new Call(channel(connectionId), header, send);
     calls.add(call);
     send(send);
@@ -128,6 +124,9 @@ final class DirectSelector extends Selector {
    * @return false if some other I/O is ready, which needs a {@link #poll}
    */
   boolean receiveDirectly(long timeoutMillis) {
+    if (timeoutMillis == 0 && calls.size() == 1) {
+      return tryReadResponse(calls.getFirst());
+    }
     var nioSelector = calls.getFirst().channel.selectionKey().selector();
     try {
       int _ = timeoutMillis == 0 ? nioSelector.selectNow() : nioSelector.select(timeoutMillis);

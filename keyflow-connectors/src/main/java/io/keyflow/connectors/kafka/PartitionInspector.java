@@ -201,7 +201,7 @@ final class PartitionInspector implements AutoCloseable {
   private <T> T sendRequest(
       Leader leader, AbstractRequest.Builder<?> request, Function<AbstractResponse, T> parser) {
     waitUntil(() -> connections.prepareConnection(leader.broker()));
-    connections.sendRequest(leader.broker(), request);
+    connections.sendRequest(leader.broker(), connections.encodeRequest(leader.broker(), request));
     List<T> results = new ArrayList<>();
     while (results.isEmpty()) { // The request ends after its timeout.
       checkInterrupt();

@@ -85,6 +85,13 @@ final class TopicFetcher implements AutoCloseable {
       long sendNanos,
       long dueNanos) {}
 
+  /** The fetch of a reader's only partition from its leader, valid until the metadata changes. */
+  private record RepeatableFetch(
+      Node broker,
+      Map<Integer, PartitionState> partitions,
+      int metadataVersion,
+      FetchTemplate template) {}
+
   private final FetchConfig config;
   private final int idleWaitMillis;
   private final FetchSchedule schedule;
@@ -102,6 +109,7 @@ final class TopicFetcher implements AutoCloseable {
    */
   private final SequencedSet<PartitionState> partitions = new LinkedHashSet<>();
 
+  private @Nullable RepeatableFetch repeatable;
   private @Nullable KafkaException deferredFailure;
 
   /** The fetches since the last that was idle, validated a position or reached its minimum size. */
@@ -135,6 +143,7 @@ final class TopicFetcher implements AutoCloseable {
 
   /** Replaces the assignment. Responses for the previous one are discarded when they arrive. */
   void assignPartitions(List<PartitionState> newPartitions) {
+    repeatable = null;
     partitions.clear();
     partitions.addAll(newPartitions);
     queue.clear();
@@ -239,6 +248,10 @@ final class TopicFetcher implements AutoCloseable {
 
   /** Returns whether every partition now has a request in flight, and is validated. */
   private boolean sendRequests() {
+    if (repeatable != null && tryRepeatFetch(repeatable)) {
+      return true;
+    }
+    repeatable = null;
     Uuid topicId = connections.getTopicId();
     if (topicId == null) {
       metadata.requestUpdate(false);
@@ -347,7 +360,9 @@ final class TopicFetcher implements AutoCloseable {
       requestsByBroker.put(
           broker.idString(), new Request(broker, candidates, false, nowNanos, nowNanos));
       candidates.values().forEach(PartitionState::startRequest);
-      connections.sendRequest(broker, EndOffsetRequests.createRequest(candidates.values()));
+      connections.sendRequest(
+          broker,
+          connections.encodeRequest(broker, EndOffsetRequests.createRequest(candidates.values())));
     }
   }
 
@@ -364,6 +379,56 @@ final class TopicFetcher implements AutoCloseable {
     }
     // A recovery waits for the first response, which confirms the position and the lag.
     boolean isIdle = areAllIdle && !isValidating;
+    int waitMillis = startRequest(broker, requested, isValidating, isIdle);
+    connections.sendRequest(
+        broker, encodeFetch(broker, topicId, waitMillis, isIdle ? 1 : config.minBytes, fetches));
+    if (timedFetchCount >= MIN_TIMED_FETCH_COUNT
+        && partitions.size() == 1
+        && !partitions.getFirst().getReplicas().isReadingFromFollower()) {
+      TopicPartition partition = partitions.getFirst().getPartition();
+      FetchRequest.PartitionData sent = requireNonNull(fetches.get(partition));
+      var template =
+          new FetchTemplate(
+              (wait, offset) -> {
+                var data =
+                    new FetchRequest.PartitionData(
+                        topicId,
+                        offset,
+                        sent.logStartOffset,
+                        sent.maxBytes,
+                        sent.currentLeaderEpoch);
+                return encodeFetch(broker, topicId, wait, config.minBytes, Map.of(partition, data));
+              });
+      repeatable = new RepeatableFetch(broker, requested, metadata.updateVersion(), template);
+    }
+  }
+
+  /** Returns whether the partition now has a request in flight. */
+  private boolean tryRepeatFetch(RepeatableFetch fetch) {
+    PartitionState partition = partitions.getFirst();
+    if (partition.getValidation() != Validation.COMPLETE
+        || metadata.updateVersion() != fetch.metadataVersion()) {
+      return false;
+    }
+    if (partition.isFetching()) {
+      return true;
+    }
+    if (partition.isIdle()
+        || partition.getReplicas().isReadingFromFollower()
+        || queue.countResponses(fetch.broker().idString()) >= MAX_QUEUED_RESPONSES_PER_BROKER
+        || connections.hasConnectionFailed(fetch.broker())
+        || !connections.prepareConnection(fetch.broker())) {
+      return false;
+    }
+    long offset = partition.startFetch(config.fetchSize, false).fetchOffset;
+    int waitMillis = startRequest(fetch.broker(), fetch.partitions(), false, false);
+    connections.sendRequest(fetch.broker(), fetch.template().fillRequest(waitMillis, offset));
+    return true;
+  }
+
+  /** Registers a request, and returns its maximum wait in milliseconds. */
+  private int startRequest(
+      Node broker, Map<Integer, PartitionState> requested, boolean isValidating, boolean isIdle) {
     long nowNanos = System.nanoTime();
     int waitMillis =
         isValidating ? 0 : isIdle ? idleWaitMillis : schedule.computeWaitMillis(nowNanos);
@@ -372,10 +437,18 @@ final class TopicFetcher implements AutoCloseable {
         broker.idString(),
         new Request(
             broker, requested, isIdle, nowNanos, nowNanos + MILLISECONDS.toNanos(waitMillis)));
-    connections.sendRequest(
+    return waitMillis;
+  }
+
+  private EncodedRequest encodeFetch(
+      Node broker,
+      Uuid topicId,
+      int waitMillis,
+      int minBytes,
+      Map<TopicPartition, FetchRequest.PartitionData> fetches) {
+    return connections.encodeRequest(
         broker,
-        FetchRequest.Builder.forConsumer(
-                getMaxFetchVersion(topicId), waitMillis, isIdle ? 1 : config.minBytes, fetches)
+        FetchRequest.Builder.forConsumer(getMaxFetchVersion(topicId), waitMillis, minBytes, fetches)
             .isolationLevel(config.isolationLevel)
             .setMaxBytes(config.maxBytes)
             .rackId(config.clientRackId));
@@ -442,10 +515,13 @@ final class TopicFetcher implements AutoCloseable {
   private void handleResponse(
       String connectionId, @Nullable AbstractResponse response, ByteBuffer buffer) {
     Request request = requireNonNull(requestsByBroker.remove(connectionId));
-    Map<Integer, PartitionState> current = new HashMap<>(request.partitions());
-    current
-        .values()
-        .removeIf(partition -> !partition.endFetch() || !partitions.contains(partition));
+    Map<Integer, PartitionState> current = request.partitions();
+    for (PartitionState partition : request.partitions().values()) {
+      if (!partition.endFetch() || !partitions.contains(partition)) {
+        current = current.size() == request.partitions().size() ? new HashMap<>(current) : current;
+        current.remove(partition.getPartition().partition());
+      }
+    }
     Queue<FetchQueue.Batch> batches = new ArrayDeque<>();
     if (response instanceof ListOffsetsResponse offsets) {
       EndOffsetRequests.applyResponse(offsets, current, request.sendNanos());

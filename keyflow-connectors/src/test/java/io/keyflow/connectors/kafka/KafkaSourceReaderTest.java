@@ -83,6 +83,25 @@ class KafkaSourceReaderTest implements RecordHandler {
   }
 
   @Test
+  void repeatsItsFetchOnlyUntilTheLeaderChangesOrNamesAFollower() throws IOException {
+    openReader(50);
+    for (int phase = 0; phase < 3; phase++) {
+      leaderEpoch = Math.min(phase, 1);
+      isFollowerAvailable = phase == 2;
+      long expectedCount = offsets.size() + 100L;
+      endOffset = expectedCount + 100;
+
+      pollUntil(() -> offsets.size() >= expectedCount);
+
+      assertThat(offsets).isEqualTo(LongStream.range(0, offsets.size()).boxed().toList());
+      if (phase < 2) {
+        pollUntil(reader::isDeliveringOnSchedule);
+      }
+    }
+    pollUntil(() -> reader.getPosition(0) == endOffset && !reader.isDeliveringOnSchedule());
+  }
+
+  @Test
   void returnsToTheLeaderIfTheFollowerFailsButRemainsInTheMetadata() throws IOException {
     isFollowerAvailable = true;
     openReader(50);

@@ -17,6 +17,18 @@ class RoundsTest {
         .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,-81,19", "19,19,100", "5,5,114", "19,-81,19", "50,19,69"})
+  void pollsOncePerRoundAndRepeatsOnlyForALateDelivery(
+      long nowMillis, long deliveryMillis, long expectedMillis) {
+    var rounds = new Rounds(new RoundClock(), MILLISECONDS.toNanos(100) / 16, 1);
+
+    assertThat(
+            rounds.getNanosUntilPoll(
+                MILLISECONDS.toNanos(nowMillis), MILLISECONDS.toNanos(deliveryMillis)))
+        .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+  }
+
   @Test
   void endsEachWaitAtItsPhaseOfTheLatestClock() {
     var clock = new RoundClock();
