@@ -129,6 +129,10 @@ final class AttemptRunner {
     catchUpGate.onCatchUpMarkers();
   }
 
+  void onLagDropped() {
+    catchUpGate.onLagDropped();
+  }
+
   void failAttempt(AttemptFailure failure) {
     lifecycle.failAttempt(failure);
     if (failure.getPeerIncarnation() != 0) {

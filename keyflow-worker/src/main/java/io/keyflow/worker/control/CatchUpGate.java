@@ -26,7 +26,10 @@ import org.slf4j.LoggerFactory;
 final class CatchUpGate {
   private static final Logger LOG = LoggerFactory.getLogger(CatchUpGate.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
+
+  /** For the timeouts, and for a lag that decreases gradually. */
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(20);
+
   private static final long NOT_YET = Long.MAX_VALUE;
 
   private final ControlContext context;
@@ -87,6 +90,12 @@ final class CatchUpGate {
   void onCatchUpMarkers() {
     markerNanos = clock.getElapsedNanos();
     checkProgress();
+  }
+
+  void onLagDropped() {
+    if (markerNanos != NOT_YET) {
+      checkProgress();
+    }
   }
 
   private void checkProgress() {

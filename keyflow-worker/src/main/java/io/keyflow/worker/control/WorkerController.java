@@ -373,6 +373,11 @@ public final class WorkerController {
     }
 
     @Override
+    public void onLagDropped(AttemptId attempt) {
+      attempts.onLagDropped();
+    }
+
+    @Override
     public void onSnapshot(WorkerSnapshot snapshot) {
       checkpoints.processSnapshot(snapshot);
     }

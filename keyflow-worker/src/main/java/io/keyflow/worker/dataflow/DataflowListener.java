@@ -33,6 +33,9 @@ public interface DataflowListener {
    */
   void onCaughtUp(AttemptId attempt);
 
+  /** {@link Dataflow#getLagMillis} may have dropped sharply. A gradual decrease is not reported. */
+  default void onLagDropped(AttemptId attempt) {}
+
   /** Every task has passed a barrier. The listener must close {@code snapshot}. */
   void onSnapshot(WorkerSnapshot snapshot);
 

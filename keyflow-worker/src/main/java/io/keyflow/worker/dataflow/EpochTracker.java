@@ -84,6 +84,16 @@ final class EpochTracker implements TaskListener {
   }
 
   @Override
+  public void onLagDropped() {
+    controlExecutor.execute(
+        () -> {
+          if (!isAbandoned) {
+            listener.onLagDropped(attempt);
+          }
+        });
+  }
+
+  @Override
   public void onSnapshot(TaskSnapshot snapshot) {
     controlExecutor.execute(
         () -> {

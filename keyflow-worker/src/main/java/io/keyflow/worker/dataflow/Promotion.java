@@ -83,6 +83,11 @@ final class Promotion implements DataflowListener {
   }
 
   @Override
+  public void onLagDropped(AttemptId attempt) {
+    listener.onLagDropped(attempt);
+  }
+
+  @Override
   public void onSnapshot(WorkerSnapshot snapshot) {
     listener.onSnapshot(snapshot);
   }

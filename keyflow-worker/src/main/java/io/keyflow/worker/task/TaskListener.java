@@ -17,6 +17,9 @@ public interface TaskListener {
   /** A task of either kind has passed the catch-up marker (R2). */
   void onCaughtUp();
 
+  /** A keyed task's lag has dropped sharply, as it does at the end of a replay. */
+  void onLagDropped();
+
   void onSnapshot(TaskSnapshot snapshot);
 
   /** The task does nothing more in this attempt. */

@@ -20,6 +20,18 @@ class QueryFencingTest {
   private final WorkerFixture worker = new WorkerFixture();
 
   @Test
+  void answersAsSoonAsTheLagDrops() {
+    worker.dataflow.lagMillis = 1200;
+    worker.startServing(1);
+    assertThat(worker.answersQuery(0)).isFalse();
+
+    worker.dataflow.lagMillis = 50;
+    worker.getListener().onLagDropped(new AttemptId(1));
+
+    assertThat(worker.answersQuery(0)).isTrue();
+  }
+
+  @Test
   void answersOnlyForOwnedKeyGroupsWithTheAttemptAndTheJobLag() {
     worker.startServing(3);
     worker.dataflow.readUpToNanos = worker.environment.getClock().getElapsedNanos() - 40_000_000;

@@ -44,6 +44,9 @@ final class KeyedEpoch<O> {
   /** The wall clock can jump, so a wait for a processing-time timer is limited. */
   private static final long MAX_TIMER_WAIT_MILLIS = 1000;
 
+  /** A recovery's lag drops by over 500 ms when its last split is confirmed; see CatchUpTracker. */
+  private static final long MIN_REPORTED_LAG_DROP_NANOS = 400_000_000;
+
   private final KeyedTask<O> task;
   private final KeyedTask.Definition<O> definition;
   private final Clock clock;
@@ -277,8 +280,14 @@ final class KeyedEpoch<O> {
 
     input.consumeElement();
     isInputCaughtUp = progress.isCaughtUp();
+    boolean hasLagDropped =
+        readUpToNanos != Progress.NO_INPUT
+            && progress.readUpToNanos() > readUpToNanos + MIN_REPORTED_LAG_DROP_NANOS;
     readUpToNanos = progress.readUpToNanos();
     statistics.advanceReadUpTo(readUpToNanos);
+    if (hasLagDropped) {
+      epoch.listener().onLagDropped();
+    }
     heldEventDriver.setReadUpToNanos(readUpToNanos);
     isProgressPending = true;
     if (readUpToNanos == Progress.UNKNOWN_TIME && progress.eventTime().millis() == Long.MIN_VALUE) {
