@@ -104,7 +104,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   @Override
   public Transport createSharedTransport(String name) {
     NettyTransport transport = createNettyTransport(name);
-    if (processorCount <= Integer.getInteger("keyflow.sharing", MAX_SHARING_PROCESSOR_COUNT)) {
+    if (processorCount <= MAX_SHARING_PROCESSOR_COUNT) {
       sharedLoop = transport.getEventLoop();
     }
     return transport;

@@ -5,11 +5,11 @@ enum LinkKind {
   /** A link of the mesh or of the two-hop exchange, which have no rounds. */
   DIRECT(0),
   /** From a worker to a gateway of its machine. */
-  GATHER(0.25),
+  GATHER(0.2),
   /** From a gateway to one of another machine. */
   REMOTE(0.33),
   /** From a gateway to a worker of its machine. */
-  SCATTER(0.63);
+  SCATTER(0.67);
 
   private final double phase;
 

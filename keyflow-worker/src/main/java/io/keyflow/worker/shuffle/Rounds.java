@@ -12,11 +12,6 @@ public final class Rounds {
   /** A gateway sends for several workers, up to this multiple of its budget to other machines. */
   private static final double GATEWAY_BUDGET_FACTOR = 1.5;
 
-  /**
-   * The share of a round that a delivery has to arrive, and after which a late one is polled again.
-   */
-  private static final double POLL_PHASE = 0.19;
-
   private final RoundClock clock;
   private final long periodNanos;
 
@@ -32,23 +27,8 @@ public final class Rounds {
   }
 
   /** Returns the time from {@code nowNanos} to the start of the next round. */
-  public long getNanosUntilStart(long nowNanos) {
+  long getNanosUntilStart(long nowNanos) {
     return getNanosUntil(0, nowNanos);
-  }
-
-  /**
-   * Returns the time until a source that delivers on schedule should be polled.
-   *
-   * @param lastDeliveryNanos the time of its latest poll with records
-   */
-  public long getNanosUntilPoll(long nowNanos, long lastDeliveryNanos) {
-    long untilStartNanos = getNanosUntilStart(nowNanos);
-    long sinceStartNanos = periodNanos - untilStartNanos;
-    var pollNanos = (long) (POLL_PHASE * (double) periodNanos);
-    if (nowNanos - lastDeliveryNanos <= sinceStartNanos) {
-      return untilStartNanos + pollNanos;
-    }
-    return pollNanos - sinceStartNanos % pollNanos;
   }
 
   /** Returns the positive time until the share {@code phase} of a round has next elapsed. */

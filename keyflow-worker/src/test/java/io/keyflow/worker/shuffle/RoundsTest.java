@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoundsTest {
   private static final long NANOS_PER_MESSAGE = 2_000_000;
@@ -18,15 +19,26 @@ class RoundsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,-81,19", "19,19,100", "5,5,114", "19,-81,19", "50,19,69"})
-  void pollsOncePerRoundAndRepeatsOnlyForALateDelivery(
-      long nowMillis, long deliveryMillis, long expectedMillis) {
-    var rounds = new Rounds(new RoundClock(), MILLISECONDS.toNanos(100) / 16, 1);
+  @ValueSource(longs = {1, 8, 15})
+  void pollsAboutOncePerRoundWhateverTheSourcesDelay(long delayMillis) {
+    var rounds = new Rounds(new RoundClock(), NANOS_PER_MESSAGE, 1);
+    var schedule = new PollSchedule(rounds);
+    long arrivalNanos = 0;
+    int pollCount = 0;
+    int deliveryCount = 0;
 
-    assertThat(
-            rounds.getNanosUntilPoll(
-                MILLISECONDS.toNanos(nowMillis), MILLISECONDS.toNanos(deliveryMillis)))
-        .isEqualTo(MILLISECONDS.toNanos(expectedMillis));
+    for (long nowNanos = 0; nowNanos < 1000 * rounds.getPeriodNanos(); pollCount++) {
+      boolean hasRecords = nowNanos >= arrivalNanos;
+      if (hasRecords) {
+        deliveryCount++;
+        arrivalNanos =
+            nowNanos + schedule.getNanosUntilDelivery(nowNanos) + MILLISECONDS.toNanos(delayMillis);
+      }
+      nowNanos += schedule.recordPoll(nowNanos, hasRecords);
+    }
+
+    assertThat(deliveryCount).isEqualTo(1000);
+    assertThat(pollCount).isLessThan(1030);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Tasklet;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.shuffle.PollSchedule;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.Rounds;
 import io.keyflow.worker.shuffle.Watermark;
@@ -55,7 +56,7 @@ final class SourceEpoch<T> {
   private final FailedRecords<T> failures;
   private final Map<SplitId, SplitState> splitsById = new HashMap<>();
   private final Map<Integer, ChannelWriter> channelsByStage;
-  private final @Nullable Rounds rounds;
+  private final @Nullable PollSchedule pollSchedule;
   private final RetainedBatches retainedBatches;
   private final CatchUpTracker catchUp;
   private final SplitFailures splitFailures;
@@ -69,7 +70,6 @@ final class SourceEpoch<T> {
   private boolean isBacklogRead;
   private boolean wasLastPollEmpty;
   private boolean isPollingOnSchedule;
-  private long lastDeliveryNanos;
   private long nextLagSampleNanos;
   private long nextWatermarkNanos;
 
@@ -94,8 +94,9 @@ final class SourceEpoch<T> {
     splitFailures = new SplitFailures(definition.node().name(), splits.size());
     splits.forEach(split -> splitsById.put(split.getId(), split));
     this.channelsByStage = channelsByStage;
-    rounds =
+    Rounds rounds =
         channelsByStage.isEmpty() ? null : channelsByStage.values().iterator().next().getRounds();
+    pollSchedule = rounds == null ? null : new PollSchedule(rounds);
     retainedBatches = task.getReplayBuffer();
     retainedBatches.startAttempt(positions, epoch.splits());
     task.getPrefetchedBatches().startAttempt(positions, epoch.splits());
@@ -332,8 +333,8 @@ final class SourceEpoch<T> {
 
   private long pollReader(SourceReader reader) throws IOException {
     long pollStartNanos = clock.getElapsedNanos();
-    if (rounds != null) {
-      reader.alignDeliveries(rounds.getNanosUntilStart(pollStartNanos), rounds.getPeriodNanos());
+    if (pollSchedule != null) {
+      pollSchedule.alignDeliveries(reader, pollStartNanos);
     }
     Duration timeout = isPollingOnSchedule ? Duration.ZERO : POLL_TIMEOUT;
     isPollingOnSchedule = false;
@@ -360,11 +361,10 @@ final class SourceEpoch<T> {
     if (areAllSplitsDropping()) {
       return BLOCKED_POLL_INTERVAL_NANOS;
     }
-    if (rounds != null && reader.isDeliveringOnSchedule()) {
+    if (pollSchedule != null && reader.isDeliveringOnSchedule()) {
       isPollingOnSchedule = true;
       wasLastPollEmpty = false;
-      lastDeliveryNanos = recordCount > 0 ? nowNanos : lastDeliveryNanos;
-      return rounds.getNanosUntilPoll(nowNanos, lastDeliveryNanos);
+      return pollSchedule.recordPoll(nowNanos, recordCount > 0);
     }
     boolean isRepeatedlyEmpty = wasLastPollEmpty && recordCount == 0;
     wasLastPollEmpty = recordCount == 0;
