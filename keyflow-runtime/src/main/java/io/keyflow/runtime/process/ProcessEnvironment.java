@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The environment of a real node. Its threads are daemons that live as long as the process. */
 public final class ProcessEnvironment implements NodeEnvironment {
-  /** A larger process has several tasks of each kind, whose steps should overlap. */
-  private static final int MAX_SHARING_PROCESSOR_COUNT = 3;
-
   private final Clock clock = new SystemClock();
   private final RandomGenerator random = new SecureRandom();
   private final Executor blockingThreads =
@@ -104,9 +101,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   @Override
   public Transport createSharedTransport(String name) {
     NettyTransport transport = createNettyTransport(name);
-    if (processorCount <= MAX_SHARING_PROCESSOR_COUNT) {
-      sharedLoop = transport.getEventLoop();
-    }
+    sharedLoop = transport.getEventLoop();
     return transport;
   }
 

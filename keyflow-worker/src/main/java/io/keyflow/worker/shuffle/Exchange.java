@@ -36,6 +36,9 @@ public final class Exchange {
 
   private static final long PROMPT_NANOS_AFTER_BACKLOG = 200_000_000;
 
+  /** A larger process has several tasks of each kind, whose steps should overlap. */
+  private static final int MAX_SHARING_PROCESSOR_COUNT = 3;
+
   private static final long NO_ABORT = Long.MIN_VALUE;
 
   private record RunningEpoch(EpochChannels channels, FlushPolicy flushPolicy) {}
@@ -62,7 +65,10 @@ public final class Exchange {
   public Exchange(NodeEnvironment environment, ShuffleConfig config, long incarnation, int port) {
     this.config = config;
     this.clock = environment.getClock();
-    transport = environment.createSharedTransport("shuffle");
+    transport =
+        environment.getProcessorCount() <= MAX_SHARING_PROCESSOR_COUNT
+            ? environment.createSharedTransport("shuffle")
+            : environment.createTransport("shuffle");
     scheduler = transport.getScheduler();
     DistributionSummary sentMessageBytes =
         DistributionSummary.builder("keyflow.shuffle.sent")
