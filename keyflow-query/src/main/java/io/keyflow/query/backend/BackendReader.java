@@ -22,7 +22,8 @@ public interface BackendReader extends AutoCloseable {
 
   /**
    * Returns whether this node has the state of {@code keyGroup} from a handoff, and waits only for
-   * the previous owner's release. The end of that wait is reported as a status change.
+   * the previous owner's release, or is about to end a recovery of it. The end of that wait is
+   * reported as a status change.
    */
   default boolean isArriving(int keyGroup) {
     return false;

@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * The connections whose next query reads a key group that a handoff is about to give to this node.
  * The previous owner may already redirect here, so a refusal would fail the query of a stock
- * client, and a redirect would loop.
+ * client, and a redirect would loop. Queries also wait here during a short recovery, which saves
+ * their retries.
  *
  * <p>All connections share one timeout, which starts with the first of them. If it expires, no
  * query waits until the node's status changes.

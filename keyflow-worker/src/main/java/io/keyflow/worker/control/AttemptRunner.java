@@ -10,10 +10,12 @@ import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.Scheduler;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowPlan;
 import io.keyflow.worker.restore.KeyGroupLoader;
 import io.keyflow.worker.serving.ServingState;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 
@@ -27,7 +29,15 @@ final class AttemptRunner {
   /** A shorter replay is no reason for the status to name a partition. */
   private static final long ORDINARY_REPLAY_NANOS = 2_000_000_000;
 
+  /**
+   * A recovery from backups usually ends within this time. Its queries wait that long before they
+   * are refused, because refusals and retries would take CPU time from the replay and a round trip
+   * after it.
+   */
+  private static final Duration MAX_QUERY_WAIT = Duration.ofMillis(300);
+
   private final ControlSettings settings;
+  private final Scheduler scheduler;
   private final Clock clock;
   private final CoordinatorLink link;
   private final ReportSender reports;
@@ -39,6 +49,7 @@ final class AttemptRunner {
   private final PeerDeathMonitor deathMonitor;
   private final CatchUpGate catchUpGate;
   private List<SplitPosition> warmUpSplits = List.of();
+  private Scheduler.Cancellable queryWaitTimer = () -> {};
 
   AttemptRunner(
       ControlContext context,
@@ -46,6 +57,7 @@ final class AttemptRunner {
       StandbyWarmUp warmUp,
       PeerDeathMonitor deathMonitor) {
     this.settings = context.settings();
+    this.scheduler = context.scheduler();
     this.clock = context.environment().getClock();
     this.link = context.link();
     this.reports = context.reports();
@@ -62,6 +74,8 @@ final class AttemptRunner {
   void startAttempt(AttemptPlan plan, Assignment assignment) {
     lifecycle.enterAttempt(plan, assignment);
     AttemptProgress progress = lifecycle.getProgress();
+    serving.setRecoveringKeyGroups(
+        plan.hasReplicatedRestore() ? progress.ownedKeyGroups : new BitSet());
     // Every worker's next lease waits for this, and the rest is slow on a saturated machine.
     link.sendRelease(progress);
     dataflow.startAttempt(
@@ -73,6 +87,9 @@ final class AttemptRunner {
             plan.getReplicatedRestore(),
             plan.getInput()));
     lifecycle.finishLaunch();
+    queryWaitTimer.cancel();
+    queryWaitTimer =
+        scheduler.schedule(MAX_QUERY_WAIT, () -> serving.setRecoveringKeyGroups(new BitSet()));
     warmUp.onAttemptStarted(progress, plan.getInput());
     warmUpSplits = plan.getWarmUpSplitsList();
     if (plan.hasReplicatedRestore()) {

@@ -32,6 +32,7 @@ public final class ServingState {
   private final LongAdder refusedQueryCount = new LongAdder();
   private volatile Ownership ownership = NOT_SERVING;
   private volatile BitSet arrivingKeyGroups = new BitSet();
+  private volatile BitSet recoveringKeyGroups = new BitSet();
   private volatile @Nullable LocationTable locationTable;
   private volatile List<Endpoint> joiningWorkers = List.of();
   private volatile long leaderDeadlineNanos;
@@ -75,8 +76,16 @@ public final class ServingState {
     }
   }
 
+  /** Makes queries for {@code keyGroups} wait while this worker is not {@link #isReady ready}. */
+  public void setRecoveringKeyGroups(BitSet keyGroups) {
+    if (!keyGroups.equals(recoveringKeyGroups)) {
+      recoveringKeyGroups = (BitSet) keyGroups.clone();
+      statusListener.run();
+    }
+  }
+
   boolean isArriving(int keyGroup) {
-    return arrivingKeyGroups.get(keyGroup);
+    return arrivingKeyGroups.get(keyGroup) || (recoveringKeyGroups.get(keyGroup) && !isReady());
   }
 
   /** Extends the lease; see {@link OwnershipLease#applyGrant}. */

@@ -11,6 +11,7 @@ import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.query.backend.BackendReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,32 @@ import org.junit.jupiter.api.Test;
 
 class QueryFencingTest {
   private final WorkerFixture worker = new WorkerFixture();
+
+  @Test
+  void queriesWaitUntilARecoveryFromBackupsHasItsStateAndItsLease() {
+    BackendReader reader = startRecoveryFromBackups();
+    assertThat(reader.isArriving(0)).isTrue();
+    assertThat(reader.isArriving(1)).as("another worker's key group").isFalse();
+
+    worker.finishCatchUp(2);
+    assertThat(reader.isArriving(0)).isTrue();
+
+    worker.grantLease(worker.getLastLeaseRequest());
+    assertThat(reader.isArriving(0)).isFalse();
+    assertThat(worker.answersQuery(0)).isTrue();
+  }
+
+  @Test
+  void refusesTheWaitingQueriesOfASlowRecovery() {
+    BackendReader reader = startRecoveryFromBackups();
+    int statusChangeCount = worker.statusChangeCount;
+
+    worker.advanceTime(Duration.ofMillis(301));
+
+    assertThat(worker.statusChangeCount).isGreaterThan(statusChangeCount);
+    assertThat(reader.isArriving(0)).isFalse();
+    assertThat(worker.answersQuery(0)).isFalse();
+  }
 
   @Test
   void answersAsSoonAsTheLagDrops() {
@@ -271,5 +298,13 @@ class QueryFencingTest {
 
     assertThat(worker.controller.getTermination()).isCompleted();
     assertThat(worker.answersQuery(0)).isFalse();
+  }
+
+  private BackendReader startRecoveryFromBackups() {
+    worker.startServing(1);
+    var plan = worker.createPlan(2, 0, 0);
+    plan.getAttemptPlanBuilder().getReplicatedRestoreBuilder().setCheckpointId(1);
+    worker.sendFromLeader(plan);
+    return worker.controller.getQueryBackend().createReader();
   }
 }
