@@ -15,8 +15,10 @@ Only the last was built, so the others have no measurements.
 | Each worker reads the topic, and checkpoints record the offsets that lookups have seen | No wait in a recovery. But the offsets travel in every acknowledgement, four times a second, and a recreated topic needs a repair command |
 | Each worker reads the topic, and a new epoch waits for end offsets that were fetched after it began | Chosen. No stored format and no work on the leader |
 
-Any row that an earlier owner or attempt saw was committed before the new epoch began, so the new copy has it (K9). The price is four requests to Kafka at each recovery and handoff,
-and that events wait if a partition of the table has no leader at that moment. The third option removes both, and can be added on top.
+Any row that an earlier attempt saw before a recovery was committed by then, so the new copy has it (K9). The price is four requests to Kafka at each recovery, and that events wait if a partition
+of the table has no leader at that moment. The third option cannot remove this wait: a checkpoint lacks the offsets that lookups saw after it, so a replay could see an older row.
+
+Handoffs first used the same wait, on every worker, so a partition without a leader stalled the job at a drain. The previous owner is alive there, and now sends its offsets with the promotion.
 
 ## Details that changed the design
 

@@ -1,0 +1,46 @@
+# Restarts and fallbacks
+
+## The problem
+
+A restart of 200 workers took 103 s: 21 s to join, 33 s waiting for 8 workers of a lost machine, and 41 s restoring. With 1,000 workers, a fallback took most of a minute and its reads timed out.
+The store delivers 0.4-0.5 GB/s in large reads. That is the roofline: 18 GB need at least 36 s, and a restart within 20 s can read about 6 GB.
+
+## Options
+
+| Cause | Change | Its own gain |
+|---|---|---|
+| Any missing worker cost 30 s | The wait is proportional to the missing fraction | 3 s with 4% missing |
+| Members that return at other addresses look like a network fault | No such wait if no member has reached this leader, and enough new workers have | Simulated: 10.2 s, and now under 6 s |
+| Each worker read the whole manifest, about 3 MB at 1,000 workers | Sections by key group | Two reads, with at most 256 of 24,000 objects |
+| Batches of 64 key groups each read every object | Batches of 64 MiB, and small objects in one request | See the measurement |
+| A lost share had 8 successors | One above 64 workers. A restart keeps whole shares | 40 lost workers have 40 readers instead of 320. Each has twice its load until a rebalance or a join |
+| Reads included superseded blocks | Blocks are ordered by the age of their base | In a model of one of 200 workers in the steady state: 71 MB, and now 56 MB, for 51 MB that are needed. Not measured on a cluster |
+| A failed read discarded its batch, and concurrency grew with the cluster | Reads are repeated singly, and a cold start shares one limit | Unit tests only |
+| Retention and each new leader listed every object | About one page per checkpoint; a listing that starts after the log's last upload | Calculated: 24 or more pages each at 1,000 workers |
+
+Rejected:
+
+- **Hashed prefixes** for S3's request rate. S3 partitions a prefix only gradually under load, and a cold start is one burst. Pacing works at once, but 50,000 reads then take 11 s.
+- **The leader sends each worker its chains.** That needs a message and its failure handling, and makes a fallback depend on the leader's access to the store.
+- **Indexes in the manifest.** It would grow by megabytes at every cluster size.
+- **Batched deletions.** S3 does not charge for DELETE, and not every compatible server has the batch call.
+- **One object per machine** would remove most PUTs, which are 94-99% of the cost. It was not built: it needs a second transfer of every snapshot.
+
+## Measurement
+
+SIGKILL of every node: 10 workers, 150,000 parcels (278 MB), 20,000 scans/s and a checkpoint every 4 s. MinIO was behind `SlowStoreProxy`, at 25 MB/s or 1,000 requests/s.
+The versions alternated on one machine whose load average rose from 50 to 280 on 32 cores, so only the counts and the restore, which the store limits, are comparable. Every run matched the oracle.
+
+| | c92d8e4 | Now |
+|---|---|---|
+| GET requests | 2,416; 2,355; 2,305 | 226; 224; 220 |
+| MB read | 208; 211; 213 | 224; 225; 218 |
+| Restore, s | 12.7; 11.2; 12.6 | 9.9; 10.0; 10.6 |
+| Last join to the attempt, s | 2.9; 1.0; 4.3 | 3.6; 5.7; 8.3 |
+| Recovery time, s | 34.1; 22.8; 52.0 | 23.5; 30.8; 62.9 |
+
+These workers have 1,638 key groups each. With 82, the requests fall by about a third, or two thirds if the objects are small. Reading small objects whole costs about 5% more bytes.
+Each run first loaded a backlog of 4.8M scans through that store, and no checkpoint was aborted.
+
+The store proof now precedes the attempt, with one HEAD and one PUT per worker, and that phase became 0.7-4.7 s longer. A takeover's challenge is not on a restart's path.
+We guessed that loading the S3 client was the cause, and made a first request at the worker's start. The phase then took 7.8, 5.1 and 2.0 s at the highest load, so the change was dropped. It deserves a quiet machine.
