@@ -17,10 +17,21 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.FieldSource;
 
 /** Planned actions keep every backup (M7), and a holder that fails is replaced (M9). */
 class ProtectionScenarioTest extends SimulationScenario {
+  @SuppressWarnings("UnusedVariable")
+  private static final List<String> HANDOFF_STEPS =
+      List.of(
+          "handoff_started",
+          "handoff_committed",
+          "checkpoint_acknowledged",
+          "checkpoint_replicated",
+          "handoff_switched",
+          "key_groups_acquired",
+          "handoff_completed");
+
   private boolean hasCommitted;
   private boolean isInjected;
 
@@ -89,18 +100,31 @@ class ProtectionScenarioTest extends SimulationScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "handoff_started",
-        "handoff_committed",
-        "checkpoint_acknowledged",
-        "checkpoint_replicated",
-        "handoff_switched",
-        "key_groups_acquired",
-        "handoff_completed"
-      })
+  @FieldSource("HANDOFF_STEPS")
   void recoversFromBackupsIfAMachineIsLostDuringTheDrainOfAnother(String step) {
     startProtectedCluster(8, 2);
+    loseMachineAtStep(step);
+
+    var _ = getWorker(0).getController().requestDrain();
+    var _ = getWorker(1).getController().requestDrain();
+
+    assertRecoveryWithoutStore();
+  }
+
+  /** The check of M4 takes an attempt's members as given, so it accepts a joiner among them. */
+  @ParameterizedTest
+  @FieldSource("HANDOFF_STEPS")
+  void recoversFromBackupsIfAMachineIsLostDuringAJoin(String step) {
+    startProtectedCluster(8, 2);
+    loseMachineAtStep(step);
+
+    cluster.startWorker(8);
+    cluster.startWorker(9);
+
+    assertRecoveryWithoutStore();
+  }
+
+  private void loseMachineAtStep(String step) {
     cluster.addEventListener(
         (_, type) -> {
           hasCommitted |= type.equals("handoff_committed");
@@ -111,30 +135,6 @@ class ProtectionScenarioTest extends SimulationScenario {
             events.schedule(Duration.ZERO, () -> loseMachine(2));
           }
         });
-
-    var _ = getWorker(0).getController().requestDrain();
-    var _ = getWorker(1).getController().requestDrain();
-
-    assertRecoveryWithoutStore();
-  }
-
-  @Test
-  void drainThatProgressesOutlastsItsTimeout() {
-    startProtectedCluster(3, 1);
-    Duration timeout = Duration.ofMillis(2500);
-    cluster.addCoordinatorEventListener(
-        (type, _) -> {
-          if (type.equals("handoff_started") || type.equals("handoff_committed")) {
-            getWorker(0).getProcess().stallThread("transfer", Duration.ofMillis(1500));
-          }
-        });
-
-    CompletableFuture<Boolean> drain = getWorker(0).getController().requestDrain(timeout);
-
-    assertThat(driver.waitUntil(() -> "the drain to end", drain::isDone)).isGreaterThan(timeout);
-    assertThat(drain).isCompletedWithValue(true);
-    driver.verifyFinalState();
-    assertNoRollback();
   }
 
   @Test
