@@ -186,16 +186,16 @@ class KafkaSinkIT implements SinkContract {
   void namesTheRecordWhoseTimestampTheTopicRefuses() throws Exception {
     createTopic(topic, Map.of("message.timestamp.after.max.ms", "3600000"));
     TopicRecord<byte[], byte[]> record = TopicRecord.of(null, new byte[] {'v'});
+    long startMicros = System.currentTimeMillis() * 1000;
     SinkBatch batch =
         SinkBatch.of(
             consumer -> {
               consumer.acceptRecord(record);
-              consumer.acceptRecord(record.withTimestamp(System.currentTimeMillis() * 1000));
+              consumer.acceptRecord(record.withTimestamp(startMicros));
               consumer.acceptRecord(record);
             });
     try (SinkPublisher publisher = createPublisher("a", Map.of())) {
       assertThat(findRefusedIndexes(publisher, batch)).containsExactly(1L);
-      long startMicros = System.currentTimeMillis() * 1000;
       SinkBatch inMicroseconds =
           SinkBatch.of(
               consumer -> {
