@@ -34,6 +34,12 @@ public record BenchNodes(
     return pinning.getJvmOptions(node);
   }
 
+  /** The cache depends on this object's distribution and JVM options, not on {@code placement}. */
+  @Override
+  public List<String> getAotOptions(LocalNode node) {
+    return NodeCustomizer.super.getAotOptions(node);
+  }
+
   @Override
   public Map<String, String> getSettings(LocalNode node) {
     return placement.getSettings(node);
