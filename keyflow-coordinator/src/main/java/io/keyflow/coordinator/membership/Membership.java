@@ -179,7 +179,8 @@ public final class Membership implements LeaderComponent {
 
   /**
    * Returns whether a third of the members on the machine of {@code worker} have recently waited to
-   * run, so that a shortage of CPU time may explain its silence (S4).
+   * run, so that a shortage of CPU time may explain its silence (S4). The stalls of only one of
+   * several members are its own, such as garbage collections.
    */
   public boolean isMachineStarved(WorkerSession worker) {
     int memberCount = 0;
@@ -193,7 +194,9 @@ public final class Membership implements LeaderComponent {
         reportCount += memberReportCount;
       }
     }
-    return reportCount >= MIN_STARVATION_REPORT_COUNT && 3 * stalledMemberCount >= memberCount;
+    return reportCount >= MIN_STARVATION_REPORT_COUNT
+        && 3 * stalledMemberCount >= memberCount
+        && stalledMemberCount >= Math.min(2, memberCount);
   }
 
   /** Returns whether a member has just received SIGTERM, and another on its machine has not yet. */

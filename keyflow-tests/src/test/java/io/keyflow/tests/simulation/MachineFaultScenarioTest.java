@@ -100,6 +100,19 @@ class MachineFaultScenarioTest extends SimulationScenario {
     assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(1));
   }
 
+  @Test
+  void evictsPausedWorkerPromptlyIfOnlyItsOwnProcessHasStalled() {
+    startCluster(6, 2, Map.of());
+    for (int stallCount = 0; stallCount < 3; stallCount++) {
+      getWorker(2).getProcess().pauseFor(Duration.ofMillis(200));
+      runForSeconds(2);
+    }
+
+    getWorker(2).getProcess().pauseFor(PERMANENT);
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(2));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"gateway", "mesh", "two-hop"})
   void evictsOneMachineInOneAttemptAfterACutBetweenTwo(String exchange) {
