@@ -3,8 +3,8 @@ package io.keyflow.api.format;
 import io.keyflow.api.codec.DecodeException;
 
 /**
- * Decodes the values of source records. It receives no tombstones, which are skipped. Confined to
- * one thread, so it may reuse buffers.
+ * Decodes the values of source records. It receives no tombstones, which are skipped. Used by one
+ * thread at a time, so it may reuse buffers.
  */
 @FunctionalInterface
 public interface RecordDecoder<T> {

@@ -5,7 +5,7 @@ import java.util.function.Function;
 /** The encoding of a source's records. Implementations are immutable and shared by all threads. */
 @FunctionalInterface
 public interface SourceFormat<T> {
-  /** Returns a decoder for use by one thread. */
+  /** Returns a decoder for use by one thread at a time. */
   RecordDecoder<T> createDecoder();
 
   /** Returns the format that applies {@code mapper} to each result, such as a structured key. */

@@ -27,6 +27,13 @@ import org.jspecify.annotations.Nullable;
  * A partitioned log. A split's ID is its index, and a record's offset is its index in the split.
  */
 public final class SimulatedSource {
+  /**
+   * A reader reports a record with this content as invalid, in a poll of its own that returns 0.
+   */
+  public static final String UNDELIVERABLE_CONTENT = "undeliverable";
+
+  private static final ByteString UNDELIVERABLE_BYTES =
+      ByteString.copyFromUtf8(UNDELIVERABLE_CONTENT);
   private static final int MAX_RECORDS_PER_SPLIT_POLL = 16;
 
   private record StoredRecord(
@@ -275,6 +282,13 @@ public final class SimulatedSource {
         for (; count > 0; count--, recordCount++) {
           StoredRecord record = splits.get(assignedSplits[index]).get(positions[index]);
           ByteString content = record.content();
+          if (UNDELIVERABLE_BYTES.equals(content)) {
+            if (recordCount == 0) {
+              handler.onInvalidRecord(
+                  index, positions[index]++, new byte[0], "It is undeliverable");
+            }
+            return recordCount;
+          }
           handler.onRecord(
               index,
               positions[index]++,

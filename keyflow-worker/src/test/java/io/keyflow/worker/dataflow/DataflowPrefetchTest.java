@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.JobBuilder;
 import io.keyflow.protocol.control.Assignment;
+import io.keyflow.testsupport.connector.SimulatedSource;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The first of two workers prepares for the loss of the second, which reads split 1. */
 class DataflowPrefetchTest {
@@ -56,9 +59,10 @@ class DataflowPrefetchTest {
     assertRecoveredCount(600);
   }
 
-  @Test
-  void theAttemptRejectsAMalformedRecordThatThePrefetchHasRead() {
-    cluster.source.appendRecord(1, "malformed");
+  @ParameterizedTest
+  @ValueSource(strings = {"malformed", SimulatedSource.UNDELIVERABLE_CONTENT})
+  void theAttemptRejectsABadRecordThatThePrefetchHasRead(String content) {
+    cluster.source.appendRecord(1, content);
     processEvents(100);
     prepareAttempt();
     assertThat(countRejectedRecords()).isZero();

@@ -42,6 +42,11 @@ final class DecodeJob<T> implements AttributedRecordHandler {
     return handler;
   }
 
+  /** A reader's count need not include invalid records, but this result does. */
+  boolean hasRecords() {
+    return content.getPosition() > 0;
+  }
+
   /** Decodes the records received since the previous call, and then runs {@code onDone}. */
   void startDecoding(Executor executor, long nowNanos, Runnable onDone) {
     isDone = false;

@@ -62,7 +62,7 @@ final class DetachedPoller<T> {
     job = null;
     DecodeJob<T> next = createJob();
     int recordCount = reader.poll(timeout, next);
-    if (recordCount > 0) {
+    if (next.hasRecords()) {
       next.getHandler().endPoll(reader);
       job = next;
       task.startDecoding(next);
