@@ -45,8 +45,8 @@ A streamed reply would have to put a refusal inside the array, where a cluster c
 | Map: the next entry of its linked list | Lost when that entry is removed, and silently wrong after a restore reorders the list |
 | **Map: a hash in the key group's index** | Chosen. Home buckets rise with the hash, so it survives inserts, removals and resizes, and needs no stored data. Another worker has another seed, so a move restarts the scan |
 | List: an element's index | Elements vary in length, so each page skips all earlier ones. It silently skips items when a full list shifts |
-| List: a count of dropped bytes | Exact for full lists too, but adds a field to every list, work to every append, and a stored format |
-| **List: a byte offset with a checksum** | Chosen. Its limit is that any write restarts the scan of a list that is at its maximum length |
+| List: a byte offset with a checksum | Built first. Any write restarted the scan of a list at its maximum length, so the scan of a busy key never ended. A list that was cleared and refilled with a like prefix went unnoticed |
+| **List: that offset plus a count of dropped bytes** | Chosen. It costs 4 bytes and one store per append, so only lists with a paged view have it. We had assumed that it needs a stored format, but the count can start at a random value in each copy, so a move restarts the scan as it does for a map |
 
 ## Beside Valkey
 

@@ -18,9 +18,7 @@ public final class KeyedOperatorFactory<O> {
    */
   public KeyedOperatorFactory(StageNode<O> stage, long hashSeed) {
     this.stage = stage;
-    this.stores =
-        new StoreFactory(
-            StateLayouts.createLayout(StageSchema.of(stage), stage.timeToLive()), hashSeed);
+    this.stores = new StoreFactory(StateLayouts.createLayout(stage), hashSeed);
   }
 
   /** Creates an operator without key groups, whose calls nobody supervises. */
@@ -67,6 +65,6 @@ public final class KeyedOperatorFactory<O> {
     if (migration.isIdentity()) {
       return this::createDetachedKeyGroup;
     }
-    return stores.planMigration(StateLayouts.createLayout(storedSchema, null), migration);
+    return stores.planMigration(StateLayouts.createLayout(storedSchema), migration);
   }
 }

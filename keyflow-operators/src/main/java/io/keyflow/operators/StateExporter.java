@@ -36,7 +36,7 @@ public final class StateExporter {
 
   public StateExporter(StageSchema stage, long hashSeed) {
     this.stage = stage;
-    this.stores = new StoreFactory(StateLayouts.createLayout(stage, null), hashSeed);
+    this.stores = new StoreFactory(StateLayouts.createLayout(stage), hashSeed);
   }
 
   /** Creates an empty key group, to which the caller applies the blocks, and which it closes. */

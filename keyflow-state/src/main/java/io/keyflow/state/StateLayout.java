@@ -43,8 +43,9 @@ public record StateLayout(List<Slot> slots, long ttlMillis) {
    * One state.
    *
    * @param maxLength the element count beyond which an append drops the oldest element
+   * @param isPagedList whether the list can be read in pages, which costs each key 4 bytes
    */
-  public record Slot(SlotKind kind, int maxLength) {
+  public record Slot(SlotKind kind, int maxLength, boolean isPagedList) {
     public Slot {
       if (maxLength < 1 || (kind != SlotKind.LIST && maxLength != 1)) {
         throw new IllegalArgumentException(
@@ -53,15 +54,19 @@ public record StateLayout(List<Slot> slots, long ttlMillis) {
     }
 
     public static Slot ofValue() {
-      return new Slot(SlotKind.VALUE, 1);
+      return new Slot(SlotKind.VALUE, 1, false);
     }
 
     public static Slot ofList(int maxLength) {
-      return new Slot(SlotKind.LIST, maxLength);
+      return new Slot(SlotKind.LIST, maxLength, false);
+    }
+
+    public static Slot ofPagedList(int maxLength) {
+      return new Slot(SlotKind.LIST, maxLength, true);
     }
 
     public static Slot ofMap() {
-      return new Slot(SlotKind.MAP, 1);
+      return new Slot(SlotKind.MAP, 1, false);
     }
   }
 }

@@ -20,7 +20,8 @@ import java.util.zip.CRC32C;
  * <ul>
  *   <li>A map is read in the order of the key group's hash index, and the position is a hash. It
  *       stays valid through all writes, but not under another worker's hash seed.
- *   <li>In a list, the position is a byte offset. It stays valid while elements are only appended.
+ *   <li>In a list, the position is a byte offset plus {@link Cell#getOrigin}. It stays valid until
+ *       the element at it is dropped, but not in another copy of the list.
  * </ul>
  *
  * <p>Thread ownership: one reader thread. {@link #copyPage} runs inside {@link
@@ -33,8 +34,8 @@ final class PageCopier {
   /** Ends a page early if most entries of the key group belong to other keys. */
   private static final int MAX_VISITS_PER_ENTRY = 32;
 
-  /** The bytes at the start of a list, and before a position, that a cursor's check covers. */
-  private static final int CHECKED_LIST_BYTES = 256;
+  /** The bytes from a position on that the check of a list's cursor covers. */
+  private static final int MAX_CHECKED_LIST_BYTES = 255;
 
   private final TableSchema schema;
   private final ReadSection section;
@@ -118,8 +119,13 @@ final class PageCopier {
     long entry = section.getEntry();
     size = list.getCount(entry);
     int listBytes = list.getLength(entry);
-    int position = (int) cursor;
-    isFirst = position <= 0 || position > listBytes || cursor != createListCursor(list, position);
+    int position = (int) cursor - list.getOrigin(entry);
+    int checkedBytes = Byte.toUnsignedInt((byte) (cursor >> Integer.SIZE));
+    isFirst =
+        position <= 0
+            || checkedBytes == 0
+            || position > listBytes - checkedBytes
+            || cursor != createListCursor(list, position, checkedBytes);
     int start = isFirst ? 0 : position;
     int end = start;
     for (int count = 0;
@@ -128,7 +134,10 @@ final class PageCopier {
       end = skipElement(list, end);
     }
     copier.copyCellRange(list, entry, start, end - start, elements);
-    nextCursor = end < listBytes ? createListCursor(list, end) : 0;
+    nextCursor =
+        end < listBytes
+            ? createListCursor(list, end, Math.min(listBytes - end, MAX_CHECKED_LIST_BYTES))
+            : 0;
   }
 
   private int skipElement(Cell list, int position) {
@@ -141,22 +150,17 @@ final class PageCopier {
     }
   }
 
-  /** Any write of the key may have shifted a full list, so its check covers the key's version. */
-  private long createListCursor(Cell list, int position) {
-    int length = Math.min(position, CHECKED_LIST_BYTES);
-    ByteBuffer checked = ByteBuffer.allocate(2 * length + Integer.BYTES + Long.BYTES);
-    list.copyTo(section.getEntry(), 0, length, checked.array(), 0);
-    list.copyTo(section.getEntry(), position - length, length, checked.array(), length);
-    checked
-        .position(2 * length)
-        .putInt(position)
-        .putLong(size == list.getMaxCount() ? section.getVersion() : 0);
+  /** The check consists of a checksum of the bytes at {@code position}, and their count. */
+  private long createListCursor(Cell list, int position, int checkedBytes) {
+    int stablePosition = list.getOrigin(section.getEntry()) + position;
+    ByteBuffer checked = ByteBuffer.allocate(Integer.BYTES + checkedBytes).putInt(stablePosition);
+    list.copyTo(section.getEntry(), position, checkedBytes, checked.array(), Integer.BYTES);
     var checksum = new CRC32C();
     checksum.update(checked.array());
-    return createCursor((int) checksum.getValue(), position);
+    return createCursor(((int) checksum.getValue() << Byte.SIZE) | checkedBytes, stablePosition);
   }
 
   private static long createCursor(int check, int position) {
-    return ((long) check << Integer.SIZE) | position;
+    return ((long) check << Integer.SIZE) | Integer.toUnsignedLong(position);
   }
 }

@@ -1,7 +1,9 @@
 package io.keyflow.state.table;
 
+import io.keyflow.state.StateLayout;
 import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.Memory;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Accesses one value or list state in any entry of one shape. A list is a ring of bytes in which
@@ -23,6 +25,8 @@ public final class Cell {
   private static final int BASE_LENGTH = 20;
   private static final int BASE_COUNT = 24;
   private static final int LIST_FIELD_BYTES = 28;
+  private static final int ORIGIN = 28;
+  private static final int PAGED_LIST_FIELD_BYTES = 32;
 
   /** Set in the {@code DATA_OFFSET} field. */
   private static final int DIRTY_FLAG = Integer.MIN_VALUE;
@@ -30,13 +34,15 @@ public final class Cell {
   private final int slot;
   private final int fieldOffset;
   private final boolean isList;
+  private final boolean isPagedList;
   private final int maxCount;
 
-  Cell(int slot, int fieldOffset, boolean isList, int maxCount) {
+  Cell(int slot, int fieldOffset, StateLayout.Slot state) {
     this.slot = slot;
     this.fieldOffset = fieldOffset;
-    this.isList = isList;
-    this.maxCount = maxCount;
+    this.isList = state.kind() == StateLayout.SlotKind.LIST;
+    this.isPagedList = state.isPagedList();
+    this.maxCount = state.maxLength();
   }
 
   public int getSlot() {
@@ -58,6 +64,18 @@ public final class Cell {
 
   public int getCount(long entry) {
     return isList ? getField(entry, COUNT) : Math.min(getLength(entry), 1);
+  }
+
+  /**
+   * Returns what must be added to a position in a paged list, modulo 2^32, to get a number that
+   * stays the same while older elements are dropped. It is not stored in checkpoints, and takes a
+   * new random value when the list is created, replaced or rolled back.
+   */
+  public int getOrigin(long entry) {
+    if (!isPagedList) {
+      throw new IllegalStateException("State " + slot + " is not a paged list");
+    }
+    return getField(entry, ORIGIN);
   }
 
   public boolean isDirty(long entry) {
@@ -147,6 +165,9 @@ public final class Cell {
   }
 
   int getFieldBytes() {
+    if (isPagedList) {
+      return PAGED_LIST_FIELD_BYTES;
+    }
     return isList ? LIST_FIELD_BYTES : VALUE_FIELD_BYTES;
   }
 
@@ -188,18 +209,29 @@ public final class Cell {
     if (isList) {
       setField(target, HEAD, 0);
     }
+    if (isPagedList) {
+      setField(target, ORIGIN, getOrigin(source) + position);
+    }
   }
 
   private void applyListChange(long entry, CellChange change) {
     int capacity = getCapacity(entry);
     int addedLength = change.getAddedLength();
     int head = getField(entry, HEAD);
+    int droppedLength = getLength(entry) - change.getKeptLength();
+    if (isPagedList) {
+      boolean keepsOrigin = change.getKeptLength() > 0 && !change.isPrepend();
+      setField(
+          entry,
+          ORIGIN,
+          keepsOrigin ? getOrigin(entry) + droppedLength : ThreadLocalRandom.current().nextInt());
+    }
     int start;
     if (change.isPrepend()) {
       head = wrapIndex(head, capacity - addedLength, capacity);
       start = head;
     } else {
-      head = wrapIndex(head, getLength(entry) - change.getKeptLength(), capacity);
+      head = wrapIndex(head, droppedLength, capacity);
       start = wrapIndex(head, change.getKeptLength(), capacity);
     }
     long data = getDataAddress(entry);

@@ -27,11 +27,11 @@ public final class TableSchema {
         offset += MapField.FIELD_BYTES;
       } else {
         fieldIndexBySlot[index] = cells.size();
-        cells.add(new Cell(index, offset, slot.kind() == SlotKind.LIST, slot.maxLength()));
+        cells.add(new Cell(index, offset, slot));
         offset += cells.getLast().getFieldBytes();
       }
     }
-    var mapValue = new Cell(0, Entry.HEADER_BYTES, false, 1);
+    var mapValue = new Cell(0, Entry.HEADER_BYTES, StateLayout.Slot.ofValue());
     int mapKeyOffset = Entry.HEADER_BYTES + mapValue.getFieldBytes();
     shapesByKind =
         new EntryShape[] {

@@ -31,7 +31,7 @@ class PagedReadTest {
               List.of(
                   StateLayout.Slot.ofMap(),
                   StateLayout.Slot.ofMap(),
-                  StateLayout.Slot.ofList(MAX_LIST_LENGTH)),
+                  StateLayout.Slot.ofPagedList(MAX_LIST_LENGTH)),
               StateLayout.NO_TTL),
           1,
           1 << 20);
@@ -100,14 +100,38 @@ class PagedReadTest {
         .isEqualTo(listElements(110));
   }
 
+  /** Longer elements also move the list to larger allocations. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void returnsFullListInOrderWhileItShifts(int paddingLength) {
+    List<String> expected = new ArrayList<>(listElements(MAX_LIST_LENGTH));
+    expected.forEach(element -> test.addElement(KEY, LIST, element));
+    List<String> added = new ArrayList<>();
+
+    List<String> elements =
+        readAllPages(
+            LIST,
+            pageIndex -> {
+              expected.addAll(added);
+              added.clear();
+              for (int index = 0; index < PAGE_SIZE / 2; index++) {
+                added.add(pageIndex + "-" + index + "x".repeat(paddingLength));
+                test.addElement(KEY, LIST, added.getLast());
+              }
+            });
+
+    assertThat(elements).isEqualTo(expected);
+  }
+
   @Test
-  void startsFullListAgainAfterItHasShifted() {
+  void startsFullListAgainOnlyAfterTheCursorsElementWasDropped() {
     listElements(MAX_LIST_LENGTH).forEach(_ -> test.addElement(KEY, LIST, "same"));
     long cursor = readPage(LIST, 0).nextCursor();
+
+    listElements(PAGE_SIZE - 1).forEach(_ -> test.addElement(KEY, LIST, "same"));
     assertThat(readPage(LIST, cursor).isFirst()).isFalse();
 
-    test.addElement(KEY, LIST, "same");
-
+    listElements(2).forEach(_ -> test.addElement(KEY, LIST, "same"));
     assertThat(readPage(LIST, cursor).isFirst()).isTrue();
   }
 
@@ -117,7 +141,7 @@ class PagedReadTest {
     long cursor = readPage(LIST, 0).nextCursor();
 
     test.updateKey(KEY, key -> key.clearElements(LIST));
-    listElements(30).forEach(element -> test.addElement(KEY, LIST, "new" + element));
+    listElements(30).forEach(element -> test.addElement(KEY, LIST, element));
 
     assertThat(readPage(LIST, cursor).isFirst()).isTrue();
   }
