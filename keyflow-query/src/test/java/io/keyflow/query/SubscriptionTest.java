@@ -106,6 +106,36 @@ class SubscriptionTest {
   }
 
   @Test
+  void keepsSubscriptionWhenARepetitionIsRefused() throws IOException {
+    subscribeToKey();
+    subscribeToKey();
+
+    String invalidKey = "{k}" + (char) 0xFF;
+    assertThat(connection.executeCommand("SSUBSCRIBE", "{k}new", invalidKey, "k"))
+        .contains("not valid UTF-8");
+
+    assertThat(node.getWatchCount()).isOne();
+    node.changeAllKeys();
+    assertThat(connection.readReply()).startsWith("*[smessage, k, ").contains("\"version\":43");
+  }
+
+  @Test
+  void acceptsSubscriptionForArrivingKeyGroup() throws IOException {
+    try (var oldOwner = new FakeNode()) {
+      node.setTable(FakeNode.createTable("cluster", 1, oldOwner));
+      node.setKeyGroupsArriving(true);
+      assertThat(connection.executeCommand("SSUBSCRIBE", "k")).isEqualTo("*[ssubscribe, k, :1]");
+      node.setKeyGroupsArriving(true);
+      assertThat(connection.executeCommand("PING")).isEqualTo("*[pong, ]");
+
+      node.setTable(FakeNode.createTable("cluster", 2, node));
+      node.setKeyGroupsArriving(false);
+
+      assertThat(connection.readReply()).startsWith("*[smessage, k, {");
+    }
+  }
+
+  @Test
   void reportsFailingViewOnceAndResumes() throws IOException {
     subscribeToKey();
     node.setReadListener(

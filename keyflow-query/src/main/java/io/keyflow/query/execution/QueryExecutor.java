@@ -284,6 +284,9 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   }
 
   private Outcome redirectOrRefuse(int keyGroup) {
+    if (reader.isArriving(keyGroup)) {
+      return reject(Outcome.RECOVERING, "A handoff is moving the key to this worker. Retry.");
+    }
     LocationTable table = locations.getCurrentTable();
     if (table == null) {
       return reject(Outcome.ISOLATED, LocationService.ISOLATED_MESSAGE);

@@ -10,6 +10,7 @@ import io.keyflow.query.subscription.Subscriber;
 import io.keyflow.query.subscription.Subscription;
 import io.keyflow.query.subscription.SubscriptionRegistry;
 import io.netty.channel.Channel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -41,10 +42,11 @@ final class SubscriptionCommands implements PushWriter {
     return subscriber.getSubscriptionCount() > 0;
   }
 
-  /** {@code SSUBSCRIBE key...}. It subscribes to all keys or to none. */
+  /** {@code SSUBSCRIBE key...}. It subscribes to all keys, or changes nothing. */
   void executeShardSubscribe(RespRequest request) {
     List<String> names = listKeys(request);
     var counts = new int[names.size()];
+    List<String> addedNames = new ArrayList<>();
     var query = new Query();
     for (int index = 0; index < names.size(); index++) {
       query.setTarget(
@@ -52,11 +54,15 @@ final class SubscriptionCommands implements PushWriter {
           request.getBuffer(),
           request.getOffset(index + 1),
           request.getLength(index + 1));
+      int previousCount = subscriber.getSubscriptionCount();
       if (!trySubscribe(names.get(index), query)) {
-        names.forEach(subscriber::unsubscribe);
+        addedNames.forEach(subscriber::unsubscribe);
         return;
       }
       counts[index] = subscriber.getSubscriptionCount();
+      if (counts[index] > previousCount) {
+        addedNames.add(names.get(index));
+      }
     }
     for (int index = 0; index < names.size(); index++) {
       startPush("ssubscribe", names.get(index)).writeInteger(counts[index]);

@@ -50,14 +50,24 @@ public final class Subscriber implements PushQueue {
 
   /**
    * Subscribes to the view and key of {@code query}, and replaces a subscription with this name.
-   * The current envelope is pushed in a later turn.
+   * The current envelope is pushed in a later turn. A refusal changes nothing.
    *
    * @return the refusal or redirect, which is valid until the next query, or null
    */
   public @Nullable QueryResult subscribe(String name, Query query) {
-    unsubscribe(name);
-    QueryResult refusal = registry.admitSubscription(query);
+    Subscription existing = subscriptionsByName.get(name);
+    QueryResult refusal = registry.checkTarget(query);
+    if (refusal != null) {
+      return refusal;
+    }
+    if (existing != null && existing.target.equals(new WatchedKey(query))) {
+      existing.forgetPush();
+      queuePush(existing);
+      return null;
+    }
+    refusal = registry.chargeBudget(query);
     if (refusal == null) {
+      unsubscribe(name);
       var subscription = new Subscription(this, registry.watchKey(query), name);
       subscriptionsByName.put(name, subscription);
       registry.addSubscription(subscription);

@@ -28,6 +28,12 @@ public final class Subscription {
     return pushedAttempt;
   }
 
+  /** Makes the next result count as new. */
+  void forgetPush() {
+    pushedAttempt = QueryBackend.NOT_SERVED;
+    hasPushedFailure = false;
+  }
+
   /** Returns whether {@code answer} differs from what the client has last received. */
   boolean recordAnswer(QueryResult answer) {
     boolean isNew =

@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * The subscriptions of one event loop. It runs no timer while there are none.
  *
  * <p>Invariant Q4: a subscription either receives the key's latest envelope or is ended. It is read
- * again after each change, in each new attempt and after each refusal. It ends when this node
- * neither answers for the key nor is its owner in a current location table.
+ * again after each change, in each new attempt and after each refusal. It ends when this node does
+ * not answer for the key, awaits no handoff of it, and is not its owner in a current location
+ * table.
  *
  * <p>Thread ownership: confined to the event loop.
  */
@@ -85,16 +86,17 @@ public final class SubscriptionRegistry {
       long attempt = backend.getServedAttempt(key.keyGroup);
       if (attempt != QueryBackend.NOT_SERVED) {
         queueOtherAttempts(key, attempt);
-      } else if (table == null
-          || !table.getOwner(key.keyGroup).respAddress().equals(locations.getRespAddress())) {
+      } else if (!scheduler.getExecutor().getReader().isArriving(key.keyGroup)
+          && (table == null
+              || !table.getOwner(key.keyGroup).respAddress().equals(locations.getRespAddress()))) {
         ended.addAll(key.subscriptions);
       }
     }
     ended.forEach(subscription -> subscription.subscriber.endSubscription(subscription));
   }
 
-  /** Charges the budget and returns null, or returns the refusal or redirect. */
-  @Nullable QueryResult admitSubscription(Query query) {
+  /** Returns the refusal or redirect, or null if this node can serve the subscription. */
+  @Nullable QueryResult checkTarget(Query query) {
     QueryExecutor executor = scheduler.getExecutor();
     if (query.getCursor() != 0) {
       return DeferredResult.ofError(
@@ -105,6 +107,11 @@ public final class SubscriptionRegistry {
             || backend.getServedAttempt(query.getKeyGroup()) == QueryBackend.NOT_SERVED)) {
       return executor;
     }
+    return null;
+  }
+
+  /** Charges the budget and returns null, or returns the refusal. */
+  @Nullable QueryResult chargeBudget(Query query) {
     return budget.tryAcquire(query.getKeyLength())
         ? null
         : DeferredResult.ofError(

@@ -85,6 +85,7 @@ class WitnessedQueryTest {
 
       assertThat(connection.executeCommand("SUNSUBSCRIBE")).startsWith("*[sunsubscribe");
       assertThat(connection.executeCommand("MGET", "{t}1", "{t}2")).startsWith("-TRYAGAIN");
+      assertThat(connection.executeCommand("EXISTS", "{t}1", "{t}2")).startsWith("-TRYAGAIN");
     }
   }
 

@@ -12,6 +12,8 @@ import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.query.backend.QueryBackend;
+import io.keyflow.routing.KeyGroups;
 import io.keyflow.tests.simulation.check.CheckpointContent;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.workload.CountingJob;
@@ -22,6 +24,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -48,6 +52,36 @@ class HandoffScenarioTest extends SimulationScenario {
 
     assertThat(getAssignmentCount()).isEqualTo(13);
     assertUnnoticed();
+  }
+
+  /** Otherwise a stock client gets a refusal, or a redirect back. */
+  @Test
+  void newOwnerAnswersOrHoldsEveryQueryThatTheOldOwnerRedirects() {
+    startServing(3, Map.of());
+    var oldOwner = getWorker(0).getController().getQueryBackend();
+    var backends =
+        Stream.of(1, 2).map(index -> getWorker(index).getController().getQueryBackend()).toList();
+    var readers = backends.stream().map(QueryBackend::createReader).toList();
+    int keyGroup =
+        IntStream.range(0, KeyGroups.COUNT)
+            .filter(group -> oldOwner.getServedAttempt(group) != QueryBackend.NOT_SERVED)
+            .findFirst()
+            .orElseThrow();
+
+    CompletableFuture<Boolean> drain = getWorker(0).getController().requestDrain();
+    int unservedStepCount = 0;
+    while (backends.stream()
+        .allMatch(backend -> backend.getServedAttempt(keyGroup) == QueryBackend.NOT_SERVED)) {
+      assertThat(drain).isNotDone();
+      if (oldOwner.getServedAttempt(keyGroup) == QueryBackend.NOT_SERVED) {
+        assertThat(readers).anyMatch(reader -> reader.isArriving(keyGroup));
+        unservedStepCount++;
+      }
+      cluster.getEvents().runFor(Duration.ofNanos(20_000));
+    }
+
+    assertThat(unservedStepCount).isPositive();
+    assertThat(readers).noneMatch(reader -> reader.isArriving(keyGroup));
   }
 
   @Test
