@@ -49,6 +49,7 @@ final class RespConnection extends ScheduledConnection
   /** The pushes that must wait for the end of the envelope that is being sent. */
   private final RespWriter delayedPushes;
 
+  private byte @Nullable [] pushBeforeRead;
   private boolean isFlushScheduled;
   private @Nullable SubscriptionCommands subscriptions;
   private @Nullable MultiKeyRead multiKeyRead;
@@ -166,8 +167,14 @@ final class RespConnection extends ScheduledConnection
     }
   }
 
+  /** Replaces the encoded push that precedes the reply to the next read of state. */
+  void setPushBeforeRead(byte @Nullable [] push) {
+    pushBeforeRead = push;
+  }
+
   /** Starts the {@code MGET} or {@code EXISTS} that is being dispatched. */
   void startMultiKeyRead(Command command) {
+    sendPushBeforeRead();
     input.readerIndex(input.readerIndex() - request.getSizeBytes());
     multiKeyRead = new MultiKeyRead(command, request, writer);
   }
@@ -288,6 +295,7 @@ final class RespConnection extends ScheduledConnection
   }
 
   private void answerNextQuery(QueryBatch batch, long waitStartNanos) {
+    sendPushBeforeRead();
     Query query = batch.getQuery(nextQueryIndex);
     if (!tryExecuteQuery(query, waitStartNanos)) {
       return;
@@ -300,6 +308,14 @@ final class RespConnection extends ScheduledConnection
     }
     input.skipBytes(query.getRequestBytes());
     nextQueryIndex++;
+  }
+
+  private void sendPushBeforeRead() {
+    byte[] push = pushBeforeRead;
+    if (push != null) {
+      pushBeforeRead = null;
+      sendPush(output -> output.writeEncoded(push));
+    }
   }
 
   /** Answers some keys of {@code read}, or ends it. */

@@ -22,6 +22,7 @@ public final class RespService {
   private final ReadCommands readCommands;
   private final ClusterCommands clusterCommands;
   private final StatusWatchers watchers;
+  private final MigrationNotifier migrations;
   private final SubscriptionRegistry subscriptionRegistry;
   private final Function<String, Permission> authenticator;
 
@@ -35,6 +36,7 @@ public final class RespService {
     this.readCommands = new ReadCommands(scheduler.getExecutor(), locations);
     this.clusterCommands = new ClusterCommands(locations);
     this.watchers = new StatusWatchers(locations, eventLoop);
+    this.migrations = new MigrationNotifier(locations);
     this.subscriptionRegistry = subscriptionRegistry;
     this.authenticator = authenticator;
   }
@@ -60,12 +62,20 @@ public final class RespService {
             (source, request) -> dispatchRequest(source, session, request, writer));
     channel.pipeline().addLast(connection);
     connection.startProgressChecks(requestTimeout);
-    var _ = channel.closeFuture().addListener(_ -> watchers.removeWatcher(connection));
+    var _ =
+        channel
+            .closeFuture()
+            .addListener(
+                _ -> {
+                  watchers.removeWatcher(connection);
+                  migrations.removeConnection(connection);
+                });
   }
 
   /** Notifies watching clients if the node's status has changed. */
   public void publishStatusChange() {
     watchers.publishChange();
+    migrations.publishChange();
   }
 
   private void dispatchRequest(
@@ -97,7 +107,13 @@ public final class RespService {
         case ECHO -> writer.writeArgument(request, 1);
         case HELLO -> session.executeHello(request);
         case AUTH -> session.executeAuth(request);
-        case CLIENT -> session.executeClient(request);
+        case CLIENT -> {
+          if (request.getKeyword(1).equals("MAINT_NOTIFICATIONS")) {
+            migrations.executeCommand(connection, request, writer);
+          } else {
+            session.executeClient(request);
+          }
+        }
         case INFO -> session.executeInfo();
         case COMMAND -> session.executeCommand(request);
         case SELECT -> session.executeSelect(request);

@@ -97,7 +97,7 @@ final class Session {
       default ->
           writer.writeError(
               "ERR",
-              "unknown subcommand. CLIENT supports SETNAME, SETINFO, NO-TOUCH, TRACKING and ID.");
+              "unknown subcommand. CLIENT supports SETNAME, SETINFO, NO-TOUCH, TRACKING, MAINT_NOTIFICATIONS and ID.");
     }
   }
 

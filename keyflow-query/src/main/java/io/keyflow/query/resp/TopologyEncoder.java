@@ -9,11 +9,17 @@ import io.keyflow.routing.LocationTable;
 import io.keyflow.routing.WorkerLocation;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.UUID;
 
 /** Presents a location table as a Redis Cluster in which every worker is a primary. */
 final class TopologyEncoder {
+  private record Move(Endpoint source, Endpoint destination) {}
+
   private TopologyEncoder() {}
 
   /** Returns the 40 hexadecimal digits that identify the node at {@code address} to clients. */
@@ -84,6 +90,52 @@ final class TopologyEncoder {
             "cluster_size:" + table.getWorkers().size(),
             "cluster_current_epoch:" + table.getEpoch(),
             ""));
+  }
+
+  /**
+   * Returns the push {@code SMIGRATED epoch [[source, destination, slots], ...]}, or empty if no
+   * slot has moved. It omits IPv6 addresses, which redis-py and node-redis split at every colon.
+   */
+  static Optional<byte[]> encodeMigration(LocationTable previous, LocationTable table) {
+    Map<Move, StringJoiner> slotsByMove = new LinkedHashMap<>();
+    int end;
+    for (int start = 0; start < KeyGroups.COUNT; start = end) {
+      end = Math.min(findRangeEnd(previous, start), findRangeEnd(table, start));
+      var move =
+          new Move(previous.getOwner(start).respAddress(), table.getOwner(start).respAddress());
+      if (!move.source.equals(move.destination)
+          && !(move.source.host() + move.destination.host()).contains(":")) {
+        slotsByMove
+            .computeIfAbsent(move, _ -> new StringJoiner(","))
+            .add(end - start == 1 ? Integer.toString(start) : start + "-" + (end - 1));
+      }
+    }
+    if (slotsByMove.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        RespWriter.encode(
+            true,
+            writer -> {
+              writer.startPush(3).writeSimpleString("SMIGRATED").writeInteger(table.getEpoch());
+              writer.startArray(slotsByMove.size());
+              slotsByMove.forEach(
+                  (move, slots) ->
+                      writer
+                          .startArray(3)
+                          .writeBulkString(formatAddress(move.source))
+                          .writeBulkString(formatAddress(move.destination))
+                          .writeBulkString(slots.toString()));
+            }));
+  }
+
+  private static int findRangeEnd(LocationTable table, int keyGroup) {
+    for (KeyGroupRange range : table.getOwner(keyGroup).ranges()) {
+      if (range.start() <= keyGroup && keyGroup < range.end()) {
+        return range.end();
+      }
+    }
+    throw new IllegalStateException("The owner of key group " + keyGroup + " has no range for it");
   }
 
   private static void appendNode(
