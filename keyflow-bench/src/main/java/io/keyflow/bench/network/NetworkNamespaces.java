@@ -20,7 +20,7 @@ public final class NetworkNamespaces {
 
   private NetworkNamespaces() {}
 
-  /** Returns whether this process was started by {@link #runKeyflow}. */
+  /** Returns whether this process was started by {@link #createProcessBuilder}. */
   public static boolean isInside() throws IOException {
     String parentNamespace = System.getenv(PARENT_NAMESPACE_VARIABLE);
     return parentNamespace != null
@@ -42,14 +42,19 @@ public final class NetworkNamespaces {
     }
   }
 
+  /** Returns a builder that runs {@code command} in new namespaces. */
+  public static ProcessBuilder createProcessBuilder(List<String> command) throws IOException {
+    var builder = new ProcessBuilder(prefixCommand(command.stream()));
+    builder.environment().put(PARENT_NAMESPACE_VARIABLE, readOwnNamespace());
+    return builder;
+  }
+
   /** Runs {@code keyflow} with {@code arguments} in new namespaces, and returns its exit code. */
   public static int runKeyflow(List<String> arguments) throws IOException, InterruptedException {
-    var builder =
-        new ProcessBuilder(
-            prefixCommand(
-                Stream.concat(
-                    Stream.of(Installation.getHome() + "/bin/keyflow"), arguments.stream())));
-    builder.environment().put(PARENT_NAMESPACE_VARIABLE, readOwnNamespace());
+    ProcessBuilder builder =
+        createProcessBuilder(
+            Stream.concat(Stream.of(Installation.getHome() + "/bin/keyflow"), arguments.stream())
+                .toList());
     Process process = builder.inheritIO().start();
     Runtime.getRuntime()
         .addShutdownHook(

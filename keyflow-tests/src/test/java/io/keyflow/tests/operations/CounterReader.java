@@ -41,7 +41,7 @@ final class CounterReader implements AutoCloseable {
         key -> Json.MAPPER.readTree(client.getRawView("counter").get(key).getEnvelope()));
   }
 
-  /** Retries errors, as docs/querying.md advises for stock clients. */
+  /** Retries errors, as docs/stock-clients.md advises. */
   static CounterReader withRetries(StockClient client) {
     return new CounterReader(
         client.name(),

@@ -40,6 +40,12 @@ public final class ClusterFixture implements AutoCloseable {
   /** Runs the parcel job, unless {@code settings} name another, and returns when it serves. */
   public ClusterFixture(Path directory, int workerCount, Map<String, String> settings)
       throws IOException {
+    this(directory, workerCount, settings, new NodeCustomizer() {});
+  }
+
+  public ClusterFixture(
+      Path directory, int workerCount, Map<String, String> settings, NodeCustomizer customizer)
+      throws IOException {
     var allSettings = new HashMap<>(settings);
     allSettings.putIfAbsent("checkpoint.interval", "1s");
     cluster =
@@ -49,7 +55,7 @@ public final class ClusterFixture implements AutoCloseable {
             /* basePort= */ 0,
             PARTITION_COUNT,
             allSettings,
-            new NodeCustomizer() {});
+            customizer);
   }
 
   /** Signals, kills, restarts and adds nodes, and has their addresses and the {@code --dir}. */

@@ -33,7 +33,7 @@ import org.springframework.data.redis.core.StringRedisTemplate;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 
-/** A stock Redis Cluster client with the settings that docs/querying.md recommends. */
+/** A stock Redis Cluster client with timeouts that suit a busy test machine. */
 public record StockClient(String name, Map<Operation, KeyReader> readers, Runnable closeAction)
     implements AutoCloseable {
   /** What a test can do with one key. */

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,17 +78,23 @@ class StockClientsIT {
     produceAndVerifyScans(clients, 3); // Only a subscription that has moved receives these.
   }
 
-  private void produceAndVerifyScans(List<StockClient> clients, long minAttempt) throws Exception {
+  /** Produces one scan for each parcel, whose index is the scan's ID. */
+  static void produceScans(ClusterFixture cluster, List<String> parcelIds) {
     try (var producer = cluster.createProducer()) {
-      for (int index = 0; index < PARCEL_COUNT; index++) {
+      for (int index = 0; index < parcelIds.size(); index++) {
         String scan =
             """
             {"parcel_id":"%s","scan_id":%d,"event_time":1,"facility":"YYC","status":"ARRIVED","lat":1,"lon":2}
             """
-                .formatted(getParcelId(index), index);
-        producer.send(new ProducerRecord<>("scans", scan.getBytes(UTF_8))).get();
+                .formatted(parcelIds.get(index), index);
+        var _ = producer.send(new ProducerRecord<>("scans", scan.getBytes(UTF_8)));
       }
     }
+  }
+
+  private void produceAndVerifyScans(List<StockClient> clients, long minAttempt) {
+    produceScans(
+        cluster, IntStream.range(0, PARCEL_COUNT).mapToObj(StockClientsIT::getParcelId).toList());
     scanCount++;
     for (StockClient client : clients) {
       new TreeMap<>(client.readers())
@@ -106,7 +113,12 @@ class StockClientsIT {
               .pollDelay(Duration.ZERO)
               .ignoreExceptionsInstanceOf(Exception.class);
       if (operation == Operation.EXISTS) {
-        condition.until(() -> reader.readKey(key) + reader.readKey(key + "-absent"), "10"::equals);
+        // Only an error is retried, not a wrong count.
+        String counts =
+            condition.until(
+                () -> reader.readKey(key) + reader.readKey(key + "-absent"),
+                replies -> replies.matches("\\d+"));
+        assertThat(counts).as("%s EXISTS %s", client.name(), key).isEqualTo("10");
       } else {
         // Survivors answer from the previous attempt until the coordinator starts the next.
         condition.until(
