@@ -1,0 +1,86 @@
+# What backups cost a large worker
+
+On `dense`, c92d8e4 had 391,000 scans per CPU-second (target 525,000), 18.1 GB resident (14.5) and a query p99 of 2.3 ms (1.5). **All three targets are still missed.**
+
+## Profile
+
+async-profiler on a busy machine, one run each. The drain had two workers and 1M parcels.
+
+| Percent of the workers' CPU time | Steady `dense` | Drain |
+|---|---|---|
+| Applying deltas to copies | 5.3 | 1.9 |
+| The rest of the transfer thread | 4.0 | 2.0 |
+| Encoding deltas and bases | 4.8 | 2.2 |
+| Compaction | 2.1 | 3.7 |
+| Concurrent marking | 1.0 | 3.5, and 2.1 in method entry barriers |
+| Optimizing compiler | 8.6 | 8.8 |
+
+We had blamed applying deltas. Without that cost, a drain would gain 2%.
+
+## Lazy deltas
+
+Commit ae8e7db2 applies each key group's 40 deltas as one block, once per durable checkpoint. `ReplicationBenchmark PARCELS 750000 4096 25000 40 6`, both at once:
+
+| | ns per event, in each interval |
+|---|---|
+| At every barrier | 282, 324, 285, 245, 250, 326 |
+| Lazily | 285, 290, 251, 293, 225, 197 |
+
+The difference is within the noise, and at most 1% of a worker. It would keep 145 MB more per worker, and leave each survivor up to 90 ms of work, for which SIGKILL gives no warning. Rejected.
+A copy without an index was not built: it is the chain of blocks of [backup-form](backup-form.md), whose load takes several times as long as a suspicion lasts.
+
+## The memory roofline
+
+| One worker with 1,380 MB of state | MB |
+|---|---|
+| Entries and copies, with open chunks and garbage | 2,970 |
+| Undo log, deltas and retained batches of 13.3 s, which is an interval and a paced upload; estimated | 460 |
+| Rolling bases | 120 |
+| JVM | 400 |
+| Total | 3,950, or 15.8 GB for four |
+
+The target allows 3,625 MB. Reaching it needs smaller entries, or giving up the rollback to the durable checkpoint.
+
+The rest of the 18 GB was the peak of the preload. Copies left its pages at 24 MB/s, so resident memory was still falling a minute later.
+
+A worker with 29 MB of state has 75 MB off the heap in the benchmark, without retained batches: 62 of entries and copies, and 13 of logs, bases and partly used pages. We found nothing to remove.
+
+## Changes
+
+| Change | Evidence for it |
+|---|---|
+| Copies relocate up to four times as fast | The falling resident size above |
+| The arrays of chunk bounds are smaller, and shrink | They had 1.4 KB per key group, and the old generation was at the marking threshold of 74 MB |
+| No array per backup frame or block | 16 of the 90 MB/s that a worker allocated |
+| A heavily changing key group may have 1/8 of garbage instead of 1/40 | Compaction in the profile. Part of this work is only deferred until the load falls |
+
+They were timed only together. Two clusters ran at once, on 16 of 32 otherwise idle EPYC vCPUs each, with files on tmpfs, and the commits alternated. Each run had 25 s of steady load and one machine loss.
+All were valid.
+
+| | dd7d6515 | With the changes | dd7d6515, 3 collector threads | With the changes, 3 threads |
+|---|---|---|---|---|
+| Resident GB | 17.9, 19.9, 19.3 | 16.5, 16.9, 16.5 | 18.5, 19.6, 19.2 | 16.7, 16.4, 16.9 |
+| Query p99, ms | 2.85, 2.90, 2.85 | 2.64, 2.56, 2.66 | 2.82, 2.83, 2.51 | 2.27, 2.53, 2.51 |
+| Query p99.9, ms | 11.1, 8.4, 9.5 | 8.6, 8.5, 9.9 | 9.5, 11.8, 7.8 | 5.5, 5.8, 8.1 |
+| Cores | 4.24, 4.26, 4.15 | 4.19, 4.13, 4.07 | 4.37, 4.26, 4.33 | 4.21, 4.26, 4.15 |
+| Preload, million scans/s | 1.70, 2.27, 2.23 | 2.33, 2.33, 2.39 | 1.68, 2.25, 2.18 | 2.29, 2.39, 2.41 |
+| Recovery, s | 0.63, 0.49, 0.51 | 0.46, 0.50, 0.43 | 0.56, 0.53, 0.47 | 0.54, 0.54, 0.49 |
+
+## What did not help
+
+- **Freeing the unused end of each key group's last chunk**, estimated to save 130 MB per worker. With 359 MB of state, allocated memory fell from 776 to 758 MB, but resident memory rose from 898 to 969 MB and kept rising:
+  no entry chunk fits the gaps.
+- **`-XX:ParallelGCThreads=3`** lowers p99 by about 0.1 ms. It is not the default, because these runs do not exclude a slower recovery.
+
+The likely limit of the query p99 is the young collection: about 4.5 ms every 0.7 s on the busy machine, which is 0.6% of the time. Over half of what is still allocated is the job's events and values.
+
+## A query p99 of 1 s at the maximum rate
+
+Two drains in [roofline-measurements](roofline-measurements.md) had a p99 of 1,004 ms at a normal rate. Kafka's backlog shared a disk with the coordinators' logs. We put a `smoke` cluster on a file system of its own, and froze that twice for 3 s:
+
+| Version | Query p50 / p99 / maximum, ms | Elections | Rollbacks |
+|---|---|---|---|
+| 6b98f0d, which had that result | 0.55 / 1,004 / 1,016 | 2 | 0 |
+| Now | 0.55 / 3.6 / 17 | 2 | 0 |
+
+A stalled disk stops the leader, and only the leader granted leases then. So queries waited until their deadline. [Quorum leases](quorum-leases.md) need no leader. The original logs are lost, so the evidence is this equal signature.
