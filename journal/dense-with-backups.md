@@ -66,6 +66,9 @@ All were valid.
 | Preload, million scans/s | 1.70, 2.27, 2.23 | 2.33, 2.33, 2.39 | 1.68, 2.25, 2.18 | 2.29, 2.39, 2.41 |
 | Recovery, s | 0.63, 0.49, 0.51 | 0.46, 0.50, 0.43 | 0.56, 0.53, 0.47 | 0.54, 0.54, 0.49 |
 
+The maximum rate was not measured again. The compaction threshold alone, in `ReplicationBenchmark PARCELS 187500 1024 2000000 1 8` on the busy machine, gave 458, 455 and 462 ns per event against 514, 427 and 465.
+That shows no gain beyond the noise, and it costs 6% more resident memory while such a load lasts. It stays because the runs above include it.
+
 ## What did not help
 
 - **Freeing the unused end of each key group's last chunk**, estimated to save 130 MB per worker. With 359 MB of state, allocated memory fell from 776 to 758 MB, but resident memory rose from 898 to 969 MB and kept rising:
