@@ -46,6 +46,8 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
    */
   private static final String FAST_START_OPTION = "-XX:TieredStopAtLevel=1";
 
+  private static final int ZONE_COUNT = 3;
+
   private final boolean usesFileStore;
   private final boolean hasBackups;
   private final @Nullable VirtualNetwork network;
@@ -116,9 +118,18 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
 
   @Override
   public Map<String, String> getSettings(LocalNode node) {
-    return s3Proxy != null && node.role() != NodeRole.KAFKA
-        ? Map.of("s3.endpoint", s3Proxy.getEndpoint())
-        : Map.of();
+    if (node.role() == NodeRole.KAFKA) {
+      return Map.of();
+    }
+    return s3Proxy == null
+        ? Map.of("node.zone", getZone(node.name()))
+        : Map.of("node.zone", getZone(node.name()), "s3.endpoint", s3Proxy.getEndpoint());
+  }
+
+  /** Returns the zone of a coordinator or a worker, whose name ends with its index. */
+  static String getZone(String nodeName) {
+    return "zone-"
+        + Integer.parseInt(nodeName.substring(nodeName.lastIndexOf('-') + 1)) % ZONE_COUNT;
   }
 
   @Override

@@ -24,6 +24,15 @@ public enum ChaosFault {
   PAUSE_ALL_WORKERS,
   DRAIN_WORKER,
   SLOW_WORKER,
+
+  /** A machine runs for half of the time, until it has been drained. */
+  DEGRADE_MACHINE(Requirement.NAMESPACES),
+
+  /** The machines of a third of the workers and of a coordinator are lost together. */
+  LOSE_ZONE(Requirement.NAMESPACES),
+
+  /** Two machines cannot reach each other, until one of them has been replaced. */
+  PARTITION_MACHINES(Requirement.NAMESPACES),
   /** One task thread stops while heartbeats continue, at least until the cluster reacts. */
   HANG_TASK(Requirement.NAMESPACES),
   /** The store is gone, and stays so until backups have replaced a killed worker. */
@@ -140,6 +149,7 @@ public enum ChaosFault {
   public AvailabilityLimit getLimit() {
     return switch (this) {
       case TERMINATE_WORKER,
+          DEGRADE_MACHINE,
           SHORT_PAUSE,
           DRAIN_WORKER,
           WORKER_WITHOUT_KAFKA,
@@ -190,6 +200,8 @@ public enum ChaosFault {
           PARTITION_CONTROL ->
           AvailabilityLimit.QUICK_RECOVERY;
       case PAUSE_WORKER,
+          LOSE_ZONE,
+          PARTITION_MACHINES,
           KILL_OWNER_AND_BACKUP,
           KILL_PROMOTED_BACKUP,
           WORKER_AT_HANDOFF,

@@ -38,6 +38,7 @@ final class ChaosInjector {
   private final RandomGenerator random;
   private final FaultInjector injector;
   private final JobFaults jobFaults;
+  private final MachineFaults machineFaults;
   private final ClockStopper clockStopper = new ClockStopper();
   private final List<String> workers;
   private final List<String> coordinators;
@@ -52,6 +53,7 @@ final class ChaosInjector {
     this.environment = environment;
     this.random = random;
     injector = new FaultInjector(cluster, random);
+    machineFaults = new MachineFaults(cluster, environment, injector);
     jobFaults = new JobFaults(cluster, commands, injector);
     workers = cluster.getNodeNames(NodeRole.WORKER);
     coordinators = cluster.getNodeNames(NodeRole.COORDINATOR);
@@ -70,12 +72,15 @@ final class ChaosInjector {
               .forEach(injector::pauseNode);
       case ZOMBIE_WORKER -> pauseUntilReplaced(injector.selectWorker());
       case SHORT_PAUSE -> pauseBriefly(injector.selectWorker());
-      case LOSE_MACHINE -> loseMachine(injector.selectWorker());
+      case LOSE_MACHINE -> machineFaults.loseMachines(List.of(injector.selectWorker()));
       case FREEZE_MACHINE -> freezeMachine(injector.selectWorker());
       case STOP_CLOCK -> stopClock(injector.selectWorker());
       case PAUSE_ALL_WORKERS -> workers.forEach(injector::pauseNode);
       case DRAIN_WORKER -> injector.drainWorker(injector.selectWorker());
       case SLOW_WORKER -> injector.throttleNode(injector.selectWorker());
+      case DEGRADE_MACHINE -> machineFaults.degradeMachine();
+      case LOSE_ZONE -> machineFaults.loseZone(selectElement(coordinators));
+      case PARTITION_MACHINES -> machineFaults.partitionMachines();
       case HANG_TASK -> hangTask(injector.selectWorker());
       case KILL_WORKER_WITHOUT_STORE -> {
         injector.addUndoAction("store", DiskFaults.hideDirectory(store));
@@ -194,18 +199,6 @@ final class ChaosInjector {
                 .formatted(worker, recovery.cause()));
       }
     }
-  }
-
-  private void loseMachine(String worker) {
-    Runnable reconnection = environment.getNetwork().disconnectNode(worker);
-    injector.addUndoAction(
-        worker,
-        () -> {
-          cluster.killNode(worker);
-          reconnection.run();
-          cluster.restartNode(worker);
-        });
-    waitUntilReplaced(worker);
   }
 
   /** Checks L11. */

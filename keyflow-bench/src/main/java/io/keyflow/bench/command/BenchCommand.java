@@ -104,7 +104,9 @@ public final class BenchCommand implements Subcommand {
           spec.root().commandLine().getParseResult().originalArgs());
     }
     VirtualMachines machines =
-        workersPerMachine.isPresent() ? new VirtualMachines(workersPerMachine.get()) : null;
+        workersPerMachine.isPresent()
+            ? new VirtualMachines(workersPerMachine.get(), faultOptions.getZoneCount())
+            : null;
     Workload workload = workloadOptions.createWorkload(clusterOptions.getPartitionCount(profile));
     StepLog.printStep("Profile %s, seed %d", profile, workload.seed());
     CorePinning pinning =

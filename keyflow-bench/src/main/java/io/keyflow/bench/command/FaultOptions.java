@@ -14,6 +14,7 @@ import picocli.CommandLine.Option;
 /** The faults of a benchmark, and the machines that they need. */
 final class FaultOptions {
   private static final int REPLICATED_BROKER_COUNT = 3;
+  private static final int ZONE_COUNT = 3;
 
   @Option(
       names = "--fault",
@@ -39,7 +40,7 @@ final class FaultOptions {
       names = "--workers-per-machine",
       paramLabel = "N",
       description =
-          "Runs each N workers in a network namespace of their own. Default, if a fault loses a machine: 8 for peyto, else 1.")
+          "Runs each N workers in a network namespace of their own. Default, if a fault concerns a machine: 8 for peyto, else 1.")
   private @Nullable Integer workersPerMachine;
 
   List<FaultKind> listFaults() {
@@ -68,6 +69,10 @@ final class FaultOptions {
         workerCount,
         "over %d, so that a machine survives the fault".formatted((long) lostCount * count));
     return Optional.of(count);
+  }
+
+  int getZoneCount() {
+    return kinds.contains(FaultKind.LOSE_ZONE) ? ZONE_COUNT : 1;
   }
 
   int getBrokerCount() {

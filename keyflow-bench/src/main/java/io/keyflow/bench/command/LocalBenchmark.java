@@ -213,7 +213,7 @@ final class LocalBenchmark implements AutoCloseable {
             injector.getAffectedNodes(),
             interval,
             kind.getJustifiedRollbackCount());
-    if (hasNextFault || kind == FaultKind.SLOW_WORKER) {
+    if (hasNextFault || kind == FaultKind.SLOW_WORKER || kind == FaultKind.DEGRADE_MACHINE) {
       StepLog.printStep("Restoring the cluster to its full size");
       injector.undoFault();
     }

@@ -15,9 +15,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -79,8 +81,27 @@ public final class FaultInjector {
    * starts again at its address.
    */
   public void loseMachine(String node) {
-    VirtualMachines placement = requireNonNull(machines, "the nodes must be on separate machines");
-    Runnable reconnection = placement.disconnectMachine(node);
+    addReplacement(node, getMachines().disconnectMachine(node));
+  }
+
+  /** Loses every machine of a zone at once: a third of the workers, and a follower. */
+  public void loseZone() {
+    String worker = selectWorker();
+    while (getMachines().listZoneRepresentatives(worker).contains(getLeader())) {
+      worker = selectWorker();
+    }
+    Map<String, CompletableFuture<Runnable>> reconnections = new LinkedHashMap<>();
+    for (String node : getMachines().listZoneRepresentatives(worker)) {
+      reconnections.put(
+          node,
+          CompletableFuture.supplyAsync(
+              () -> getMachines().disconnectMachine(node), Thread.ofPlatform()::start));
+    }
+    reconnections.forEach((node, reconnection) -> addReplacement(node, reconnection.join()));
+  }
+
+  private void addReplacement(String node, Runnable reconnection) {
+    VirtualMachines placement = getMachines();
     if (cluster.getProcesses().getNode(node).role() != NodeRole.WORKER) {
       addUndoAction(
           node,
@@ -94,7 +115,7 @@ public final class FaultInjector {
     List<String> workers = placement.listNodesBeside(node);
     unselectedWorkers.removeAll(workers);
     workers.forEach(worker -> addUndoAction(worker, () -> cluster.replaceWorker(worker)));
-    undoActions.push(placement::addMachine);
+    undoActions.push(() -> placement.replaceMachine(node));
   }
 
   /** Kills every coordinator and worker, and starts them again, which leaves nothing to undo. */
@@ -197,7 +218,31 @@ public final class FaultInjector {
 
   /** Lets the process run for a tenth of the time. */
   public void throttleNode(String node) {
-    addUndoAction(node, new ProcessThrottle(cluster.getProcesses(), node)::close);
+    addUndoAction(
+        node,
+        new ProcessThrottle(cluster.getProcesses(), List.of(node), Duration.ofMillis(5), 9)::close);
+  }
+
+  /** Stops the workers of one machine for half of the time, in bursts that make queries late. */
+  public void degradeMachine(String worker) {
+    List<String> workers = machines == null ? List.of(worker) : machines.listNodesBeside(worker);
+    unselectedWorkers.removeAll(workers);
+    affectedNodes.addAll(workers);
+    undoActions.push(
+        new ProcessThrottle(cluster.getProcesses(), workers, Duration.ofMillis(150), 1)::close);
+  }
+
+  /** Drops the packets between two worker machines, both of which still reach all others. */
+  public void partitionMachines() {
+    String first = selectWorker();
+    unselectedWorkers.removeAll(getMachines().listNodesBeside(first));
+    String second = selectWorker();
+    addUndoAction(first, getMachines().dropPackets(first, second));
+    addUndoAction(second, getMachines().dropPackets(second, first));
+  }
+
+  private VirtualMachines getMachines() {
+    return requireNonNull(machines, "the nodes must be on separate machines");
   }
 
   /** Waits until the cluster has reacted to the fault so far by starting an attempt. */

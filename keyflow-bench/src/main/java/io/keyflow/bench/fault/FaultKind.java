@@ -11,6 +11,15 @@ public enum FaultKind {
   LOSE_TWO_MACHINES,
   LOSE_MACHINE_AND_LEADER,
   LOSE_MACHINE_AND_BROKER,
+
+  /** The silent loss of a third of the worker machines and of a follower's. */
+  LOSE_ZONE,
+
+  /** The workers of one machine run for half of the time. */
+  DEGRADE_MACHINE,
+
+  /** Two worker machines cannot reach each other. */
+  PARTITION_MACHINES,
   /** The silent loss of the leader's machine alone. */
   LOSE_LEADER,
   /** SIGSTOP of a worker, which is never resumed. */
@@ -54,6 +63,9 @@ public enum FaultKind {
         injector.loseMachine(injector.selectWorker());
         injector.loseMachine(injector.selectBroker());
       }
+      case LOSE_ZONE -> injector.loseZone();
+      case DEGRADE_MACHINE -> injector.degradeMachine(injector.selectWorker());
+      case PARTITION_MACHINES -> injector.partitionMachines();
       case LOSE_LEADER -> injector.loseMachine(injector.getLeader());
       case RESTART_ALL -> injector.restartAllNodes();
       case PAUSE_WORKER -> injector.loseNode(injector.selectWorker());
@@ -84,7 +96,13 @@ public enum FaultKind {
 
   public int getLostWorkerMachineCount() {
     return switch (this) {
-      case LOSE_MACHINE, LOSE_MACHINE_AND_LEADER, LOSE_MACHINE_AND_BROKER -> 1;
+      case LOSE_MACHINE,
+          LOSE_MACHINE_AND_LEADER,
+          LOSE_MACHINE_AND_BROKER,
+          LOSE_ZONE,
+          DEGRADE_MACHINE,
+          PARTITION_MACHINES ->
+          1;
       case LOSE_TWO_MACHINES -> 2;
       default -> 0;
     };
@@ -97,6 +115,7 @@ public enum FaultKind {
           LOSE_LEADER,
           KILL_COORDINATOR,
           PAUSE_COORDINATOR,
+          DEGRADE_MACHINE,
           SLOW_WORKER,
           DRAIN_WORKER,
           ROLLING_RESTART,
@@ -109,6 +128,8 @@ public enum FaultKind {
           LOSE_MACHINE_AND_BROKER,
           PAUSE_WORKER,
           KILL_WORKER,
+          LOSE_ZONE,
+          PARTITION_MACHINES,
           WORKER_AND_LEADER,
           RESTART_ALL ->
           1;

@@ -1,37 +1,39 @@
 package io.keyflow.bench.fault;
 
 import io.keyflow.cli.local.LocalCluster;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Slows a process tenfold by stopping and resuming it about ten times a second, on its own thread.
+ * Slows processes by stopping and resuming them together, several times a second, on its own
+ * thread.
  */
 final class ProcessThrottle implements AutoCloseable {
-  private static final long RUN_NANOS = 5_000_000;
-  private static final int PAUSE_TO_RUN_RATIO = 9;
-
   /** Keeps a delay of this thread from becoming a pause that looks like a failure. */
   private static final long MAX_PAUSE_NANOS = 300_000_000;
 
   private final CompletableFuture<?> completion;
   private volatile boolean isClosed;
 
-  ProcessThrottle(LocalCluster processes, String node) {
+  ProcessThrottle(
+      LocalCluster processes, List<String> nodes, Duration runTime, int pauseToRunRatio) {
     completion =
         CompletableFuture.runAsync(
-            () -> alternateSignals(processes, node),
+            () -> alternateSignals(processes, nodes, runTime, pauseToRunRatio),
             Thread.ofPlatform().name("throttle").daemon()::start);
   }
 
-  private void alternateSignals(LocalCluster processes, String node) {
+  private void alternateSignals(
+      LocalCluster processes, List<String> nodes, Duration runTime, int pauseToRunRatio) {
     while (!isClosed) {
       long resumedNanos = System.nanoTime();
-      LockSupport.parkNanos(RUN_NANOS);
-      processes.sendSignal(node, "STOP");
+      LockSupport.parkNanos(runTime.toNanos());
+      processes.sendSignal(nodes, "STOP");
       LockSupport.parkNanos(
-          Math.min(MAX_PAUSE_NANOS, PAUSE_TO_RUN_RATIO * (System.nanoTime() - resumedNanos)));
-      processes.sendSignal(node, "CONT");
+          Math.min(MAX_PAUSE_NANOS, pauseToRunRatio * (System.nanoTime() - resumedNanos)));
+      processes.sendSignal(nodes, "CONT");
     }
   }
 

@@ -4,9 +4,11 @@ import io.keyflow.cli.local.LocalNode;
 import io.keyflow.cli.local.NodeCustomizer;
 import io.keyflow.cli.local.NodeRole;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Places the nodes of a local cluster on machines, each of which is a network namespace with its
@@ -18,10 +20,16 @@ public final class VirtualMachines implements NodeCustomizer {
   private final VirtualNetwork network = new VirtualNetwork();
   private final int workersPerMachine;
   private final Map<String, String> machinesByNode = new LinkedHashMap<>();
+  private final int zoneCount;
+  private final Map<String, Integer> zonesByMachine = new HashMap<>();
+  private int nextWorkerZone;
   private int workerMachineCount;
   private int freeSlotCount;
+  private int coordinatorCount;
 
-  public VirtualMachines(int workersPerMachine) throws IOException {
+  /** With a {@code zoneCount} over 1, coordinators and worker machines take the zones in turn. */
+  public VirtualMachines(int workersPerMachine, int zoneCount) throws IOException {
+    this.zoneCount = zoneCount;
     this.workersPerMachine = workersPerMachine;
   }
 
@@ -38,8 +46,27 @@ public final class VirtualMachines implements NodeCustomizer {
     return network.disconnectNode(getMachine(node));
   }
 
-  /** Places the next worker on a new machine. */
-  public synchronized void addMachine() {
+  /** Drops the packets from one node's machine to another's, and returns how to stop. */
+  public Runnable dropPackets(String sourceNode, String destinationNode) {
+    return network.dropPackets(getMachine(sourceNode), getMachine(destinationNode));
+  }
+
+  /** Returns one node of each machine in the zone of {@code node}. Brokers are in no zone. */
+  public synchronized List<String> listZoneRepresentatives(String node) {
+    Integer zone = zonesByMachine.get(getMachine(node));
+    Map<String, String> nodesByMachine = new LinkedHashMap<>();
+    machinesByNode.forEach(
+        (other, machine) -> {
+          if (Objects.equals(zone, zonesByMachine.get(machine))) {
+            nodesByMachine.put(machine, other);
+          }
+        });
+    return List.copyOf(nodesByMachine.values());
+  }
+
+  /** Places the next worker on a new machine, in the zone of {@code worker}'s lost one. */
+  public synchronized void replaceMachine(String worker) {
+    nextWorkerZone = Objects.requireNonNull(zonesByMachine.remove(getMachine(worker)));
     freeSlotCount = 0;
   }
 
@@ -54,12 +81,20 @@ public final class VirtualMachines implements NodeCustomizer {
   }
 
   @Override
-  public Map<String, String> getSettings(LocalNode node) {
+  public synchronized Map<String, String> getSettings(LocalNode node) {
     String machine = getMachine(node.name());
-    // VirtualNetwork has mounted a private tmpfs on /run.
-    return node.role() == NodeRole.WORKER
-        ? Map.of("worker.machine", machine, "worker.lock-directory", "/run/" + machine)
-        : Map.of();
+    Map<String, String> settings = new HashMap<>();
+    if (node.role() == NodeRole.WORKER) {
+      settings.put("worker.machine", machine);
+      // VirtualNetwork has mounted a private tmpfs on /run.
+      settings.put("worker.lock-directory", "/run/" + machine);
+    }
+    if (zoneCount > 1 && node.role() != NodeRole.KAFKA) {
+      settings.put(
+          "node.zone",
+          "zone-" + zonesByMachine.computeIfAbsent(machine, _ -> coordinatorCount++ % zoneCount));
+    }
+    return settings;
   }
 
   private synchronized String getMachine(String node) {
@@ -69,6 +104,8 @@ public final class VirtualMachines implements NodeCustomizer {
 
   private String allocateWorkerSlot() {
     if (freeSlotCount == 0) {
+      zonesByMachine.put("machine-" + workerMachineCount, nextWorkerZone);
+      nextWorkerZone = (nextWorkerZone + 1) % zoneCount;
       workerMachineCount++;
       freeSlotCount = workersPerMachine;
     }

@@ -141,7 +141,12 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends a signal, such as {@code STOP}, {@code CONT} or {@code TERM}, to a running node. */
   public void sendSignal(String nodeName, String signalName) {
-    NodeProcesses.sendSignal(getNode(nodeName), signalName);
+    sendSignal(List.of(nodeName), signalName);
+  }
+
+  /** Sends a signal to several running nodes at once. */
+  public void sendSignal(List<String> nodeNames, String signalName) {
+    NodeProcesses.sendSignal(nodeNames.stream().map(this::getNode).toList(), signalName);
   }
 
   /** Sends SIGKILL to the node if it is running, and waits for its exit. */

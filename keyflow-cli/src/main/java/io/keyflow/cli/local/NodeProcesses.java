@@ -106,10 +106,13 @@ public final class NodeProcesses {
     return command;
   }
 
-  static void sendSignal(LocalNode node, String signalName) {
-    ProcessHandle process = node.findProcess().orElseThrow(() -> createExitException(node));
-    runProgram(
-        List.of("sh", "-c", "kill -s \"$0\" \"$1\"", signalName, Long.toString(process.pid())));
+  static void sendSignal(List<LocalNode> nodes, String signalName) {
+    var command = new ArrayList<>(List.of("sh", "-c", "kill -s \"$0\" \"$@\"", signalName));
+    for (LocalNode node : nodes) {
+      command.add(
+          Long.toString(node.findProcess().orElseThrow(() -> createExitException(node)).pid()));
+    }
+    runProgram(command);
   }
 
   /**

@@ -75,7 +75,7 @@ public final class KafkaCluster implements AutoCloseable {
   }
 
   public void sendSignal(int brokerId, String signalName) {
-    NodeProcesses.sendSignal(nodes.get(brokerId), signalName);
+    NodeProcesses.sendSignal(List.of(nodes.get(brokerId)), signalName);
   }
 
   /** Waits until the metadata of the running broker {@code brokerId} meets {@code condition}. */

@@ -2,6 +2,7 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
@@ -111,6 +112,22 @@ class MachineFaultScenarioTest extends SimulationScenario {
     getWorker(2).getProcess().pauseFor(PERMANENT);
 
     assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void promotesBackupsInOneAttemptAfterTheLossOfAZone() {
+    createCluster(new ClusterSpec(12, 2, 4, JobShape.ALL_FEATURES, Map.of(), true));
+    driver.waitUntilServing(1);
+    runForSeconds(4);
+
+    new FaultInjector(cluster)
+        .loseZone(cluster.getCoordinators().indexOf(cluster.getFollowers().getFirst()), PERMANENT);
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofMillis(700));
+    assertThat(driver.getStatus().restoredCheckpointKind()).isEqualTo(CheckpointKind.REPLICATED);
+    assertThat(cluster.getMembers()).hasSize(8);
+    driver.verifyFinalState();
+    assertThat(getAttempt()).isEqualTo(2);
   }
 
   @ParameterizedTest

@@ -134,6 +134,7 @@ public record RandomSimulation(long seed, int workerCount) {
         random.nextInt(1, 4),
         random.nextInt(1, Math.max(5, workerCount)),
         new JobShape(random.nextBoolean(), random.nextBoolean(), random.nextBoolean()),
-        settings);
+        settings,
+        seed % 7 < 3);
   }
 }

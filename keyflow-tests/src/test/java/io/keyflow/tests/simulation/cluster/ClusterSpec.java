@@ -23,7 +23,11 @@ public record ClusterSpec(
     int workersPerMachine,
     int splitCount,
     JobShape job,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    boolean hasZones) {
+  /** With {@code hasZones}, the machines take this many zones in turn. */
+  public static final int ZONE_COUNT = 3;
+
   private static final int MIN_KEY_GROUP_COUNT = 16;
   private static final int KEY_GROUPS_PER_WORKER = 4;
 
@@ -36,6 +40,16 @@ public record ClusterSpec(
       WorkerConfig worker,
       ShuffleConfig shuffle,
       SourceConfig source) {}
+
+  /** Creates a cluster whose nodes do not know their zones. */
+  public ClusterSpec(
+      int workerCount,
+      int workersPerMachine,
+      int splitCount,
+      JobShape job,
+      Map<String, String> settings) {
+    this(workerCount, workersPerMachine, splitCount, job, settings, false);
+  }
 
   /** Returns far fewer than 16,384, because the cost of a run grows with the key group count. */
   int getKeyGroupCount() {

@@ -82,6 +82,10 @@ public final class SimulatedWorker {
             Map.of(
                 "name",
                 getName(),
+                "zone",
+                cluster.getSpec().hasZones()
+                    ? "zone-" + getMachineIndex() % ClusterSpec.ZONE_COUNT
+                    : "",
                 "listen-host",
                 getName(),
                 "port",

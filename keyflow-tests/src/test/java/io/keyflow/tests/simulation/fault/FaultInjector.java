@@ -6,6 +6,7 @@ import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
 import io.keyflow.tests.simulation.cluster.SimulatedOperator;
 import io.keyflow.tests.simulation.cluster.SimulatedSavepoint;
@@ -60,6 +61,13 @@ public record FaultInjector(SimulatedCluster cluster) {
         loseMachine(worker.getMachineIndex(), duration);
         loseMachine(events.drawElement(cluster.getWorkers()).getMachineIndex(), duration);
       }
+      case LOSE_ZONE -> loseZone(worker.getMachineIndex() % ClusterSpec.ZONE_COUNT, duration);
+      case DEGRADE_MACHINE -> degradeMachine(worker.getMachineIndex(), duration);
+      case PARTITION_MACHINES ->
+          partitionMachines(
+              worker.getMachineIndex(),
+              events.drawElement(cluster.getWorkers()).getMachineIndex(),
+              duration);
       case FREEZE_MACHINE -> freezeMachine(worker.getMachineIndex(), duration);
       // L11 assumes that a worker's clock and its witness's do not both stop.
       case STOP_CLOCKS -> pauseVirtualMachine(0, duration);
@@ -238,6 +246,18 @@ public record FaultInjector(SimulatedCluster cluster) {
         scheduleRestart(worker, restartDelay);
       }
     }
+  }
+
+  public void loseZone(int zoneIndex, Duration restartDelay) {
+    cluster.getWorkers().stream()
+        .map(SimulatedWorker::getMachineIndex)
+        .distinct()
+        .filter(machineIndex -> machineIndex % ClusterSpec.ZONE_COUNT == zoneIndex)
+        .forEach(machineIndex -> loseMachine(machineIndex, restartDelay));
+    stopCoordinator(
+        cluster.getCoordinators().get(zoneIndex).getProcess(),
+        SimulatedProcess::loseMachine,
+        restartDelay);
   }
 
   /** Stops all workers of a machine together for half of the time, in bursts of up to 200 ms. */

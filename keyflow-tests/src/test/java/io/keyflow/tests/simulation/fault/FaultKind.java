@@ -8,6 +8,10 @@ public enum FaultKind {
   PAUSE_MOST_WORKERS,
   LOSE_MACHINE,
   LOSE_TWO_MACHINES,
+  /** Every third machine, and a coordinator. */
+  LOSE_ZONE,
+  DEGRADE_MACHINE,
+  PARTITION_MACHINES,
   /** A paused virtual machine: neither its workers nor its kernel answer, and then all continue. */
   FREEZE_MACHINE,
   /** The same, and the machine's clocks stop too. */

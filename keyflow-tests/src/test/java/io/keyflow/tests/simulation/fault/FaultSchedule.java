@@ -136,9 +136,13 @@ public final class FaultSchedule {
       // timeout.
       Duration duration =
           events.drawMillis(20, events.drawElement(List.of(1000, 3000, 3000, 8000)));
+      FaultKind kind = events.drawElement(kinds);
+      if (kind == FaultKind.DEGRADE_MACHINE) {
+        duration = duration.multipliedBy(5); // A drain takes three unhealthy timeouts.
+      }
       faultEndNanos = Math.max(faultEndNanos, events.getNowNanos() + duration.toNanos());
       faultCount++;
-      new FaultInjector(cluster).injectFault(events.drawElement(kinds), duration);
+      new FaultInjector(cluster).injectFault(kind, duration);
     }
   }
 }
