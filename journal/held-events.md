@@ -73,3 +73,15 @@ The cost: one key that has recovered among many that have not waits up to ten ti
 
 Both changes together took the greatest lag on one core from 29 s to 24 s, in one run each, with other changes of 0.2.0 included. That is no fix. The keyed task gets 5% of that core, as does each JVM's optimizing compiler,
 which is never idle, so the failure path probably runs uncompiled. Profiles or code that are compiled ahead of time are the next thing to try.
+
+A second profile on one core, over 25 s from the failure: the optimizing compilers of all JVMs had 26% of the core, and the three keyed tasks 16%, with which they kept up with about a third of the input.
+The tasks' profile is flat: the job's own call 11%, the two stored entries 21%, the ID's digest 10% and the sorted indexes 9%. One run each, on a heavily loaded machine:
+
+| Coordinator's and workers' JVM options | Greatest lag in 30 s | At the end |
+|---|---|---|
+| Default | 23 s | Still rising |
+| The compiler options of `small-worker.jvm` | 12 s | 1.8 s |
+| The same, and compiler threads at nice 7 | 30 s | Still rising. It lagged by 2 s before the failure |
+
+So the compiler is needed sooner, not less. `keyflow local` did not use `small-worker.jvm` on two cores, although `bin/keyflow worker` does, and now does too. The lag on one core is halved, not removed,
+and listing the 100,000 keys there takes 39 s. A cache whose training includes held events has not been tried.

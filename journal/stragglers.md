@@ -39,6 +39,9 @@ Only the last was built.
 
 The second row came later. In the simulation, a worker that was 180 times slower per record kept 92% of its throughput, and so stayed for 30 s. A first fix asked that the slowdown precede the backlog by 2 s, which depended on the seed.
 
+That row failed too when a worker that was 400 times slower happened to keep 107% of a noisy earlier average. It now allows for the input's ordinary variation, up to 15%. A worker with over
+50 times the median cost, twice what saturation has caused, is judged as if the job kept up.
+
 ## Results
 
 | Run | Before | After |
@@ -46,7 +49,7 @@ The second row came later. In the simulation, a worker that was 180 times slower
 | The command above, with uneven cores | 2 evictions in 1 run | None in 3 runs |
 | `bench --workers 4 --fault slow-worker` | Not run again | Removed; recovery time 7.6 s, longest refusal 0.29 s |
 
-The rule has not run on a fleet.
+[Whole machines](degraded-machines.md) have further measures.
 
 Not handled: under a lasting backlog, a worker that has been slow from its start stays if its machine's workers use a quarter of the processors that its JVM sees.
 `-XX:ActiveProcessorCount` makes that more likely.

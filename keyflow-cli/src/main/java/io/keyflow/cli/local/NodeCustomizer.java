@@ -2,6 +2,7 @@ package io.keyflow.cli.local;
 
 import io.keyflow.cli.Installation;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -37,10 +38,16 @@ public interface NodeCustomizer {
 
   /** Returns JVM options that follow those in {@code conf}. */
   default List<String> getJvmOptions(LocalNode node) {
-    String options = System.getenv().getOrDefault("KEYFLOW_JAVA_OPTIONS", "").strip();
-    return node.role() == NodeRole.KAFKA || options.isEmpty()
-        ? List.of()
-        : List.of(options.split("\\s+", -1));
+    List<String> options = new ArrayList<>();
+    // The same rule as in bin/keyflow.
+    if (node.role() == NodeRole.WORKER && Runtime.getRuntime().availableProcessors() <= 2) {
+      options.add("@" + getHome(node).resolve("conf/small-worker.jvm"));
+    }
+    String userOptions = System.getenv().getOrDefault("KEYFLOW_JAVA_OPTIONS", "").strip();
+    if (node.role() != NodeRole.KAFKA && !userOptions.isEmpty()) {
+      options.addAll(List.of(userOptions.split("\\s+", -1)));
+    }
+    return options;
   }
 
   /** Returns the JVM options that select an ahead-of-time cache. */

@@ -41,8 +41,8 @@ final class StragglerDetector {
   /** A measurement is noisy, so a single normal sample does not end a slow period. */
   private static final Duration MAX_WORKER_GAP = Duration.ofMillis(1500);
 
-  /** A degraded machine is late in bursts, with seconds between them. */
-  private static final Duration MAX_MACHINE_GAP = Duration.ofSeconds(8);
+  /** A degraded machine is late in bursts, with up to this many unhealthy timeouts between them. */
+  private static final double MAX_MACHINE_GAP_TIMEOUT_COUNT = 1.6;
 
   /** One late second of a machine outweighs at most this many punctual ones. */
   private static final double MAX_LATE_SAMPLE_WEIGHT = 6;
@@ -74,7 +74,11 @@ final class StragglerDetector {
     // By default, the long periods outlast the JIT compiler's warm-up.
     workerDurations = new Durations(timeout, timeout, timeout.multipliedBy(6), MAX_WORKER_GAP);
     machineDurations =
-        new Durations(timeout, timeout.multipliedBy(3), timeout.multipliedBy(12), MAX_MACHINE_GAP);
+        new Durations(
+            timeout,
+            timeout.multipliedBy(3),
+            timeout.multipliedBy(12),
+            Duration.ofNanos((long) (MAX_MACHINE_GAP_TIMEOUT_COUNT * timeout.toNanos())));
     lastUpdateNanos = nowNanos;
     caughtUpSinceNanos = nowNanos;
   }

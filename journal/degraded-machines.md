@@ -1,0 +1,48 @@
+# Draining a degraded machine
+
+## Problem
+
+A fleet machine lost 4.3 of its 8 cores to its hypervisor for three minutes, made 1-3% of all queries late in short bursts, and kept its key groups. The [rule for slow workers](stragglers.md) needs busy tasks or
+continuous stalls, and removes one worker at a time. Other machines ordinarily lose up to 2.5 cores and are hardly ever late.
+
+## The measure
+
+| Option | Outcome |
+|---|---|
+| A query's time inside the worker | Not built. A query waits in the socket, before the worker can read a clock |
+| The kernel's receive timestamps | Not built. They add work to every read |
+| The lateness of the liveness thread's timer | Chosen. It wakes 20 times a second anyway, with the time slice of a query thread. It can miss a stall under 50 ms |
+| Stolen time as a share of demand | Not built. An ordinary machine with 2.5 cores used and 2.5 stolen already has 50% |
+| Stolen time as a share of all cores | Added, because stalls over 100 ms can be many seconds apart. One small read per second |
+| The threads' `schedstat` | Added for a busy worker that a neighbor or a quota slows without stalling it. It reads a file per thread, so other workers skip it |
+
+A stall may make 1% of a machine's queries late: with 50 machines that is the 0.02% which recovery time allows. The limit for stolen time comes from replaying 14 machine records of 3-7 minutes from two
+healthy fleet runs. At 35% of the cores, the longest late periods were 22, 14 and 12 s, and 15 s would drain. At 44%, the longest was 5 s. The limits for late wake-ups and for waiting for a core are estimates.
+
+A late second adds up to 6 s of credit and a punctual one takes one, so bursts form one period. Each machine's worst worker is left out, or one slow process would drain its neighbors.
+
+## A wrong assumption: a cold machine is never at fault
+
+The first version drained a machine without an earlier steady state only after 60 s, and never while its workers used twice the median CPU time. With 1,000 workers and no such rule, three of 50 machines were saturated from
+their start; one of them had only 0.5 cores stolen. Single workers there were silent for over 1.1 s, were evicted and rejoined: six rollbacks in 2.5 minutes. The first version would hardly have helped.
+
+Now a silent worker gets 10 s if its machine answers probes and its neighbors have reported stalls, and a stall of about half a second ends the allowance for warm-up.
+The cost: a process that really stops on such a machine leaves its keys unanswered for 10 s. A lease used to follow the third longest recent gap and ignore those over 1 s, so it kept lapsing. After three gaps it now follows the longest.
+
+## Cuts between machines
+
+Outages were timed per pair of workers, so each new gateway started another 5 s. They are now timed per pair of machines, and the machine is removed as a whole. A single silent link looks the same in a mesh as between gateways,
+so it costs a machine's capacity for a quarantine, if the others have room. A cut between two groups of machines still costs one attempt for each machine that is removed.
+
+## Results
+
+One run each, on a shared, overloaded machine, in network namespaces. The benchmark had 3 machines of 2 workers and 2,000 queries/s.
+
+| Fault | Result |
+|---|---|
+| `degrade-machine` | Recovery time 18.3 s, no rollback |
+| `partition-machines` | 7.5 s, one rollback |
+| `lose-zone` | 0.50 s, one rollback |
+| A cut between two gateways' machines of 4 workers | Input resumed after 7 s, with one rollback. c92d8e4 needed 56 s and 8 rollbacks with 8 workers each |
+
+The first version drained nobody in fleet runs with 56 and 200 workers, which included cold starts, preloads, joins and machine losses.
