@@ -35,7 +35,7 @@ final class StockClientFaultRun implements AutoCloseable {
   private static final int KEY_COUNT = Integer.getInteger("keyflow.stock.keys", 15);
   private static final int ROUND_COUNT = Integer.getInteger("keyflow.stock.rounds", 1);
 
-  private final VirtualMachines machines = new VirtualMachines(WORKERS_PER_MACHINE);
+  private final VirtualMachines machines = new VirtualMachines(WORKERS_PER_MACHINE, 1);
   private final List<String> workers = listNames("worker-", MACHINE_COUNT * WORKERS_PER_MACHINE);
   private final List<String> keys = listNames("parcel-", KEY_COUNT);
   private final List<SnippetReader> readers = new ArrayList<>();
