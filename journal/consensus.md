@@ -76,3 +76,13 @@ Ratis forces no directory. Forcing it at every write would double the fsyncs, so
 A segment that is created, filled and closed between two flushes is forced only at the next one; to the start-up gate, its loss is an old disk.
 
 Ratis' own event loop groups, which a custom channel factory needs, made closing a member take seconds. The Raft port now has groups that are never shut down.
+
+## A lost poll kept the start-up gate closed
+
+After the chaos fault `stale-majority`, at a load average above 200, one coordinator accepted no entry for 3 minutes and logged nothing. A peer's log showed its monitor's calls, 5 a second, but none of the gate's polls.
+The two threads shared a channel to the stopped third member, and each shut it down after its own failure. With 8 threads that call a closed port, that race threw a `NullPointerException` from gRPC's
+`RetriableStream.start` within 25,000 calls. The hang itself was not reproduced, and no thread dump exists; grpc-java issue 7691 reports a hang for the same pattern.
+
+Each call now has its channel to itself, and 87,000 calls ran without an error. The caller also applies its own timeout, since gRPC has other reports of blocking calls that outlast their deadline.
+
+The same run restored a data directory from its files alone. Ratis does not recreate the empty snapshot directory, so that member took no snapshot and logged 880,000 lines of errors. The state machine now creates it.

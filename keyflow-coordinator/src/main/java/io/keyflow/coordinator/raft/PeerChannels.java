@@ -2,22 +2,35 @@ package io.keyflow.coordinator.raft;
 
 import io.keyflow.routing.Endpoint;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import org.apache.ratis.grpc.GrpcUtil;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 
 /**
  * Channels to the other members' Raft ports, for Keyflow's own gRPC calls. A failed call discards
  * its channel, which would otherwise keep its reconnect backoff, its resolved address and a
- * connection to a machine that no longer exists. Thread-safe.
+ * connection to a machine that no longer exists.
+ *
+ * <p>Thread-safe. Each call has its channel to itself, because gRPC can lose a call whose channel
+ * another thread shuts down.
  */
 final class PeerChannels implements AutoCloseable {
   private final RaftMemberConfig config;
-  private final Map<Integer, ManagedChannel> channels = new ConcurrentHashMap<>();
+  private final Map<Integer, ManagedChannel> idleChannels = new ConcurrentHashMap<>();
+  private volatile boolean isClosed;
 
   PeerChannels(RaftMemberConfig config) {
     this.config = config;
@@ -25,19 +38,47 @@ final class PeerChannels implements AutoCloseable {
 
   /** Runs a blocking call, and passes on its {@link StatusRuntimeException}. */
   <T> T callPeer(int memberIndex, Function<Channel, T> call) {
-    ManagedChannel channel = channels.computeIfAbsent(memberIndex, this::createChannel);
+    ManagedChannel channel =
+        Objects.requireNonNullElseGet(
+            idleChannels.remove(memberIndex), () -> createChannel(memberIndex));
+    boolean isRetained = false;
     try {
-      return call.apply(channel);
-    } catch (StatusRuntimeException e) {
-      channels.remove(memberIndex, channel);
-      channel.shutdownNow();
-      throw e;
+      T result = call.apply(channel);
+      isRetained = idleChannels.putIfAbsent(memberIndex, channel) == null;
+      return result;
+    } finally {
+      if (!isRetained || isClosed) {
+        channel.shutdownNow();
+      }
+    }
+  }
+
+  /** Like gRPC's blocking call, which can block beyond its deadline. See journal/consensus.md. */
+  static <Q, R> R sendRequest(
+      Channel channel, MethodDescriptor<Q, R> method, Q request, long timeoutSeconds) {
+    var options =
+        CallOptions.DEFAULT
+            .withDeadlineAfter(timeoutSeconds, TimeUnit.SECONDS)
+            .withExecutor(MoreExecutors.directExecutor());
+    try {
+      return ClientCalls.futureUnaryCall(channel.newCall(method, options), request)
+          .get(timeoutSeconds, TimeUnit.SECONDS);
+    } catch (ExecutionException e) {
+      throw Status.fromThrowable(e).asRuntimeException();
+    } catch (TimeoutException _) {
+      throw Status.DEADLINE_EXCEEDED
+          .withDescription("no reply within " + timeoutSeconds + " s")
+          .asRuntimeException();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw Status.CANCELLED.withCause(e).asRuntimeException();
     }
   }
 
   @Override
   public void close() {
-    channels.values().forEach(ManagedChannel::shutdownNow);
+    isClosed = true;
+    idleChannels.values().forEach(ManagedChannel::shutdownNow);
   }
 
   private ManagedChannel createChannel(int memberIndex) {

@@ -3,20 +3,17 @@ package io.keyflow.coordinator.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
 import org.apache.ratis.thirdparty.com.google.protobuf.Int32Value;
-import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.protobuf.ProtoUtils;
-import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 
 /**
@@ -62,9 +59,8 @@ final class PositionService {
 
   /** Blocks, and throws gRPC's {@code StatusRuntimeException} if the member does not reply. */
   static MemberReport fetchReport(Channel channel, int memberIndex) {
-    var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     ByteBuffer reply =
-        ClientCalls.blockingUnaryCall(channel, GET_REPORT, options, Int32Value.of(memberIndex))
+        PeerChannels.sendRequest(channel, GET_REPORT, Int32Value.of(memberIndex), TIMEOUT_SECONDS)
             .getValue()
             .asReadOnlyByteBuffer();
     var position =

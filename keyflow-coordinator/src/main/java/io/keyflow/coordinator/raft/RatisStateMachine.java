@@ -59,6 +59,8 @@ final class RatisStateMachine extends BaseStateMachine {
   public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
       throws IOException {
     super.initialize(server, groupId, raftStorage);
+    // Ratis creates it only with a new log, and a restored backup may lack empty directories.
+    DurableFiles.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
     storage.init(raftStorage);
     logDirectory.forceParents();
     reinitialize();

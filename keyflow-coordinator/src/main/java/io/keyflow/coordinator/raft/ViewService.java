@@ -1,18 +1,15 @@
 package io.keyflow.coordinator.raft;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.BytesValue;
 import org.apache.ratis.thirdparty.com.google.protobuf.Empty;
-import org.apache.ratis.thirdparty.io.grpc.CallOptions;
 import org.apache.ratis.thirdparty.io.grpc.Channel;
 import org.apache.ratis.thirdparty.io.grpc.MethodDescriptor;
 import org.apache.ratis.thirdparty.io.grpc.ServerServiceDefinition;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.protobuf.ProtoUtils;
-import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.StreamObserver;
 
@@ -43,8 +40,7 @@ final class ViewService {
 
   /** Blocks, and throws gRPC's {@code StatusRuntimeException} if the member does not reply. */
   static byte[] fetchView(Channel channel) {
-    var options = CallOptions.DEFAULT.withDeadlineAfter(TIMEOUT_SECONDS, TimeUnit.SECONDS);
-    return ClientCalls.blockingUnaryCall(channel, GET_VIEW, options, Empty.getDefaultInstance())
+    return PeerChannels.sendRequest(channel, GET_VIEW, Empty.getDefaultInstance(), TIMEOUT_SECONDS)
         .getValue()
         .toByteArray();
   }

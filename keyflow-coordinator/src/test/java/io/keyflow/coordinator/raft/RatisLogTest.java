@@ -74,6 +74,22 @@ class RatisLogTest {
     awaitAllCommittedValues();
   }
 
+  /** A backup of files, as in object storage, omits the empty directory of snapshots. */
+  @Test
+  void takesSnapshotsAfterARestoreWithoutEmptyDirectories() throws IOException {
+    startGroup(1);
+    appendValues(1);
+    stopMembers();
+    Path snapshots =
+        members.getFirst().getDirectory().resolve(RaftMemberConfig.GROUP_ID.getUuid() + "/sm");
+    Files.delete(snapshots);
+
+    members.getFirst().startMember();
+    appendValues(2 * SNAPSHOT_ENTRY_COUNT);
+
+    await().atMost(TIMEOUT).untilAsserted(() -> assertThat(snapshots).isNotEmptyDirectory());
+  }
+
   /** C6. */
   @Test
   void singleMemberHasNotCaughtUpBeforeItHasAppliedItsLog() throws IOException {
