@@ -11,9 +11,11 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Reserves blocks of consecutive free loopback ports, by default below Linux's ephemeral range.
+ * Reserves blocks of consecutive free loopback ports, by default outside the machine's ephemeral
+ * range, from which any outgoing connection could take one.
  *
  * <p>A node binds its ports seconds after they are chosen, and releases them while it restarts. So
  * this process reserves each by binding a UDP port at a fixed distance until it exits. The kernel
@@ -21,10 +23,13 @@ import java.util.stream.IntStream;
  */
 public final class PortAllocator {
   static final int PORTS_PER_NODE = 4;
-  private static final int MIN_PORT = 20_000;
-  private static final int MAX_PORT = 31_000;
+  private static final int MAX_PORT = 65_535;
+  private static final PortRange PREFERRED_RANGE = new PortRange(20_000, 31_999);
 
-  /** Nodes bind UDP ports too, so the default range is reserved through the range below it. */
+  /** The ports at the end of a range that remain for the nodes after a cluster's first. */
+  private static final int CLUSTER_PORT_COUNT = 1_000;
+
+  /** Nodes bind UDP ports too, so a range of node ports is at most this wide. */
   private static final int RESERVATION_DISTANCE = 12_000;
 
   private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
@@ -36,11 +41,32 @@ public final class PortAllocator {
 
   /** Reserves a free block at a random position and returns its first port. */
   public static int reserveFreeBlock() {
-    return reserveFreeBlock(ThreadLocalRandom.current().nextInt(MIN_PORT, MAX_PORT));
+    PortRange range = selectRange(PortRange.readEphemeralRange());
+    return reserveFreeBlock(
+        ThreadLocalRandom.current()
+            .nextInt(range.firstPort(), range.lastPort() - CLUSTER_PORT_COUNT));
+  }
+
+  /** The result overlaps {@code ephemeral} only if that leaves too few other ports. */
+  static PortRange selectRange(PortRange ephemeral) {
+    var above =
+        new PortRange(
+            ephemeral.lastPort() + 1,
+            Math.min(MAX_PORT, ephemeral.lastPort() + RESERVATION_DISTANCE));
+    var below =
+        new PortRange(
+            Math.max(FIRST_UNPRIVILEGED_PORT, ephemeral.firstPort() - RESERVATION_DISTANCE),
+            ephemeral.firstPort() - 1);
+    return Stream.of(PREFERRED_RANGE, above, below)
+        .filter(
+            range ->
+                !range.overlapsRange(ephemeral) && range.getPortCount() >= 2 * CLUSTER_PORT_COUNT)
+        .findFirst()
+        .orElse(PREFERRED_RANGE);
   }
 
   static int reserveFreeBlock(int minPort) {
-    for (int port = minPort; port < 65_536 - PORTS_PER_NODE; port++) {
+    for (int port = minPort; port <= MAX_PORT - PORTS_PER_NODE; port++) {
       if (tryReserveBlock(port)) {
         return port;
       }
