@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.testsupport.connector.SimulatedStore;
@@ -31,7 +32,7 @@ class CheckpointFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/format-1/", "/format-2/", "/format-3/"})
+  @ValueSource(strings = {"/format-1/", "/format-2/", "/format-3/", "/manifest-3/"})
   void readsTheStoredSampleOfEachFormatVersion(String directory) throws IOException {
     for (String name : SampleCheckpoint.NAMES) {
       try (InputStream input = requireNonNull(getClass().getResourceAsStream(directory + name))) {
@@ -40,6 +41,18 @@ class CheckpointFormatTest {
     }
 
     assertThat(SampleCheckpoint.readContent(store)).isEqualTo(SampleCheckpoint.EXPECTED_CONTENT);
+  }
+
+  @Test
+  void hasStoredSampleOfCurrentManifestVersion() throws IOException {
+    String name =
+        "/manifest-%d/%s"
+            .formatted(ProtocolVersions.MANIFEST_FORMAT, SampleCheckpoint.MANIFEST_NAME);
+
+    try (InputStream input = requireNonNull(getClass().getResourceAsStream(name), name)) {
+      assertThat(FileFraming.readVersion(input.readAllBytes()))
+          .isEqualTo(ProtocolVersions.MANIFEST_FORMAT);
+    }
   }
 
   @Test
