@@ -3,6 +3,7 @@ package io.keyflow.coordinator.attempt;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.id.AttemptId;
@@ -20,6 +21,9 @@ import java.util.Optional;
  */
 final class JobStarter {
   private static final Duration INCOMPLETE_START_DELAY = Duration.ofSeconds(30);
+
+  /** Lets workers that were lost before a restart, and start with the others, join too. */
+  private static final Duration COMPLETE_RESTART_DELAY = Duration.ofSeconds(1);
 
   private final LeaderContext context;
   private final Membership membership;
@@ -107,18 +111,28 @@ final class JobStarter {
 
   /**
    * Clients wait for a job that has run before, and late workers can join it by a handoff. So its
-   * delay is proportional to the missing workers, and reaches the maximum when half are missing.
+   * delay is proportional to the missing workers, and reaches the maximum when half are missing. A
+   * worker that the job had lost before its durable checkpoint does not count as missing. The last
+   * attempt gives no such count, because it shrinks while the nodes are stopped one by one.
    */
   private Duration computeIncompleteStartDelay(int workerCount, RecoveryConfig config) {
-    int missingCount = config.initialWorkerCount() - workerCount;
-    if (context.getAttemptNumber().equals(AttemptId.NONE) || missingCount >= workerCount) {
+    if (context.getAttemptNumber().equals(AttemptId.NONE)
+        || 2 * workerCount <= config.initialWorkerCount()) {
       return INCOMPLETE_START_DELAY;
+    }
+    int previousCount =
+        MetadataQueries.getDurableCheckpoint(context.getMetadata()).getWorkerCount();
+    int expectedCount =
+        previousCount == 0
+            ? config.initialWorkerCount()
+            : Math.min(previousCount, config.initialWorkerCount());
+    int missingCount = expectedCount - workerCount;
+    if (missingCount <= 0) {
+      return COMPLETE_RESTART_DELAY;
     }
     return Collections.max(
         List.of(
             config.joinDelay(),
-            INCOMPLETE_START_DELAY
-                .multipliedBy(2L * missingCount)
-                .dividedBy(config.initialWorkerCount())));
+            INCOMPLETE_START_DELAY.multipliedBy(2L * missingCount).dividedBy(expectedCount)));
   }
 }

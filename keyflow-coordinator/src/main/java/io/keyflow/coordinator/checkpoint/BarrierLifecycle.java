@@ -293,9 +293,12 @@ final class BarrierLifecycle implements LeaderComponent {
         manifest -> {
           if (barrier.getPhase() == BarrierPhase.WRITING_MANIFEST) {
             long durationMillis = context.getMillisSince(barrier.getTriggerNanos());
-            completion =
-                Manifests.createCompletion(manifest, Manifests.getName(manifest), durationMillis)
-                    .build();
+            var command =
+                Manifests.createCompletion(manifest, Manifests.getName(manifest), durationMillis);
+            command
+                .getCheckpointBuilder()
+                .setWorkerCount(upload.getObjects().listReceived().size());
+            completion = command.build();
             barrier.changePhase(BarrierPhase.COMMITTING);
           }
         },

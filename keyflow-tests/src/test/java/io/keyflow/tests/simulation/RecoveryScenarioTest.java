@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RecoveryScenarioTest extends SimulationScenario {
@@ -133,6 +134,29 @@ class RecoveryScenarioTest extends SimulationScenario {
     assertThat(cluster.getMembers()).hasSize(19);
     assertThat(getAttempt()).isEqualTo(2);
     driver.waitForCheckpoint();
+  }
+
+  @ParameterizedTest(name = "{0} of 20 workers return")
+  @CsvSource({"16, 3", "15, 6"})
+  void restartDoesNotWaitForWorkersLostBeforeLastCheckpoint(int workerCount, int maxSeconds) {
+    startCluster(20);
+    cluster.getWorkers().stream().skip(16).forEach(worker -> worker.getProcess().loseMachine());
+    driver.waitUntilServing(2);
+    driver.waitForCheckpoint();
+    driver.waitForCheckpoint();
+    // Workers do not stop at the same time, so the last attempt has only some of them.
+    cluster.getMembers().stream().limit(6).forEach(worker -> worker.getProcess().loseMachine());
+    driver.waitUntilServing(3);
+    cluster.getMembers().forEach(worker -> worker.getProcess().loseMachine());
+    cluster.getConsensus().electLeader();
+
+    for (int index = 0; index < workerCount; index++) {
+      cluster.startWorker(index);
+    }
+
+    assertThat(driver.waitUntilServing(4)).isLessThan(Duration.ofSeconds(maxSeconds));
+    assertThat(cluster.getMembers()).hasSize(workerCount);
+    assertThat(getAttempt()).isEqualTo(4);
   }
 
   @Test
