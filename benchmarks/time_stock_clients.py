@@ -21,7 +21,7 @@ parser.add_argument("--rounds", type=int, default=3, help="repetitions of each f
 properties = [f"-Dkeyflow.stock.{name}={value}" for name, value in vars(parser.parse_args()).items()]
 
 repository = pathlib.Path(__file__).resolve().parent.parent
-subprocess.run(["mvn", "-B", "-q", "verify", "-Pfast,external", "-pl", "keyflow-tests", "-am", "-Dtest=none", "-Dit.test=StockClientFaultsIT",
+subprocess.run(["mvn", "-B", "-q", "verify", "-Pfast", "-Dtest.excludedTags=none", "-pl", "keyflow-tests", "-am", "-Dtest=none", "-Dit.test=StockClientFaultsIT",
                 "-Dmaven.test.redirectTestOutputToFile=true", *properties], cwd=repository, stdout=sys.stderr, check=True)
 output = (repository / "keyflow-tests/target/failsafe-reports/io.keyflow.tests.query.StockClientFaultsIT-output.txt").read_text()
 

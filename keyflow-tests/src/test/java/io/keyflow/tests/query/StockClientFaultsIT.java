@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Asserts no time; {@code benchmarks/time_stock_clients.py} summarizes those in the output. */
 @Tag("external")
+@Tag("long")
 class StockClientFaultsIT {
   @Test
   void documentedSnippetsReadCorrectlyAcrossHandoffsAndLosses(
