@@ -48,7 +48,8 @@ final class SnippetReader implements AutoCloseable {
   private Process process;
 
   /** {@code name} is the heading of the client's section. */
-  SnippetReader(String name, String language, ClusterAccess access, int keyCount, Path directory)
+  SnippetReader(
+      String name, String language, ClusterAccess access, List<String> keys, Path directory)
       throws IOException {
     this.name = name;
     String source = createSource(name, language);
@@ -68,7 +69,7 @@ final class SnippetReader implements AutoCloseable {
     builder
         .command()
         .add(access.coordinators().stream().map(NodeAddress::toString).collect(joining(",")));
-    builder.command().add(Integer.toString(keyCount));
+    builder.command().add(String.join(",", keys));
     builder.environment().put("TOKEN", access.readToken().orElseThrow());
     builder.environment().put("CA_FILE", access.caFile().orElseThrow().toString());
     builder.environment().put("NODE_EXTRA_CA_CERTS", access.caFile().orElseThrow().toString());

@@ -11,6 +11,7 @@ import io.keyflow.cli.local.LocalNode;
 import io.keyflow.cli.local.NodeCustomizer;
 import io.keyflow.cli.local.NodeProcesses;
 import io.keyflow.cli.local.NodeRole;
+import io.keyflow.routing.KeyGroups;
 import io.keyflow.tests.process.ClusterFixture;
 import io.keyflow.tests.query.SnippetReader.Read;
 import java.io.IOException;
@@ -35,9 +36,15 @@ final class StockClientFaultRun implements AutoCloseable {
   private static final int KEY_COUNT = Integer.getInteger("keyflow.stock.keys", 15);
   private static final int ROUND_COUNT = Integer.getInteger("keyflow.stock.rounds", 1);
 
-  private final VirtualMachines machines = new VirtualMachines(WORKERS_PER_MACHINE, 1);
-  private final List<String> workers = listNames("worker-", MACHINE_COUNT * WORKERS_PER_MACHINE);
-  private final List<String> keys = listNames("parcel-", KEY_COUNT);
+  /** The number of key groups divided by the golden ratio. */
+  private static final int KEY_GROUP_STRIDE = 10_125;
+
+  private final VirtualMachines machines = new VirtualMachines(WORKERS_PER_MACHINE, ZONE_COUNT);
+  private final List<String> workers =
+      IntStream.range(0, MACHINE_COUNT * WORKERS_PER_MACHINE)
+          .mapToObj(index -> "worker-" + index)
+          .toList();
+  private final List<String> keys = createKeys();
   private final List<SnippetReader> readers = new ArrayList<>();
   private final ClusterFixture cluster;
   private int scanCount;
@@ -84,14 +91,13 @@ final class StockClientFaultRun implements AutoCloseable {
             "-storepass",
             "keyflow"));
     cluster.startLoad();
-    readers.add(new SnippetReader("Lettuce", "java", access, KEY_COUNT, directory));
-    readers.add(new SnippetReader("Jedis", "java", access, KEY_COUNT, directory));
-    readers.add(new SnippetReader("ioredis", "js", access, KEY_COUNT, directory));
-    readers.add(new SnippetReader("node-redis", "js", access, KEY_COUNT, directory));
-    readers.add(new SnippetReader("redis-py", "python", access, KEY_COUNT, directory));
-    readers.add(new SnippetReader("HTTP", "js", access, KEY_COUNT, directory));
-    readers.add(
-        new SnippetReader(SnippetReader.REFERENCE_NAME, "java", access, KEY_COUNT, directory));
+    readers.add(new SnippetReader("Lettuce", "java", access, keys, directory));
+    readers.add(new SnippetReader("Jedis", "java", access, keys, directory));
+    readers.add(new SnippetReader("ioredis", "js", access, keys, directory));
+    readers.add(new SnippetReader("node-redis", "js", access, keys, directory));
+    readers.add(new SnippetReader("redis-py", "python", access, keys, directory));
+    readers.add(new SnippetReader("HTTP", "js", access, keys, directory));
+    readers.add(new SnippetReader(SnippetReader.REFERENCE_NAME, "java", access, keys, directory));
     for (SnippetReader reader : readers) {
       await(reader.getName() + " reads; its log is in " + directory)
           .atMost(AdminView.WAIT_TIMEOUT)
@@ -101,7 +107,7 @@ final class StockClientFaultRun implements AutoCloseable {
                 return !reader.listReads().isEmpty();
               });
     }
-    produceAndReadScans();
+    produceAndReadScans(1);
   }
 
   private void runRound(int round) throws Exception {
@@ -113,7 +119,7 @@ final class StockClientFaultRun implements AutoCloseable {
         .until(() -> cluster.getProcesses().getNode(drained).findProcess().isEmpty());
     cluster.getProcesses().restartNode(drained);
     waitUntilStable();
-    reportFault("handoff", startMillis);
+    reportFault("handoff", startMillis, 1);
 
     loseMachines(
         "machine", List.of(workers.get((round + 1) % MACHINE_COUNT * WORKERS_PER_MACHINE)));
@@ -129,12 +135,7 @@ final class StockClientFaultRun implements AutoCloseable {
     long attempt = cluster.getAdmin().waitForLeader().attempt();
     long startMillis = System.currentTimeMillis();
     List<Runnable> reconnections = nodes.parallelStream().map(machines::disconnectMachine).toList();
-    reportFault(fault, startMillis);
-    for (SnippetReader reader : readers) {
-      assertThat(getAttempt(reader.listReads().getLast()))
-          .as(reader.getName())
-          .isGreaterThan(attempt);
-    }
+    reportFault(fault, startMillis, attempt + 1);
     reconnections.forEach(Runnable::run);
     waitUntilStable();
   }
@@ -145,8 +146,8 @@ final class StockClientFaultRun implements AutoCloseable {
     return System.currentTimeMillis();
   }
 
-  private void reportFault(String fault, long startMillis) throws Exception {
-    produceAndReadScans();
+  private void reportFault(String fault, long startMillis, long minAttempt) throws Exception {
+    produceAndReadScans(minAttempt);
     for (SnippetReader reader : readers) {
       List<Read> reads =
           reader.listReads().stream().filter(read -> read.endMillis() >= startMillis).toList();
@@ -165,7 +166,7 @@ final class StockClientFaultRun implements AutoCloseable {
   }
 
   /** Adds a scan to every parcel, and waits until every client has read all of them. */
-  private void produceAndReadScans() throws Exception {
+  private void produceAndReadScans(long minAttempt) throws Exception {
     StockClientsIT.produceScans(cluster, keys);
     scanCount++;
     for (SnippetReader reader : readers) {
@@ -174,7 +175,9 @@ final class StockClientFaultRun implements AutoCloseable {
           .until(
               () ->
                   reader.listReads().reversed().stream()
-                          .takeWhile(read -> getScanCount(read) == scanCount)
+                          .takeWhile(
+                              read ->
+                                  getScanCount(read) == scanCount && getAttempt(read) >= minAttempt)
                           .count()
                       >= KEY_COUNT);
     }
@@ -214,11 +217,18 @@ final class StockClientFaultRun implements AutoCloseable {
     return read.envelope().at("/value/scan_count").asInt(0);
   }
 
-  private static List<String> listNames(String prefix, int count) {
-    return IntStream.range(0, count).mapToObj(index -> prefix + index).toList();
+  /** Any few consecutive keys are spread evenly over the key groups, and so over the workers. */
+  private static List<String> createKeys() {
+    Map<Integer, String> keysByKeyGroup = new HashMap<>();
+    for (int index = 0; keysByKeyGroup.size() < KeyGroups.COUNT; index++) {
+      keysByKeyGroup.putIfAbsent(KeyGroups.getKeyGroup("parcel-" + index), "parcel-" + index);
+    }
+    return IntStream.range(0, KEY_COUNT)
+        .mapToObj(index -> keysByKeyGroup.get(index * KEY_GROUP_STRIDE % KeyGroups.COUNT))
+        .toList();
   }
 
-  /** Gives each machine its own certificate, and each worker a zone. */
+  /** Gives each machine its own certificate. */
   private record SecuredMachines(VirtualMachines machines, Path credentials)
       implements NodeCustomizer {
     @Override
@@ -238,10 +248,6 @@ final class StockClientFaultRun implements AutoCloseable {
       if (node.role() != NodeRole.KAFKA) {
         settings.putAll(
             ClusterCredentials.provideHostSettings(credentials, host, credentials.resolve(host)));
-      }
-      if (node.role() == NodeRole.WORKER) {
-        int workerIndex = Integer.parseInt(node.name().substring("worker-".length()));
-        settings.put("node.zone", "zone-" + workerIndex / WORKERS_PER_MACHINE % ZONE_COUNT);
       }
       return settings;
     }
