@@ -29,6 +29,11 @@ their start; one of them had only 0.5 cores stolen. Single workers there were si
 Now a silent worker gets 10 s if its machine answers probes and its neighbors have reported stalls, and a stall of about half a second ends the allowance for warm-up.
 The cost: a process that really stops on such a machine leaves its keys unanswered for 10 s. A lease used to follow the third longest recent gap and ignore those over 1 s, so it kept lapsing. After three gaps it now follows the longest.
 
+## Another: the liveness thread stands for a query thread
+
+It does for stalls of the whole process. But with 24 busy processes on one machine's core, 1,406 queries were late in 38 s and nothing was drained: the scheduler runs a thread promptly while it needs less than its fair share.
+In a repetition, the query thread waited for the core for about 90% of the time. Workers now read their query threads' `schedstat` once a second. Its limit of 40% is an estimate, and has not run on a fleet.
+
 ## Cuts between machines
 
 Outages were timed per pair of workers, so each new gateway started another 5 s. They are now timed per pair of machines, and the machine is removed as a whole. A single silent link looks the same in a mesh as between gateways,

@@ -6,7 +6,10 @@ package io.keyflow.runtime;
  * @param stealFraction the fraction of the machine's cores that its hypervisor withheld
  * @param coreWaitFraction the fraction of the time in which the process's runnable threads had no
  *     core, because of other threads or of a cgroup's quota
+ * @param queryWaitFraction the greatest fraction of the elapsed time in which a query thread had
+ *     work but no core
  */
-public record CpuContention(double stealFraction, double coreWaitFraction) {
-  public static final CpuContention NONE = new CpuContention(0, 0);
+public record CpuContention(
+    double stealFraction, double coreWaitFraction, double queryWaitFraction) {
+  public static final CpuContention NONE = new CpuContention(0, 0, 0);
 }

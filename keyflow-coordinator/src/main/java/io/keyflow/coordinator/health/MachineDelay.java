@@ -14,6 +14,7 @@ record MachineDelay(Measure measure, double value) {
   enum Measure {
     QUERY_STALL(0.01, "its queries wait over 100 ms for %d%% of the time"),
     LATE_WAKE_UPS(0.25, "%d%% of its wake-ups wait over 20 ms for a core"),
+    QUERY_WAIT(0.4, "its query threads wait for a core for %d%% of the time"),
     STEAL(0.44, "its hypervisor withholds %d%% of its CPU time"),
     CORE_WAIT(0.3, "the job lags, and its threads wait for a core for %d%% of their time"),
     SLOW_WORKERS(0.51, "%d%% of its workers are slow");
@@ -45,6 +46,7 @@ record MachineDelay(Measure measure, double value) {
             new MachineDelay(
                 Measure.LATE_WAKE_UPS,
                 machine.lateHeartbeatsPerSecond() / HEARTBEAT_SAMPLES_PER_SECOND),
+            new MachineDelay(Measure.QUERY_WAIT, machine.contention().queryWaitFraction()),
             new MachineDelay(Measure.STEAL, machine.contention().stealFraction()),
             new MachineDelay(
                 Measure.CORE_WAIT, isDeniedCores ? machine.contention().coreWaitFraction() : 0),

@@ -65,7 +65,8 @@ record MemberLoad(
         rates.queryStallFraction(),
         new CpuContention(
             member.getStatistics().getStealFraction(),
-            member.getStatistics().getCoreWaitFraction()));
+            member.getStatistics().getCoreWaitFraction(),
+            member.getStatistics().getQueryWaitFraction()));
   }
 
   /** Returns the mean of one machine's members, under the lowest of their incarnations. */
@@ -83,7 +84,8 @@ record MemberLoad(
         computeTrimmedMean(members, MemberLoad::queryStallFraction),
         new CpuContention(
             computeMean(members, load -> load.contention().stealFraction()),
-            computeTrimmedMean(members, load -> load.contention().coreWaitFraction())));
+            computeTrimmedMean(members, load -> load.contention().coreWaitFraction()),
+            computeTrimmedMean(members, load -> load.contention().queryWaitFraction())));
   }
 
   private static double computeMean(

@@ -24,6 +24,7 @@ class DegradedMachineDetectionTest {
     double queryStallFraction;
     double stolenCoreCount;
     double coreWaitFraction;
+    double queryWaitFraction;
   }
 
   private final StragglerDetector detector = new StragglerDetector(Duration.ofSeconds(5), 0);
@@ -61,6 +62,12 @@ class DegradedMachineDetectionTest {
   void keepsMachineWhoseStealTimeDelaysNothing() {
     runSteadyState();
     assertThat(runUntilDegraded((sample, _) -> sample.stolenCoreCount = 4.3)).isEmpty();
+  }
+
+  @Test
+  void findsMachineWhoseNeighborsDelayOnlyItsQueryThreads() {
+    runSteadyState();
+    assertThat(runUntilDegraded((sample, _) -> sample.queryWaitFraction = 0.6)).hasValue(15);
   }
 
   @Test
@@ -167,6 +174,7 @@ class DegradedMachineDetectionTest {
         false,
         "machine-" + index / 4,
         sample.queryStallFraction,
-        new CpuContention(sample.stolenCoreCount / 8, sample.coreWaitFraction));
+        new CpuContention(
+            sample.stolenCoreCount / 8, sample.coreWaitFraction, sample.queryWaitFraction));
   }
 }

@@ -19,6 +19,11 @@ final class CpuContentionSampler {
   private static final int MAX_LINE_BYTES = 256;
   private static final Pattern COLUMN_SEPARATOR = Pattern.compile(" +");
 
+  private static final Pattern QUERY_THREAD_NAME = Pattern.compile("query-[0-9-]+");
+
+  /** An event loop moves to a new thread if a view stalls. */
+  private static final long THREAD_SEARCH_INTERVAL_NANOS = 60_000_000_000L;
+
   private record Counters(long deniedTime, long totalTime) {
     static final Counters ZERO = new Counters(0, 0);
   }
@@ -26,17 +31,54 @@ final class CpuContentionSampler {
   private final Path procDirectory;
   private Counters machineCounters = Counters.ZERO;
   private Map<String, Counters> countersByThread = Map.of();
+  private Map<String, Counters> countersByQueryThread = Map.of();
+  private long nextThreadSearchNanos;
 
   CpuContentionSampler(Path procDirectory) {
     this.procDirectory = procDirectory;
   }
 
-  CpuContention measureContention(boolean includesCoreWait) {
-    String[] threadIds =
-        includesCoreWait ? procDirectory.resolve("self/task").toFile().list() : null;
+  CpuContention measureContention(boolean includesCoreWait, long nowNanos) {
     return new CpuContention(
         measureStealFraction(),
-        measureCoreWaitFraction(threadIds == null ? List.of() : List.of(threadIds)));
+        measureCoreWaitFraction(includesCoreWait ? listThreadIds() : List.of()),
+        measureQueryWaitFraction(nowNanos));
+  }
+
+  private List<String> listThreadIds() {
+    String[] threadIds = procDirectory.resolve("self/task").toFile().list();
+    return threadIds == null ? List.of() : List.of(threadIds);
+  }
+
+  private double measureQueryWaitFraction(long nowNanos) {
+    Map<String, Counters> previousByThread = countersByQueryThread;
+    List<String> threadIds = List.copyOf(previousByThread.keySet());
+    if (threadIds.isEmpty() || nowNanos >= nextThreadSearchNanos) {
+      nextThreadSearchNanos = nowNanos + THREAD_SEARCH_INTERVAL_NANOS;
+      threadIds =
+          listThreadIds().stream()
+              .filter(
+                  id ->
+                      readFirstLine("self/task/" + id + "/comm").stream()
+                          .anyMatch(QUERY_THREAD_NAME.asMatchPredicate()))
+              .toList();
+    }
+    countersByQueryThread = new HashMap<>();
+    double maxFraction = 0;
+    for (String threadId : threadIds) {
+      List<String> columns = readFirstLine("self/task/" + threadId + "/schedstat");
+      if (columns.size() >= 2) {
+        var current = new Counters(Long.parseUnsignedLong(columns.get(1)), nowNanos);
+        Counters previous = previousByThread.getOrDefault(threadId, current);
+        countersByQueryThread.put(threadId, current);
+        maxFraction =
+            Math.max(
+                maxFraction,
+                computeFraction(
+                    current.deniedTime() - previous.deniedTime(), nowNanos - previous.totalTime()));
+      }
+    }
+    return maxFraction;
   }
 
   private double measureStealFraction() {

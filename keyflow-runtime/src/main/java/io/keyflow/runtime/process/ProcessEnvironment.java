@@ -71,7 +71,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
   @Override
   public CpuContention measureCpuContention(boolean includesCoreWait) {
-    return contentionSampler.measureContention(includesCoreWait);
+    return contentionSampler.measureContention(includesCoreWait, getClock().getElapsedNanos());
   }
 
   @Override

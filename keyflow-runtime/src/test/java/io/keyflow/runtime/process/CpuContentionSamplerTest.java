@@ -17,17 +17,18 @@ class CpuContentionSamplerTest {
     var sampler = new CpuContentionSampler(procDirectory);
     writeFile("stat", "cpu  100 0 100 500 0 0 0 100 50 0\ncpu0 1 1 1 1 1 1 1 1 1 1");
     writeFile("self/task/1/schedstat", "1000 1000 5");
-    sampler.measureContention(true);
+    writeFile("self/task/1/comm", "query-13-1");
+    sampler.measureContention(true, 0);
     writeFile("stat", "cpu  300 0 200 600 0 0 0 500 150 0\ncpu0 1 1 1 1 1 1 1 1 1 1");
     writeFile("self/task/1/schedstat", "1300 1100 9");
     writeFile("self/task/2/schedstat", "1 9000 1");
 
-    assertThat(sampler.measureContention(true)).isEqualTo(new CpuContention(0.5, 0.25));
+    assertThat(sampler.measureContention(true, 1000)).isEqualTo(new CpuContention(0.5, 0.25, 0.1));
   }
 
   @Test
   void reportsNoContentionWithoutTheFiles() {
-    assertThat(new CpuContentionSampler(procDirectory).measureContention(true))
+    assertThat(new CpuContentionSampler(procDirectory).measureContention(true, 0))
         .isEqualTo(CpuContention.NONE);
   }
 

@@ -96,6 +96,7 @@ final class WorkerMetrics {
     sample =
         tasks.toBuilder()
             .setQueryStallNanos(queryStallNanos.get())
+            .setQueryWaitFraction((float) contention.queryWaitFraction())
             .setStealFraction((float) contention.stealFraction())
             .setCoreWaitFraction((float) contention.coreWaitFraction())
             .setQueryCount(serving.getAnsweredQueryCount() + refusedQueryCount)
