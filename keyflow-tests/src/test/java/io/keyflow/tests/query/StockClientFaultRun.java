@@ -124,11 +124,8 @@ final class StockClientFaultRun implements AutoCloseable {
     loseMachines(
         "machine", List.of(workers.get((round + 1) % MACHINE_COUNT * WORKERS_PER_MACHINE)));
 
-    List<String> zone = new ArrayList<>(List.of(cluster.getAdmin().waitForLeader().leader()));
-    for (int machine = round % ZONE_COUNT; machine < MACHINE_COUNT; machine += ZONE_COUNT) {
-      zone.add(workers.get(machine * WORKERS_PER_MACHINE));
-    }
-    loseMachines("zone", zone);
+    String leader = cluster.getAdmin().waitForLeader().leader();
+    loseMachines("zone", machines.listZoneRepresentatives(leader));
   }
 
   private void loseMachines(String fault, List<String> nodes) throws Exception {
