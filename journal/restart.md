@@ -44,3 +44,29 @@ Each run first loaded a backlog of 4.8M scans through that store, and no checkpo
 
 The store proof now precedes the attempt, with one HEAD and one PUT per worker, and that phase became 0.7-4.7 s longer. A takeover's challenge is not on a restart's path.
 We guessed that loading the S3 client was the cause, and made a first request at the worker's start. The phase then took 7.8, 5.1 and 2.0 s at the highest load, so the change was dropped. It deserves a quiet machine.
+
+## A restart of 168 workers on separate machines
+
+It served after 42 s, with 2,000 clients querying throughout. The target is 20 s. `recovery.initial-worker-count` was 200, and 32 workers had been lost earlier.
+
+| Phase | Duration | Cause |
+|---|---|---|
+| Election | 12.5 s | The start-up gate needs all three coordinators, and the hypervisor withheld 1.5-2.5 of the 4 cores of one. It reached `node_started` after 4.2 s, the others after 1.6 and 2.1 s |
+| Wait for workers | 9.9 s | 16% of the configured workers counted as missing, which costs 9.6 s |
+| Restore | 12.3 s for the last worker | 5.5 GB at the store's roofline |
+| Replay | 7.6 s | The input of about 45 s, including the phases above |
+
+**The wait.** A durable checkpoint now records its worker count, and a restart that has as many waits 1 s. Simulated with 16 of 20 workers: 12.5 s, and now under 3 s.
+The last attempt's size would have needed no new field, but it was 37: the leader had started two attempts while the nodes were being killed.
+
+**The election.** We suspected the clients' handshakes, but the coordinator without stolen time used under 2 cores from its fourth second. Their share was not measured.
+On one busy machine, without clients or an ahead-of-time cache, a coordinator needs 11 s of CPU time until the election, half of it in the compilers.
+A log of 3,911 entries with 200 splits takes 0.65 s of that to replay, and a member used to finish it before any poll. Now it only waits for its cluster ID.
+Seconds from the last `node_started` to the election, with TLS, in alternating runs at a load average of 70-100:
+
+| | Before | Now |
+|---|---|---|
+| Three equal coordinators | 2.9; 2.8; 3.2; 3.8 | 2.7; 2.5; 3.0; 3.5 |
+| One confined to two shared cores | 4.1; 4.7; 4.3 | 3.7; 3.9; 3.0 |
+
+An empty log took 1.8 s in one run. More frequent snapshots could gain that remaining second, but were not tried: their fsyncs block the thread that applies a recovery's entries.

@@ -40,8 +40,8 @@ final class RaftMember implements Closeable {
   private final DiskProbe diskProbe;
   private final List<Thread> threads = new ArrayList<>();
 
-  /** Whether the entries that were known to be committed at the start have been applied. */
-  private volatile boolean isLogReplayed;
+  /** Whether the replay of the log has yielded the cluster ID, or has ended without one. */
+  private volatile boolean isIdentityLoaded;
 
   RaftMember(
       RaftMemberConfig config,
@@ -118,15 +118,17 @@ final class RaftMember implements Closeable {
 
   private void contactPeers() {
     // Before its log is replayed, a member could mistake itself for one without a cluster.
+    // Polls and votes need no other applied state, so they overlap the rest of the replay.
     long commitIndex = division.getRaftLog().getLastCommittedIndex();
     try {
-      while (division.getInfo().getLastAppliedIndex() < commitIndex) {
+      while (identity.getClusterId().isEmpty()
+          && division.getInfo().getLastAppliedIndex() < commitIndex) {
         Thread.sleep(REPLAY_POLL_INTERVAL);
       }
     } catch (InterruptedException _) {
       return;
     }
-    isLogReplayed = true;
+    isIdentityLoaded = true;
     poller.run();
     new ElectionProber(division).run();
   }
@@ -188,7 +190,7 @@ final class RaftMember implements Closeable {
   }
 
   private MemberReport createReport(RaftServer server) {
-    if (!isLogReplayed) {
+    if (!isIdentityLoaded) {
       throw Status.UNAVAILABLE.withDescription("it is replaying its log").asRuntimeException();
     }
     try {

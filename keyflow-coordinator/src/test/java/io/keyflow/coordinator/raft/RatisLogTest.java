@@ -111,6 +111,30 @@ class RatisLogTest {
     assertThat(member.getValues()).containsAll(committedValues);
   }
 
+  /** C6. */
+  @Test
+  void membersVoteButDoNotAnswerWhileTheyReplayTheirLogs() throws IOException {
+    startNamedCluster("cluster-a", findFreeEndpoints(3));
+    appendValues(3);
+    stopMembers();
+    var applyPermits = members.stream().map(TestMember::stallCommands).toList();
+
+    for (TestMember member : members) {
+      member.startMember();
+    }
+
+    for (TestMember member : members) {
+      await().atMost(TIMEOUT).until(() -> member.getLog().findLeaderIndex().isPresent());
+      // A snapshot can include every value.
+      if (!member.getValues().equals(committedValues)) {
+        assertThat(member.getLog().isCaughtUp()).isFalse();
+        assertThat(member.getLeaderTerm()).isZero();
+      }
+    }
+    applyPermits.forEach(permit -> permit.complete(true));
+    awaitAllCommittedValues();
+  }
+
   @Test
   void singleMemberRefusesToStartWithACorruptLog() throws IOException {
     startGroup(1);

@@ -56,7 +56,7 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
         && currentLog.appendCommand(value.getBytes(UTF_8)).handle((_, e) -> e == null).join();
   }
 
-  /** Blocks the state machine until the returned future is completed. */
+  /** Blocks every command except a cluster ID until the returned future is completed. */
   CompletableFuture<Boolean> stallCommands() {
     applyPermit = new CompletableFuture<>();
     return applyPermit;
@@ -80,9 +80,12 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
 
   @Override
   public void applyCommand(long entryTerm, byte[] command) {
-    applyPermit.join();
-    if (command.length > 0) {
-      values.add(new String(command, UTF_8));
+    String value = new String(command, UTF_8);
+    if (!value.startsWith("cluster-")) {
+      applyPermit.join();
+    }
+    if (!value.isEmpty()) {
+      values.add(value);
     }
   }
 
