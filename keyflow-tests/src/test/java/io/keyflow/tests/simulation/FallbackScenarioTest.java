@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.CheckpointKind;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +73,25 @@ class FallbackScenarioTest extends SimulationScenario {
     cluster.getStore().getOutage().deactivate();
     driver.waitUntilServing(2);
     assertThat(cluster.getMembers()).doesNotContain(getWorker(0));
+  }
+
+  /** A worker that seems to have no state also limits its reads as in a cold start. */
+  @Test
+  void readsNothingForKeyGroupsThatArrivedInAHandoff() {
+    startCluster(2, 1, NO_BACKUPS);
+    cluster.startWorker(2);
+    driver.waitUntilServing(2);
+    driver.waitForCheckpoint();
+    List<String> readNames = new ArrayList<>();
+    getWorker(2).getStore().setReadListener(readNames::add);
+
+    getWorker(0).getProcess().resetConnections(1);
+    driver.waitUntilServing(3);
+
+    assertThat(getAttempt()).isEqualTo(2);
+    assertThat(cluster.getMembers()).contains(getWorker(2));
+    assertThat(readNames).noneMatch(name -> name.endsWith(".manifest") || name.endsWith(".data"));
+    driver.verifyFinalState();
   }
 
   private void startAheadOfDurableCheckpoint(Map<String, String> settings) {

@@ -72,6 +72,10 @@ final class AttemptRunner {
   }
 
   void startAttempt(AttemptPlan plan, Assignment assignment) {
+    if (lifecycle.getProgress().phase == WorkerPhase.WORKER_PHASE_CAUGHT_UP) {
+      // Handoffs may have changed them since the loader's latest attempt.
+      loader.assumeKeyGroups(lifecycle.getProgress().ownedKeyGroups);
+    }
     lifecycle.enterAttempt(plan, assignment);
     AttemptProgress progress = lifecycle.getProgress();
     serving.setRecoveringKeyGroups(
