@@ -285,7 +285,9 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
 
   private Outcome redirectOrRefuse(int keyGroup) {
     if (reader.isArriving(keyGroup)) {
-      return reject(Outcome.RECOVERING, "A handoff is moving the key to this worker. Retry.");
+      return reject(
+          Outcome.RECOVERING,
+          "This worker is about to finish a handoff or a recovery of the key. Retry.");
     }
     LocationTable table = locations.getCurrentTable();
     if (table == null) {
