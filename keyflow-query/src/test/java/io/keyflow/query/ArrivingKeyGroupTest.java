@@ -7,7 +7,6 @@ import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,9 +40,9 @@ class ArrivingKeyGroupTest {
     }
   }
 
-  @Test
-  void refusesWholePipelineAfterOneTimeout() throws IOException {
-    int queryCount = 50;
+  @ParameterizedTest
+  @ValueSource(ints = {50, 10_000})
+  void refusesWholePipelineAfterOneTimeout(int queryCount) throws IOException {
     try (var node = new FakeNode(Map.of("max-queue-delay", "100ms"), NodeSecurity.DISABLED);
         var connection = new RawConnection(node.getAddress().getRespEndpoint())) {
       node.setReady(false);

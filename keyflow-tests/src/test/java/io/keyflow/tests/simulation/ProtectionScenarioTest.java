@@ -138,6 +138,25 @@ class ProtectionScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void drainThatProgressesOutlastsItsTimeout() {
+    startProtectedCluster(3, 1);
+    Duration timeout = Duration.ofMillis(2500);
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("handoff_started") || type.equals("handoff_committed")) {
+            getWorker(0).getProcess().stallThread("transfer", Duration.ofMillis(1500));
+          }
+        });
+
+    CompletableFuture<Boolean> drain = getWorker(0).getController().requestDrain(timeout);
+
+    assertThat(driver.waitUntil(() -> "the drain to end", drain::isDone)).isGreaterThan(timeout);
+    assertThat(drain).isCompletedWithValue(true);
+    driver.verifyFinalState();
+    assertNoRollback();
+  }
+
+  @Test
   void seedsAFutureOwnerDespiteALongReplicationInterval() {
     startCluster(3, 1, Map.of("checkpoint.replication-interval", "10s"));
 

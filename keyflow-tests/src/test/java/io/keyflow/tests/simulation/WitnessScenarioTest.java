@@ -58,7 +58,7 @@ class WitnessScenarioTest extends SimulationScenario {
 
   /** Q3. The slow function keeps the input of the pause unapplied after the lease has returned. */
   @ParameterizedTest
-  @CsvSource({"3, false", "3, true"})
+  @CsvSource({"1, false", "3, false", "3, true"})
   void lagIncludesAPauseThatNoWorkerWasReplacedFor(int workerCount, boolean isClientWitness) {
     startCluster(workerCount, workerCount, Map.of());
     LongSummaryStatistics latencies = startQueries(getWorker(0), isClientWitness);
