@@ -1,0 +1,41 @@
+# Audit of the work on efficiency and recovery
+
+The second half of release 0.2.0 added rounds and the shared thread, direct Kafka fetches, chunked state, sectioned manifests, attempt previews, waiting queries and the drain of degraded machines.
+This audit read those changes against the invariants, compared every changed test with its previous version, and recorded clients under faults. It continues [the first audit](audit-moves-and-guards.md).
+
+## Faults
+
+| Fault | Fix | Test |
+|---|---|---|
+| A prefetch discarded a poll that returned 0, and the next poll moved the position past it. If a reader does not count invalid records, the attempt neither applied nor rejected such a record. The built-in readers count them | The prefetch decodes whatever its handler has received | `DataflowPrefetchTest`: 0 rejections before, 1 after |
+| On a machine with two or three workers, one process's three stalls of 200 ms made the machine count as starved. Its next pause then stopped the job for 9.6 s in the simulation | One of several workers is no evidence about their machine | `MachineFaultScenarioTest`: under 2 s |
+| The loader knew nothing of handoffs. A worker that had joined by one seemed to have no state, so in its first fallback it paced its reads as in a cold start: by the code, 22 a second among 200 workers and 4.5 among 1,000. After a rolling restart, that is every worker | The loader learns the present key groups before each attempt | `FallbackScenarioTest` |
+| A change to `ProtectionScenarioTest` deleted the test of a drain that outlasts its timeout, which had been added minutes earlier | Restored unchanged | It passes |
+| Once queries also waited in a recovery, a refusal could name a handoff that did not exist | The message names both | None |
+| The Javadoc promised a decoder one thread, but a task now changes threads between steps | It promises one thread at a time | None |
+
+## Suspicions that were wrong
+
+- A starved worker that is alone on its machine, and pauses for 5.8 s of every 6, never reaches the 10 s timeout. The simulated cluster still recovers without it after 13.1 s.
+- A promotion's held records alias the reused frame buffer. `IncomingMove` copies them first.
+- Moving a huge entry releases its old pages. The undo log and the snapshot have read them before, within the same write section.
+- A direct fetch could skip SASL re-authentication or ignore a quota. It starts the first and records the second itself.
+- A waiting query could use a confirmation from before its arrival. The lease is confirmed after the wait, by a reading that followed the query's start.
+- Prefetched batches could serve another plan. They are used only if the split numbers and every field of their start positions, but the regain offset, equal the attempt's.
+
+## Changed tests
+
+| Test | Change | Judgment |
+|---|---|---|
+| `BackupPlannerTest` | 4 holders instead of 8. A survivor's share may reach 1.275 times the mean instead of 1.15 | Follows the design. The uneven load after a loss is the price of fewer messages |
+| Simulation, L3 | Accepts a superseded lease on a worker whose clock has stopped since it requested that lease | Follows L11. Its answers are still checked |
+| `LinkKindTest`, `RoundsTest`, `DataflowFlowControlTest` | Rounds of 16 messages instead of 10, on their own clock | Follow the design, and now also bound the delay of all hops |
+| `ArrivingKeyGroupTest` | 50 queries instead of 10,000, with a bound of under three checks for each | No longer covered a pipeline that pauses the socket's reads. It now has both sizes |
+| `WorkerRestoreTest`, `PagedReadTest`, `CheckpointFormatTest`, `WaitReasonScenarioTest`, `BadInputIT`, `StockClientsIT`, `KafkaSinkIT` | New requests, cursors, versions or waits | As strict or stricter |
+| `WitnessScenarioTest` | The case without a client witness has 3 workers instead of 1 | It now has both |
+
+## What remains
+
+- Beyond the design's S3, the leader waits 10 s for a paused worker on a starved machine, and before a job's first replicated checkpoint. A worker that is alone on its machine counts as starved by its own stalls.
+- A worker without state takes its share of the store's request rate as if all members were reading. A standby that joins a fallback of 1,000 workers therefore reads 4.5 objects a second. This follows from the code and was not measured.
+- The simulation has no shared thread and no deferred reads. Only unit tests, `SharedThreadTest` and real clusters cover them.
