@@ -45,6 +45,21 @@ With 1,000 scripted workers and compiled code, the leader plans and previews in 
 - A survivor could end its replay without a fetch, since no earlier answer had more than it has in memory. That weakens R2, and the fetch overlaps with the restore anyway.
 - Building the next epoch's channels on the preview too would save under 1 ms.
 
+## `dense` misses its targets
+
+A cluster's first loss, on an otherwise idle machine of 32 cores, without an AOT cache or the trap limits. The runs alternated, and all were valid.
+
+| | c92d8e4 | d0047ada |
+|---|---|---|
+| Recovery time, s | 0.48, 0.42, 0.47 | 0.55, 0.49, 0.46 |
+| Queries not good | 10,571, 9,658, 9,440 | 11,145, 8,597, 7,612 |
+| Attempt started after, ms | 270, 298, 313 | 319, 315, 295 |
+| From then until all had caught up, ms | 197, 179, 188 | 167, 136, 131 |
+
+The replay ends about 45 ms sooner, but the recovery time is no better. The attempts started later, partly because the probe timeout is 10 ms longer, and the slowest query ended 52-82 ms
+after the last worker had caught up, against 17-54 ms. The cause was not traced. One candidate is that table requests now wait behind queries on the few connections of `dense`.
+The largest phase is the rollback, at 37-81 ms. Not tried here: the trap limits.
+
 ## Other faults
 
 One local run with replicated topics on 3 brokers, without the trap limits and before queries waited:
