@@ -46,6 +46,7 @@ public final class WorkerNotifier implements LeaderComponent {
   private long nextStateCheckNanos;
   private ClusterMetadata notified;
   private boolean isRestored;
+  private int restoringWorkerCount;
 
   /**
    * {@code isDrainBlocked} tells whether the remaining workers cannot take the draining members'
@@ -83,7 +84,9 @@ public final class WorkerNotifier implements LeaderComponent {
     boolean isNewAttempt = notified.getAttempt().getNumber() != context.getAttemptNumber().value();
 
     boolean wasRestored = isRestored && !isNewAttempt;
-    isRestored = membership.getMembers().stream().allMatch(WorkerSession::isProcessing);
+    restoringWorkerCount =
+        (int) membership.getMembers().stream().filter(member -> !member.isProcessing()).count();
+    isRestored = restoringWorkerCount == 0;
     boolean concernsAllWorkers =
         (isRestored && !wasRestored)
             || metadata.getHandoff().getEpoch() != notified.getHandoff().getEpoch()
@@ -120,6 +123,7 @@ public final class WorkerNotifier implements LeaderComponent {
             .setReplicatedCheckpointId(metadata.getReplicatedCheckpoint().getCheckpointId())
             .setRegistry(metadata.getRegistry())
             .setRestored(isRestored)
+            .setRestoringWorkerCount(restoringWorkerCount)
             .setRegainEnded(isRestored && hasRegainEnded())
             .setSuspended(metadata.getSuspended())
             .setRestartSafe(isRestartSafe.getAsBoolean())
@@ -137,9 +141,9 @@ public final class WorkerNotifier implements LeaderComponent {
         state.addAllReplays(OutputQueries.listPendingReplays(metadata));
       }
       ClusterState current = state.build();
-      // The next trigger or repetition is early enough for a replicated checkpoint.
+      // The next trigger or repetition is early enough for the cleared fields.
       var sent =
-          new SentState(state.clearReplicatedCheckpointId().build(), worker.getConnectionCount());
+          new SentState(state.clearReplicatedCheckpointId().clearRestoringWorkerCount().build(), worker.getConnectionCount());
       if (worker.isConnected() && !sent.equals(sentStates.put(worker, sent))) {
         worker.sendMessage(CoordinatorMessage.newBuilder().setClusterState(current));
       }

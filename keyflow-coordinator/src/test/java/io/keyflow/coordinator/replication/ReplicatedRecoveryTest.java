@@ -11,6 +11,7 @@ import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.AttemptPreview;
 import io.keyflow.protocol.control.CoordinatorMessage;
+import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.StartAttempt;
@@ -146,6 +147,26 @@ class ReplicatedRecoveryTest {
     assertThat(survivor.getLatestPlan().getInput().getSplitsList())
         .isNotEmpty()
         .allMatch(split -> split.getNextOffset() == 0 && split.getRegainOffset() == replicatedId);
+  }
+
+  @Test
+  void tellsARestoringMemberHowManyMembersAreRestoring() {
+    ScriptedWorker reader = survivors.getFirst();
+    survivors.forEach(worker -> worker.report.setPhase(WorkerPhase.WORKER_PHASE_RESTORING));
+    leader.events.runFor(Duration.ofSeconds(1));
+    assertThat(getRestoringWorkerCount(reader)).isEqualTo(3);
+
+    survivors.getLast().report.setPhase(WorkerPhase.WORKER_PHASE_CATCHING_UP);
+    leader.events.runFor(Duration.ofSeconds(1));
+
+    assertThat(getRestoringWorkerCount(reader)).isEqualTo(2);
+  }
+
+  private static int getRestoringWorkerCount(ScriptedWorker worker) {
+    return worker
+        .listReceived(CoordinatorMessage::hasClusterState, CoordinatorMessage::getClusterState)
+        .getLast()
+        .getRestoringWorkerCount();
   }
 
   @Test

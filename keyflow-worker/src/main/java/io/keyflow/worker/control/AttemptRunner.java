@@ -120,6 +120,7 @@ final class AttemptRunner {
 
   /** Applies what the leader knows about the other members' progress in the current attempt. */
   void applyClusterState(ClusterState state) {
+    loader.setRestoringWorkerCount(state.getRestoringWorkerCount());
     if (state.getRestored()) {
       catchUpGate.onJobRestored(state.getRegainEnded());
     }

@@ -62,6 +62,7 @@ public final class KeyGroupLoader {
   private AttemptId attempt = AttemptId.NONE;
   private BitSet owned = new BitSet();
   private BitSet expected = new BitSet();
+  private boolean sharesStoreLimits;
   private int runningBatchCount;
   private String error = "";
   private boolean isDataError;
@@ -101,14 +102,23 @@ public final class KeyGroupLoader {
     BitSet heldByTasks = owned;
     heldByTasks.andNot(expected);
     stages.forEach(stage -> heldByTasks.andNot(stage.required));
-    // Workers without state become members only when most or all members have none.
-    readQueue.setReaderCount(heldByTasks.isEmpty() ? memberCount : 1);
+    sharesStoreLimits = heldByTasks.isEmpty();
     owned = (BitSet) ownedKeyGroups.clone();
     expected = (BitSet) ownedKeyGroups.clone();
     expected.andNot(heldByTasks);
     stages.forEach(stage -> stage.required.clear());
     selectCheckpoint(restoreCheckpoint);
+    setRestoringWorkerCount(memberCount);
     advanceLoading();
+  }
+
+  /**
+   * Sets the number of members that may be reading the store. A worker that entered the attempt
+   * without state divides the store's limits by {@code workerCount}, because all of them may have
+   * none.
+   */
+  public void setRestoringWorkerCount(int workerCount) {
+    readQueue.setReaderCount(sharesStoreLimits ? workerCount : 1);
   }
 
   /** Keeps the next {@link #startAttempt} from loading key groups that are all in memory. */

@@ -63,6 +63,7 @@ final class ReadQueue {
   /** Sets the number of workers that share the cluster's limits. */
   void setReaderCount(int count) {
     readerCount = Math.max(1, count);
+    startReads();
   }
 
   /** Counts a request towards the rate. */

@@ -13,6 +13,7 @@ import io.keyflow.checkpoint.CheckpointObjectWriter;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.control.ClusterState;
+import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.CheckpointObject;
@@ -85,6 +86,30 @@ class WorkerRestoreTest {
       assertThat(worker.takeReadNames().size() * 1000).isLessThan(5500);
     }
     assertThat(worker.dataflow.adoptedStates.get(1)).endsWith("+22+23");
+  }
+
+  @Test
+  void readsFasterOnceMostMembersHaveRestored() throws IOException {
+    writeChain(60);
+    CoordinatorMessage.Builder plan = worker.createPlan(1, 1, 1);
+    for (int index = 0; index < 998; index++) {
+      plan.getAttemptPlanBuilder()
+          .getAssignmentBuilder()
+          .addChangedWorkersBuilder()
+          .getWorkerBuilder()
+          .mergeFrom(plan.getAttemptPlan().getAssignment().getChangedWorkers(0).getWorker())
+          .setIncarnation(10_000 + index);
+    }
+    worker.sendFromLeader(plan);
+    worker.getListener().onRolledBack(new AttemptId(1), List.of(createKeyGroups(1)));
+    worker.sendClusterState(ClusterState.newBuilder().setAttempt(1).setRestoringWorkerCount(1000));
+    worker.advanceTime(Duration.ofSeconds(1));
+    assertThat(worker.takeReadNames().size() * 1000).isLessThan(5500);
+
+    worker.sendClusterState(ClusterState.newBuilder().setAttempt(1).setRestoringWorkerCount(20));
+    worker.advanceTime(Duration.ofMillis(600));
+
+    assertThat(worker.dataflow.adoptedStates.get(1)).endsWith("+58+59");
   }
 
   @Test
