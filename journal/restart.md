@@ -70,3 +70,25 @@ Seconds from the last `node_started` to the election, with TLS, in alternating r
 | One confined to two shared cores | 4.1; 4.7; 4.3 | 3.7; 3.9; 3.0 |
 
 An empty log took 1.8 s in one run. More frequent snapshots could gain that remaining second, but were not tried: their fsyncs block the thread that applies a recovery's entries.
+
+## A fallback of 940 workers that did not end
+
+With 54 MB per worker and 8 MinIO servers, a job did not serve in the three minutes after a fallback. Of its five attempts, three added workers without state, and two followed the loss of a machine.
+
+| Suspected cause | Finding |
+|---|---|
+| The survivors' rollback | A median of 0.1 s, and at most 0.7 s, also soon after handoffs |
+| Memory limits | Workers with a capacity of 63 MiB restored within 0.4 s |
+| The store | The 19-20 successors of a lost machine read their shares in 1.1-3.0 s; 1.1 GB take 2.2-2.7 s at the roofline above. The 82 readers of the first attempt took as long. No worker logged a failed read, and from the fourth second the servers averaged under 1 core |
+| The replay | The status named the busiest partition, but at nearly the same offset in each attempt, while members were still restoring. No attempt reached the end of its restore, so the replay's speed was not measured |
+| Workers without state | **They took 12-147 s, and some had not finished when the run ended** |
+
+Such a worker assumed a cold start, and took 1/940 of the cluster's limits: 4.8 reads per second, one at a time. It also needed many reads, because a join takes key groups from many owners, each with its own objects.
+One attempt moved 435 key groups from 206 owners to 20 workers. The hypervisor withheld much of these machines' CPU time, but one was still restoring for over 60 s after that had stopped.
+
+| Option | Result |
+|---|---|
+| The leader's repeated `ClusterState` has the number of members that are still restoring, and they divide the limits | Chosen. It adds no message, and arrives within 250 ms. In simulated time without store latency, one of 20 readers among 1,000 members reads 60 objects within 0.6 s of that message; the former rate needs 13 s. Not measured on a cluster |
+| The attempt records how many members gain key groups | Not built: it needs a stored field, and misses the members that are still reading for an earlier attempt |
+
+Workers that keep some state still share no limit. The number of requests still grows with the former owners of a worker's key groups.

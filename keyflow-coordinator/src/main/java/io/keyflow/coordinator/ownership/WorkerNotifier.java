@@ -143,7 +143,9 @@ public final class WorkerNotifier implements LeaderComponent {
       ClusterState current = state.build();
       // The next trigger or repetition is early enough for the cleared fields.
       var sent =
-          new SentState(state.clearReplicatedCheckpointId().clearRestoringWorkerCount().build(), worker.getConnectionCount());
+          new SentState(
+              state.clearReplicatedCheckpointId().clearRestoringWorkerCount().build(),
+              worker.getConnectionCount());
       if (worker.isConnected() && !sent.equals(sentStates.put(worker, sent))) {
         worker.sendMessage(CoordinatorMessage.newBuilder().setClusterState(current));
       }
