@@ -77,10 +77,12 @@ def measure_cut(probe_socket, hosts):
     """Returns the times of the cut on the median clock of the load machines, or an error."""
     send_times_ms, replies = probe_until_silent(probe_socket, [socket.gethostbyname(host) for host in hosts])
     answered = {host: [sequence for sequence in replies if sequence % len(hosts) == index] for index, host in enumerate(hosts)}
-    if not all(answered.values()) or max(replies) + len(hosts) >= len(send_times_ms):
-        return {"error": "A machine was unreachable from the start, or the network was not cut"}
+    answered = {host: sequences for host, sequences in answered.items() if sequences}  # Without machines lost earlier.
+    load_hosts = answered.keys() & os.environ["LOAD_HOSTS"].split()
+    if not load_hosts or max(replies) + len(hosts) >= len(send_times_ms):
+        return {"error": "The load machines were unreachable from the start, or the network was not cut"}
     offsets_ms = {host: min(replies[sequence] for sequence in sequences)[1] for host, sequences in answered.items()}
-    load_offset_ms = statistics.median(offsets_ms[host] for host in os.environ["LOAD_HOSTS"].split())
+    load_offset_ms = statistics.median(offsets_ms[host] for host in load_hosts)
     first_lost = min(max(sequences) for sequences in answered.values()) + len(hosts)
     return {"time_ms": round(send_times_ms[first_lost] + load_offset_ms),
             "last_reply_ms": round(send_times_ms[max(replies)] + load_offset_ms),
