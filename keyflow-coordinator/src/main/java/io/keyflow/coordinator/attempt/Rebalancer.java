@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.attempt;
 
+import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.protocol.control.WaitCondition;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -42,7 +44,7 @@ final class Rebalancer {
 
   private static final Duration MIN_EVICTION_LAG = Duration.ofSeconds(1);
 
-  /** A handoff needs a job that serves. One that refuses queries loses nothing by an attempt. */
+  /** A handoff needs a job that serves. A required move waits this long for that. */
   private static final Duration SERVING_TIMEOUT = Duration.ofSeconds(10);
 
   private final LeaderContext context;
@@ -53,6 +55,8 @@ final class Rebalancer {
   private final BackupController backups;
   private final HandoffController handoffs;
   private final AttemptLauncher launcher;
+  private AttemptId attempt = AttemptId.NONE;
+  private long outageStartNanos;
   private OptionalLong moveStartNanos = OptionalLong.empty();
 
   Rebalancer(
@@ -75,6 +79,10 @@ final class Rebalancer {
   }
 
   Decision decideMove() {
+    if (MetadataQueries.isServing(context.getMetadata()) || !attempt.equals(context.getAttemptNumber())) {
+      attempt = context.getAttemptNumber();
+      outageStartNanos = context.getNowNanos();
+    }
     JobDescriptor job = context.getMetadata().getJob();
     Optional<WorkerFault> straggler = health.getRemovalCause();
     List<WorkerSession> draining = listOwners().stream().filter(membership::isDraining).toList();
@@ -86,7 +94,7 @@ final class Rebalancer {
       return decideRebalancing();
     }
     moveStartNanos = OptionalLong.of(moveStartNanos.orElse(context.getNowNanos()));
-    boolean needsAttempt = needsAttempt(straggler, moveStartNanos.getAsLong());
+    boolean needsAttempt = needsAttempt(straggler, !draining.isEmpty(), moveStartNanos.getAsLong());
     if ((handoffs.isInProgress() || membership.expectsFurtherDrains()) && !needsAttempt) {
       return Decision.NONE;
     }
@@ -94,9 +102,9 @@ final class Rebalancer {
     workers.removeIf(membership::isDraining);
     straggler.ifPresent(fault -> workers.removeAll(fault.workers()));
     workers.addAll(joining);
-    // Workers that wait to join get a handoff once the straggler is gone.
+    // Workers that wait to join get a handoff once the leaving ones are gone.
     Optional<Assignment> promotions =
-        needsAttempt && (joining.isEmpty() || straggler.isPresent())
+        needsAttempt && (joining.isEmpty() || straggler.isPresent() || !draining.isEmpty())
             ? launcher.planPromotions(workers)
             : Optional.empty();
     Optional<Assignment> target = promotions.or(() -> launcher.planAssignment(workers, job));
@@ -183,9 +191,11 @@ final class Rebalancer {
   }
 
   /** Returns whether a rollback is the better way to make a move that began at this time. */
-  private boolean needsAttempt(Optional<WorkerFault> straggler, long startNanos) {
+  private boolean needsAttempt(Optional<WorkerFault> straggler, boolean hasDrain, long startNanos) {
     if (!MetadataQueries.isServing(context.getMetadata())) {
-      return context.getLoop().hasElapsed(startNanos, SERVING_TIMEOUT);
+      // An attempt repeats the restore and the replay, so a join alone does not justify one (S3).
+      return context.getLoop().hasElapsed(Math.max(startNanos, outageStartNanos), SERVING_TIMEOUT)
+          && (hasDrain || straggler.isPresent() || !sourceAccess.describeMoves().isEmpty() || isMemoryFull());
     }
     // A straggler can be too slow to hand over its state, and holds up the job meanwhile.
     int timeoutCount =
@@ -199,6 +209,12 @@ final class Rebalancer {
             .hasElapsed(
                 startNanos,
                 context.getConfig().recovery().unhealthyTimeout().multipliedBy(timeoutCount));
+  }
+
+  private boolean isMemoryFull() {
+    return membership.getMembers().stream()
+        .flatMap(member -> member.getAttemptReport().getWaitConditionsList().stream())
+        .anyMatch(condition -> condition.getKind() == WaitCondition.Kind.KIND_MEMORY_FULL);
   }
 
   private List<WorkerSession> listOwners() {

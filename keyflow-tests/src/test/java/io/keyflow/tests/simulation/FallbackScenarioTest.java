@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.CheckpointKind;
@@ -56,6 +57,25 @@ class FallbackScenarioTest extends SimulationScenario {
     assertThat(measureFallback()).isGreaterThanOrEqualTo(OUTAGE);
 
     driver.verifyFinalState();
+  }
+
+  /** S3. */
+  @Test
+  void doesNotRestartASlowRestoreForAJoiningWorker() {
+    startCluster(3, 1, NO_BACKUPS);
+    getWorker(1).getStore().setReadDuration(OUTAGE);
+    events.schedule(TIMEOUT, () -> cluster.startWorker(3));
+    events.schedule(OUTAGE, () -> getWorker(1).getStore().setReadDuration(Duration.ZERO));
+    var servesDuringRestore = new AtomicBoolean(true);
+    events.schedule(OUTAGE.minus(TIMEOUT), () -> servesDuringRestore.set(cluster.isServing()));
+
+    getWorker(0).getProcess().killProcess();
+    events.runFor(OUTAGE);
+
+    assertThat(servesDuringRestore).isFalse();
+    driver.waitUntil(() -> "the join", () -> cluster.getMembers().size() == 3);
+    driver.verifyFinalState();
+    assertThat(getAttempt()).isEqualTo(2);
   }
 
   @Test
