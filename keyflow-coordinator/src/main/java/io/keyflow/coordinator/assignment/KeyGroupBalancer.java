@@ -53,7 +53,7 @@ final class KeyGroupBalancer {
         (!joining.isEmpty()
                 && releaser.releaseForJoiningWorkers()
                 && new RangePlacer(weights, joining, unowned).placeKeyGroups())
-            || placeRanges();
+            || placeRanges(_ -> false);
     if (isPlaced) {
       joining.forEach(this::ensureKeyGroup);
     }
@@ -91,7 +91,7 @@ final class KeyGroupBalancer {
     allocations.stream()
         .filter(isDonor.or(WorkerAllocation::hasGainedLoad))
         .forEach(releaser::releaseExcess);
-    return placeRanges();
+    return placeRanges(isDonor);
   }
 
   /** Places the unowned key groups without regard to ranges, which wastes the least capacity. */
@@ -129,7 +129,7 @@ final class KeyGroupBalancer {
     return true;
   }
 
-  private boolean placeRanges() {
+  private boolean placeRanges(Predicate<WorkerAllocation> isDonor) {
     if (unowned.isEmpty()) {
       return true;
     }
@@ -140,7 +140,9 @@ final class KeyGroupBalancer {
     Set<WorkerAllocation> leastUsed =
         new HashSet<>(
             allocations.stream()
-                .sorted(WorkerAllocation.LEAST_USED_FIRST)
+                .sorted(
+                    Comparator.comparing(isDonor::test)
+                        .thenComparing(WorkerAllocation.LEAST_USED_FIRST))
                 .limit((long) Math.ceil(fraction * allocations.size() * TRANSFER_PARALLELISM))
                 .toList());
     return new RangePlacer(

@@ -1,7 +1,5 @@
 package io.keyflow.coordinator.attempt;
 
-import io.keyflow.protocol.id.AttemptId;
-import io.keyflow.protocol.control.WaitCondition;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -17,7 +15,9 @@ import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,7 +79,8 @@ final class Rebalancer {
   }
 
   Decision decideMove() {
-    if (MetadataQueries.isServing(context.getMetadata()) || !attempt.equals(context.getAttemptNumber())) {
+    if (MetadataQueries.isServing(context.getMetadata())
+        || !attempt.equals(context.getAttemptNumber())) {
       attempt = context.getAttemptNumber();
       outageStartNanos = context.getNowNanos();
     }
@@ -195,7 +196,10 @@ final class Rebalancer {
     if (!MetadataQueries.isServing(context.getMetadata())) {
       // An attempt repeats the restore and the replay, so a join alone does not justify one (S3).
       return context.getLoop().hasElapsed(Math.max(startNanos, outageStartNanos), SERVING_TIMEOUT)
-          && (hasDrain || straggler.isPresent() || !sourceAccess.describeMoves().isEmpty() || isMemoryFull());
+          && (hasDrain
+              || straggler.isPresent()
+              || !sourceAccess.describeMoves().isEmpty()
+              || isMemoryFull());
     }
     // A straggler can be too slow to hand over its state, and holds up the job meanwhile.
     int timeoutCount =

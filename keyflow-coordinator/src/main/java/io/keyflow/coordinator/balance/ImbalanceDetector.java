@@ -22,14 +22,19 @@ import java.util.stream.Gatherers;
  * Deterministic.
  */
 final class ImbalanceDetector {
-  /** The average usage above which a worker counts as overloaded. */
+  /** The average load usage above which a worker counts as overloaded. */
   private static final double MAX_USAGE = 1.25;
+
+  /** At most 82.5% of the capacity, so that the move precedes the pause of the input at 90%. */
+  private static final double MAX_SIZE_USAGE = 1.1;
 
   /** The latest interval must confirm the average, which stays high for a while after a burst. */
   private static final double MAX_LATEST_USAGE = 1.15;
 
-  /** A move must reduce the usage to this fraction. */
+  /** A move must reduce the usage to this fraction, or to {@link #MAX_BALANCED_USAGE}. */
   private static final double MAX_REMAINING_FRACTION = 0.85;
+
+  private static final double MAX_BALANCED_USAGE = 1.05;
 
   /** One handoff relieves at most this many workers (S2). */
   private static final int MAX_DONOR_COUNT = 4;
@@ -83,7 +88,7 @@ final class ImbalanceDetector {
     usages.forEach(
         (incarnation, usage) -> {
           boolean isOverloaded =
-              (shortages.memory().contains(incarnation) && usage.sizeUsage() > MAX_USAGE)
+              (shortages.memory().contains(incarnation) && usage.sizeUsage() > MAX_SIZE_USAGE)
                   || (shortages.cpu().contains(incarnation)
                       && average.profile().hasLoads()
                       && usage.loadUsage() > MAX_USAGE
@@ -164,12 +169,18 @@ final class ImbalanceDetector {
       if (plannedUsage > usage.getUsage() * (1 + 1e-9)) {
         burdenedUsage = Math.max(burdenedUsage, plannedUsage);
       } else if (overloadCounts.getOrDefault(entry.getKey(), 0) == getRequiredCount()
-          && plannedUsage <= MAX_REMAINING_FRACTION * usage.getUsage()
+          && plannedUsage <= computeRelievedUsage(usage.getUsage())
           && usage.getUsage() > relievedUsage) {
         relievedUsage = usage.getUsage();
         move = Optional.of(new Move(target, entry.getKey(), usage));
       }
     }
-    return burdenedUsage <= MAX_REMAINING_FRACTION * relievedUsage ? move : Optional.empty();
+    return burdenedUsage <= Math.max(MAX_SIZE_USAGE, computeRelievedUsage(relievedUsage))
+        ? move
+        : Optional.empty();
+  }
+
+  private static double computeRelievedUsage(double usage) {
+    return Math.max(MAX_BALANCED_USAGE, MAX_REMAINING_FRACTION * usage);
   }
 }

@@ -7,6 +7,7 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.LoadReport;
+import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.routing.KeyGroups;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,8 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ImbalanceDetectorTest {
   private static final double EVEN_LOAD = ModelCluster.RECORDS_PER_SECOND / KeyGroups.COUNT;
@@ -114,6 +117,20 @@ class ImbalanceDetectorTest {
 
     assertThat(runIntervals(100, _ -> {})).containsExactly(5);
     assertThat(cluster.getBytes(cluster.assignment.getWorkers(0))).isLessThan(0.85 * bytes);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 4", "1000, 200"})
+  void relievesAWorkerBeforeItsInputPauses(int workerCount, int splitCount) {
+    cluster = new ModelCluster(workerCount, splitCount);
+    WorkerAssignment worker = cluster.assignment.getWorkers(3);
+    long incarnation = worker.getWorker().getIncarnation();
+    cluster.capacities.put(incarnation, (long) (cluster.getBytes(worker) / 0.85));
+    shortages = new Shortages(Set.of(), Set.of(incarnation));
+
+    assertThat(runIntervals(8, _ -> {})).containsExactly(5);
+    assertThat(cluster.getBytes(cluster.assignment.getWorkers(3)))
+        .isLessThanOrEqualTo(0.79 * cluster.capacities.get(incarnation));
   }
 
   @Test
