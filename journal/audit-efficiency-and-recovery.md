@@ -8,6 +8,7 @@ This audit read those changes against the invariants, compared every changed tes
 | Fault | Fix | Test |
 |---|---|---|
 | A prefetch discarded a poll that returned 0, and the next poll moved the position past it. If a reader does not count invalid records, the attempt neither applied nor rejected such a record. The built-in readers count them | The prefetch decodes whatever its handler has received | `DataflowPrefetchTest`: 0 rejections before, 1 after |
+| In seed 20728, an answer 0.7 s after a stop of its worker's clock lacked an event and reported a lag of 159 ms (Q3). By the code, a running peer converts its times with the old clock offset, so a time within the stop appears to follow it | The stop also counts for times up to its own length after it. `lag_ms` is too high for that long | `ClockStopsTest`, and the seed |
 | On a machine with two or three workers, one process's three stalls of 200 ms made the machine count as starved. Its next pause then stopped the job for 9.6 s in the simulation | One of several workers is no evidence about their machine | `MachineFaultScenarioTest`: under 2 s |
 | The loader knew nothing of handoffs. A worker that had joined by one seemed to have no state, so in its first fallback it paced its reads as in a cold start: by the code, 22 a second among 200 workers and 4.5 among 1,000. After a rolling restart, that is every worker | The loader learns the present key groups before each attempt | `FallbackScenarioTest` |
 | A change to `ProtectionScenarioTest` deleted the test of a drain that outlasts its timeout, which had been added minutes earlier | Restored unchanged | It passes |
@@ -38,4 +39,5 @@ This audit read those changes against the invariants, compared every changed tes
 
 - Beyond the design's S3, the leader waits 10 s for a paused worker on a starved machine, and before a job's first replicated checkpoint. A worker that is alone on its machine counts as starved by its own stalls.
 - A worker without state takes its share of the store's request rate as if all members were reading. A standby that joins a fallback of 1,000 workers therefore reads 4.5 objects a second. This follows from the code and was not measured.
+- The first audit's limit of `lag_ms` between a paused and a running machine is narrower, but remains. An exact conversion needs each message to name the reading on which its offset is based.
 - The simulation has no shared thread and no deferred reads. Only unit tests, `SharedThreadTest` and real clusters cover them.

@@ -21,14 +21,21 @@ final class ClockStops {
   private static final long MIN_STOP_NANOS = Duration.ofMillis(20).toNanos();
   private static final int MAX_STOP_COUNT = 16;
 
+  /** Running peers replace a worker whose clock stops for longer. */
+  private static final long MAX_PEER_ERROR_NANOS = Duration.ofSeconds(30).toNanos();
+
   /** A coordinator read {@code uptimeNanos} between the two local times. */
   record Reading(long sequence, long requestNanos, long uptimeNanos, long replyNanos) {}
 
-  private record Stop(long detectionNanos, long durationNanos) {}
+  /**
+   * A peer that kept running converts its times with the clock offset from before the stop. So a
+   * time within the stop appears up to {@code durationNanos} after it, and is affected too.
+   */
+  private record Stop(long affectedUntilNanos, long durationNanos) {}
 
   private final Map<String, Reading> readingsByCoordinator = new HashMap<>();
   private final Map<String, List<Stop>> stopsByCoordinator = new ConcurrentHashMap<>();
-  private volatile long lastDetectionNanos = Long.MIN_VALUE;
+  private volatile long lastAffectedNanos = Long.MIN_VALUE;
 
   void addReading(String coordinator, Reading reading) {
     Reading previous = readingsByCoordinator.getOrDefault(coordinator, reading);
@@ -41,20 +48,24 @@ final class ClockStops {
     long maxLocalNanos = reading.replyNanos() - previous.requestNanos();
     if (elapsedNanos > maxLocalNanos + maxLocalNanos / DRIFT_DIVISOR + MIN_STOP_NANOS) {
       long minLocalNanos = reading.requestNanos() - previous.replyNanos();
-      addStop(coordinator, new Stop(reading.replyNanos(), elapsedNanos - minLocalNanos));
+      long durationNanos = elapsedNanos - minLocalNanos;
+      addStop(
+          coordinator,
+          new Stop(
+              reading.replyNanos() + Math.min(durationNanos, MAX_PEER_ERROR_NANOS), durationNanos));
     }
   }
 
   /** Returns an upper bound on the time that the local clock has missed since {@code timeNanos}. */
   long sumStopsSince(long timeNanos) {
-    if (timeNanos > lastDetectionNanos) {
+    if (timeNanos > lastAffectedNanos) {
       return 0;
     }
     return stopsByCoordinator.values().stream()
         .mapToLong(
             stops ->
                 stops.stream()
-                    .filter(stop -> stop.detectionNanos() >= timeNanos)
+                    .filter(stop -> stop.affectedUntilNanos() >= timeNanos)
                     .mapToLong(Stop::durationNanos)
                     .sum())
         .max()
@@ -67,9 +78,9 @@ final class ClockStops {
     if (stops.size() > MAX_STOP_COUNT) {
       long oldestNanos = stops.removeFirst().durationNanos();
       Stop next = stops.getFirst();
-      stops.set(0, new Stop(next.detectionNanos(), oldestNanos + next.durationNanos()));
+      stops.set(0, new Stop(next.affectedUntilNanos(), oldestNanos + next.durationNanos()));
     }
     stopsByCoordinator.put(coordinator, List.copyOf(stops));
-    lastDetectionNanos = stop.detectionNanos();
+    lastAffectedNanos = Math.max(lastAffectedNanos, stop.affectedUntilNanos());
   }
 }
