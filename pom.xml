@@ -61,13 +61,15 @@
     <archive.skip>false</archive.skip>
     <!-- Lets -Dtest select a test in one module of the reactor. -->
     <surefire.failIfNoSpecifiedTests>false</surefire.failIfNoSpecifiedTests>
-    <test.excludedTags>external</test.excludedTags>
+    <test.excludedTags>external,long</test.excludedTags>
+    <!-- A short-lived JVM spends about half of its CPU time in the optimizing compiler. -->
+    <test.jitOptions>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</test.jitOptions>
     <!-- One JVM of unit tests per 8 cores and one cluster of processes per 5, and at least one. -->
     <test.unitForkCount>0.125C</test.unitForkCount>
     <test.processForkCount>0.2C</test.processForkCount>
     <lint.test>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-(test-)?sources/.* -Xep:NullAway:OFF</lint.test>
     <lint.main>-Xplugin:ErrorProne -XepExcludedPaths:.*/generated-sources/.* -Xep:NullAway:ERROR -XepOpt:NullAway:AnnotatedPackages=io.keyflow -XepOpt:NullAway:JSpecifyMode=true -XepOpt:NullAway:JSpecifyJDKModels=true</lint.main>
-    <argLine>-XX:+EnableDynamicAgentLoading --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+    <argLine>${test.jitOptions} -XX:+EnableDynamicAgentLoading --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
   </properties>
 
   <dependencyManagement>
@@ -519,7 +521,7 @@
             <configuration>
               <skip>${format.skip}</skip>
               <executable>java</executable>
-              <commandlineArgs>--sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED -cp "${maven.home}/boot/*" "-Dclassworlds.conf=${maven.home}/bin/m2.conf" "-Dmaven.home=${maven.home}" "-Dmaven.multiModuleProjectDirectory=${project.basedir}" "-Dmaven.repo.local=${settings.localRepository}" org.codehaus.plexus.classworlds.launcher.Launcher -B -q -N spotless:${format}</commandlineArgs>
+              <commandlineArgs>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC --sun-misc-unsafe-memory-access=allow --enable-native-access=ALL-UNNAMED -cp "${maven.home}/boot/*" "-Dclassworlds.conf=${maven.home}/bin/m2.conf" "-Dmaven.home=${maven.home}" "-Dmaven.multiModuleProjectDirectory=${project.basedir}" "-Dmaven.repo.local=${settings.localRepository}" org.codehaus.plexus.classworlds.launcher.Launcher -B -q -N spotless:${format}</commandlineArgs>
             </configuration>
           </execution>
         </executions>
@@ -538,11 +540,12 @@
         <archive.skip>true</archive.skip>
       </properties>
     </profile>
-    <!-- Adds the tests that need a browser, Node.js or redis-cli. -->
+    <!-- Adds the long tests and those that need other programs, and optimizes code as a node does. -->
     <profile>
-      <id>external</id>
+      <id>all-tests</id>
       <properties>
         <test.excludedTags>none</test.excludedTags>
+        <test.jitOptions>-XX:+TieredCompilation</test.jitOptions>
       </properties>
     </profile>
   </profiles>

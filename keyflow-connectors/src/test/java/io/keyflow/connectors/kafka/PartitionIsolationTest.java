@@ -16,11 +16,13 @@ import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 /** A fault of partition 1 or its broker neither blocks the reader nor delays partition 0. */
 @Timeout(60)
+@Tag("long")
 class PartitionIsolationTest {
   private final CollectingHandler handler = new CollectingHandler();
   private FakeCluster cluster;

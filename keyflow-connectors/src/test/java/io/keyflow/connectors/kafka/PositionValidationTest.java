@@ -15,6 +15,7 @@ import java.util.Optional;
 import org.apache.kafka.common.Uuid;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes a partition's log or topic ID under a running reader, and before a recovery. */
 @Timeout(60)
+@Tag("long")
 class PositionValidationTest {
   private final CollectingHandler handler = new CollectingHandler();
   private FakeCluster cluster;

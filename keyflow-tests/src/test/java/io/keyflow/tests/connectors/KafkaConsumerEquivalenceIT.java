@@ -27,6 +27,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.Timeout;
@@ -34,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The source must deliver exactly what {@code KafkaConsumer} returns for the same random log. */
 @Timeout(600)
+@Tag("long")
 class KafkaConsumerEquivalenceIT implements RecordHandler {
   private static final int PARTITION_COUNT = 3;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);

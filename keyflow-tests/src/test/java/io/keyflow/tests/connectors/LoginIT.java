@@ -38,6 +38,7 @@ import org.apache.kafka.clients.admin.UserScramCredentialUpsertion;
 import org.apache.kerby.kerberos.kerb.server.SimpleKdcServer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,6 +47,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Logs in to local servers with the distribution's libraries alone. Kafka's client and the AWS SDK
  * load some of theirs by reflection, so the tests' own class path would hide a missing one.
  */
+@Tag("long")
 class LoginIT {
   private static final String SECURITY = "org.apache.kafka.common.security.";
   private static final String KERBEROS_LOGIN =

@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.core.type.TypeReference;
@@ -39,6 +40,7 @@ import tools.jackson.core.type.TypeReference;
  * Runs each example on real processes while nodes are killed, and compares it with an oracle that
  * shares no code with it.
  */
+@Tag("long")
 class ExampleJobsIT {
   private static final long HOUR_MILLIS = 3_600_000;
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(5);

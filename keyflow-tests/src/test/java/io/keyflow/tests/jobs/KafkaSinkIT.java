@@ -40,10 +40,12 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks the sink's contract against a real broker. */
+@Tag("long")
 class KafkaSinkIT implements SinkContract {
   private static KafkaBroker broker;
   private static String bootstrapServers;

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
  * hosts file instead of DNS, and by default would cache its addresses forever.
  */
 @EnabledOnOs(OS.LINUX)
+@Tag("long")
 class AddressChangeIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

@@ -10,9 +10,11 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class AotCacheIT {
   private static final String FROM_CACHE = "KeyflowCommand source: shared objects file";
   private static final String FROM_JAR = "KeyflowCommand source: file:";

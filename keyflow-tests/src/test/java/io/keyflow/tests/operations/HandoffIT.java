@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Each client instance reads continuously, over TLS and with a read token, while a cluster under
  * load goes through every kind of planned move.
  */
+@Tag("long")
 class HandoffIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

@@ -14,12 +14,14 @@ import io.keyflow.client.QueryTimeoutException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
+@Tag("long")
 class HeldEventsIT {
   @Test
   void holdsFailingEventsUntilTheyAreRejectedOrFixed(

@@ -12,11 +12,13 @@ import io.keyflow.tests.process.KeyflowProgram;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Follows docs/operations.md for each state in which the cluster deliberately waits. */
+@Tag("long")
 class OperatorProceduresIT {
   /**
    * Below the size of any output batch, but above the 78 bytes of a transaction marker. A broker

@@ -31,11 +31,13 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One worker with a heap of 256 MiB, which lowers its read size limit to under 16 MiB. */
+@Tag("long")
 class QueryLimitsIT {
   private static final int ELEMENT_LENGTH = 1 << 20;
   private static final Map<String, Integer> SIZE_BY_KEY =

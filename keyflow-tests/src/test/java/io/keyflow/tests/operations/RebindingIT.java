@@ -10,11 +10,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Positions and unpublished output follow their data when names and bindings change (R3). */
+@Tag("long")
 class RebindingIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

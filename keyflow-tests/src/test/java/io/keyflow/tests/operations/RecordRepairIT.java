@@ -11,12 +11,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Two failing records survive every repair, and each command reports what became of them. */
+@Tag("long")
 class RecordRepairIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

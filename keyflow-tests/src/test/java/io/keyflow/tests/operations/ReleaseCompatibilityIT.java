@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +33,7 @@ import tools.jackson.databind.JsonNode;
 /** Continues the clusters that {@code release-0.1.0/README.md} describes. */
 @ParameterizedClass
 @ValueSource(strings = {"4909ef5", "c92d8e4"})
+@Tag("long")
 class ReleaseCompatibilityIT {
   private static final int KEY_COUNT = 50;
   private static final long START_MILLIS = 1_767_225_600_000L;

@@ -13,6 +13,7 @@ import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Runs a job on three brokers with three replicas. The source uses internal classes of
  * kafka-clients, so this test must pass before that library is upgraded.
  */
+@Tag("long")
 class ReplicatedKafkaIT {
   private static final TopicPartition FIRST = new TopicPartition("events", 0);
   private static final TopicPartition SECOND = new TopicPartition("events", 1);

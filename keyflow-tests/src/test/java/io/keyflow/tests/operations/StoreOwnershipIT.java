@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two clusters are configured with one store (C8, C9). */
+@Tag("long")
 class StoreOwnershipIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;

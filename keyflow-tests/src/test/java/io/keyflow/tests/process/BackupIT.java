@@ -10,12 +10,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Recoveries under the checked traffic of real clients. Only a handoff takes a durable checkpoint.
  */
+@Tag("long")
 class BackupIT {
   /**
    * The timeouts keep an overloaded machine from evicting a worker that the test has not killed.

@@ -10,11 +10,13 @@ import io.keyflow.bench.network.NetworkNamespaces;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Ignores the field {@code valid} and the exit code that follows it, which depend on timing. */
+@Tag("long")
 class BenchIT {
   @TempDir(cleanup = ON_SUCCESS)
   private Path directory;

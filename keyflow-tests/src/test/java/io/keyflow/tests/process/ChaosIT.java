@@ -9,9 +9,11 @@ import io.keyflow.bench.network.NetworkNamespaces;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class ChaosIT {
   /** The tests must pass on an overloaded machine. The simulation checks the limits instead. */
   private static final String NO_TIME_LIMIT = "--availability-slack=1h";

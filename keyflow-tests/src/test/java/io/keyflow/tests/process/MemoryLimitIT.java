@@ -14,10 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real workers whose state outgrows their memory (L9). */
+@Tag("long")
 class MemoryLimitIT {
   private static final int LIMIT_MIB = 520;
   private static final int ITEMS_PER_STEP = 2000;

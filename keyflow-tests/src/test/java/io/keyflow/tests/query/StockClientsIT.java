@@ -29,6 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Each client instance stays open, on a secured cluster, while one worker is killed and another is
  * lost silently. Every parcel gets one more scan before each verification.
  */
+@Tag("long")
 class StockClientsIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int PARCEL_COUNT = 30;

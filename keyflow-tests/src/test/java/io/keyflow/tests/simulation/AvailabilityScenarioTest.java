@@ -16,12 +16,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Checks the limits on refused keys of docs/guarantees.md, under faults that outlast them. */
+@Tag("long")
 class AvailabilityScenarioTest extends SimulationScenario {
   /** Longer than the function timeout, the hold delay and every limit that is not relative. */
   private static final Duration FAULT_DURATION = Duration.ofSeconds(14);

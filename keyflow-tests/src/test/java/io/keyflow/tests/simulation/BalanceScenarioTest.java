@@ -6,8 +6,10 @@ import io.keyflow.coordinator.status.BalanceStatus;
 import io.keyflow.coordinator.status.BalanceStatus.State;
 import java.time.Duration;
 import java.util.DoubleSummaryStatistics;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("long")
 class BalanceScenarioTest extends SimulationScenario {
   @Test
   void relievesTheOwnerOfAHotKeyOnceAndWithoutARollback() {

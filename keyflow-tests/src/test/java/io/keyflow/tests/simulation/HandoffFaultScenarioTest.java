@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -17,6 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Every fault of every participant at every step of a handoff, in a two-stage job with timers and a
  * sink. A new worker replaces worker 0, which also reads the replays.
  */
+@Tag("long")
 class HandoffFaultScenarioTest extends SimulationScenario {
   private static final int WORKER_COUNT = 4;
 

@@ -26,12 +26,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moves need no rollback, and delay no query by more than {@link #MAX_LATENCY}. */
+@Tag("long")
 class HandoffScenarioTest extends SimulationScenario {
   private static final Duration MAX_LATENCY = Duration.ofMillis(100);
 

@@ -9,10 +9,12 @@ import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("long")
 class HealthScenarioTest extends SimulationScenario {
   private static final Duration MAX_CHECKPOINT_GAP = Duration.ofSeconds(25);
 

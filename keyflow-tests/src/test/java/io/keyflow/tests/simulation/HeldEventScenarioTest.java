@@ -8,9 +8,11 @@ import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.tests.simulation.workload.CountingJob;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** The checkers verify throughout that only keys with a failed call refuse queries. */
+@Tag("long")
 class HeldEventScenarioTest extends SimulationScenario {
   private static final HeldEventsRequest LIST = HeldEventsRequest.newBuilder().setLimit(9).build();
 

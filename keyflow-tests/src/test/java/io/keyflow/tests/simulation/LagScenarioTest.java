@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** R2, Q3 and the age of the status. The answer checker compares every answer with its lag. */
+@Tag("long")
 class LagScenarioTest extends SimulationScenario {
   /** The eviction, the lease and the one second of R2. */
   private static final Duration MAX_RECOVERY_TIME = Duration.ofSeconds(3);

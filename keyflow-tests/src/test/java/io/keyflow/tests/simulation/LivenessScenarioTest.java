@@ -10,11 +10,13 @@ import io.keyflow.tests.simulation.workload.JobShape;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Heartbeats and grants are independent of other work (S1). All times are virtual. */
+@Tag("long")
 class LivenessScenarioTest extends SimulationScenario {
   @Test
   void keepsLeasesAndMembersWhileAllControlThreadsAreBusy() {

@@ -11,11 +11,13 @@ import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** S4. */
+@Tag("long")
 class MachineFaultScenarioTest extends SimulationScenario {
   @Test
   void drainsDegradedMachineInOneHandoffAndDoublesItsQuarantine() {

@@ -11,12 +11,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node loses a peer or an external system that the other nodes still reach. */
+@Tag("long")
 class PartialConnectivityScenarioTest extends SimulationScenario {
   enum Dependency {
     SOURCE("source '", SimulatedCoordinator::getSourceOutage),

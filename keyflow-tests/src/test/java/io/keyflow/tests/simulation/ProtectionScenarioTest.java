@@ -14,12 +14,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 
 /** Planned actions keep every backup (M7), and a holder that fails is replaced (M9). */
+@Tag("long")
 class ProtectionScenarioTest extends SimulationScenario {
   @SuppressWarnings("UnusedVariable")
   private static final List<String> HANDOFF_STEPS =

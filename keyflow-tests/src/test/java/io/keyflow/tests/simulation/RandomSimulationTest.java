@@ -8,27 +8,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RandomSimulationTest {
   private static final int SEED_COUNT = 2_000;
+  private static final int SHORT_SEED_COUNT = 50;
 
   @Test
+  void keepsEveryInvariantWithTheFirstSeeds() {
+    verifySeeds(SHORT_SEED_COUNT);
+  }
+
+  @Test
+  @Tag("long")
   void keepsEveryInvariantUnderRandomFaults() {
-    Queue<String> failures = new ConcurrentLinkedQueue<>();
+    RandomSimulation.Coverage coverage = verifySeeds(SEED_COUNT);
 
-    RandomSimulation.Coverage coverage =
-        SimulationMain.runSeeds(0, SEED_COUNT, 0, failure -> failures.add(failure.getMessage()));
-
-    assertThat(failures).isEmpty();
     assertThat(coverage.attemptCount()).isGreaterThan(5L * SEED_COUNT / 2);
     assertThat(coverage.switchedHandoffCount()).isGreaterThan(5L * SEED_COUNT / 2);
     assertThat(coverage.startedHandoffCount() - coverage.switchedHandoffCount())
         .as("interrupted handoffs")
         .isGreaterThan(SEED_COUNT / 5);
     assertThat(coverage.savepointCount()).isGreaterThan(SEED_COUNT / 10);
-    assertThat(coverage.answerCount()).isGreaterThan(100L * SEED_COUNT);
     assertReplicationCoverage(coverage.replicationCounts());
+  }
+
+  private static RandomSimulation.Coverage verifySeeds(int seedCount) {
+    Queue<String> failures = new ConcurrentLinkedQueue<>();
+    RandomSimulation.Coverage coverage =
+        SimulationMain.runSeeds(0, seedCount, 0, failure -> failures.add(failure.getMessage()));
+    assertThat(failures).isEmpty();
+    assertThat(coverage.answerCount()).isGreaterThan(100L * seedCount);
+    return coverage;
   }
 
   private static void assertReplicationCoverage(Map<ReplicationCase, Long> counts) {
@@ -46,6 +58,7 @@ class RandomSimulationTest {
   }
 
   @Test
+  @Tag("long")
   void reproducesRunFromItsSeed() {
     for (long seed = 0; seed < 30; seed++) {
       assertThat(recordTrace(seed)).as("the trace of seed %d", seed).isEqualTo(recordTrace(seed));

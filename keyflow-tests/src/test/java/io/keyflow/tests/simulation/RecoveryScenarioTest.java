@@ -14,11 +14,13 @@ import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("long")
 class RecoveryScenarioTest extends SimulationScenario {
   @Test
   void evictsAllWorkersOfLostMachineInOneAttempt() {

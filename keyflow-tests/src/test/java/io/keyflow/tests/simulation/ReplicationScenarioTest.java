@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Replicated checkpoints (M1 to M6) in a two-stage job with timers and a sink. The cluster's own
  * checkers make the safety assertions.
  */
+@Tag("long")
 class ReplicationScenarioTest extends SimulationScenario {
   @ParameterizedTest
   @ValueSource(strings = {"mesh", "two-hop", "gateway"})

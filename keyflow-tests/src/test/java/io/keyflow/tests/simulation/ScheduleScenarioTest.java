@@ -6,9 +6,11 @@ import io.keyflow.protocol.control.HeldEventsRequest;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Watermarks, retry schedules and timeouts continue across handoffs, also for what moves (S2). */
+@Tag("long")
 class ScheduleScenarioTest extends SimulationScenario {
   private static final int WORKER_COUNT = 3;
 
