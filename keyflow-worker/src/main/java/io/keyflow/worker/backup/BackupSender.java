@@ -146,8 +146,18 @@ final class BackupSender {
     onStreamsChanged();
   }
 
-  /** Opens links without a barrier, which a worker does not have while it joins. */
-  void openDueLinks() {
+  /**
+   * Opens links and keeps them open without barriers, which a worker does not have while it joins.
+   * A holder closes a silent link, and the copies that it was to inherit would need seeds (M7).
+   */
+  void maintainLinks() {
+    openDueLinks();
+    streamsByHolder.values().stream()
+        .filter(stream -> !stream.hasSentCheckpoint())
+        .forEach(BackupStream::sendKeepalive);
+  }
+
+  private void openDueLinks() {
     streamsByHolder.values().stream()
         .filter(BackupStream::isLinkDue)
         .limit(MAX_NEW_LINK_COUNT_PER_BARRIER)

@@ -280,6 +280,10 @@ final class BackupStream implements BackupLink.Listener {
     link.sendCheckpointEnd(end.build());
   }
 
+  boolean hasSentCheckpoint() {
+    return !endedCheckpointId.equals(CheckpointId.NONE);
+  }
+
   boolean isAwaitingConfirmation() {
     return link != null && !link.isLate() && endedCheckpointId.isAfter(confirmedCheckpointId);
   }

@@ -168,7 +168,7 @@ public final class HandoffStreams {
     if (!isClosed) {
       outgoing.values().forEach(BackupStream::sendKeepalive);
       incomingBySender.values().forEach(IncomingMove::checkSilence);
-      sender.openDueLinks();
+      sender.maintainLinks();
       scheduler.schedule(KEEPALIVE_INTERVAL, this::checkConnections);
     }
   }

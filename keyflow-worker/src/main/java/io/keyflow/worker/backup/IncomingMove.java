@@ -83,7 +83,9 @@ final class IncomingMove {
   void checkSilence() {
     if (++silentCheckCount > MAX_SILENT_CHECK_COUNT) {
       failMove(
-          "it has sent nothing for %d ms"
+          (connection == null
+                  ? "no connection was established within %d ms"
+                  : "it has sent nothing for %d ms")
               .formatted(HandoffStreams.KEEPALIVE_INTERVAL.toMillis() * MAX_SILENT_CHECK_COUNT));
     }
   }
