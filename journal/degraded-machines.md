@@ -34,6 +34,17 @@ The cost: a process that really stops on such a machine leaves its keys unanswer
 It does for stalls of the whole process. But with 24 busy processes on one machine's core, 1,406 queries were late in 38 s and nothing was drained: the scheduler runs a thread promptly while it needs less than its fair share.
 In a repetition, the query thread waited for the core for about 90% of the time. Workers now read their query threads' `schedstat` once a second. Its limit of 40% is an estimate, and has not run on a fleet.
 
+## Returning and restarted machines
+
+A run with 1,000 workers, 20 on each machine, showed three faults of joins:
+
+- 41 key groups were unprotected for 4 s after a join. The first guess, the joiners' small state capacity, was wrong. A joiner opens its backup connections during the preparation, and sent nothing on them.
+  Holders close a connection that is silent for 20 checkpoints, which here elapsed at the barrier, so the copies were seeded again. The joiner now sends keepalives.
+- A machine joined in three handoffs of 1, 18 and 1 workers. One worker of a starved machine was a member while the others prepared, and replicated checkpoints took up to 5.1 s.
+  Without such a member they mostly took 0.1 to 0.4 s. The standbys of a machine now wait for each other.
+- Starved machines failed seven joins, and only the workers that failed twice were quarantined. A longer timeout than 3 s was rejected: keepalives are sent every 250 ms regardless of barriers,
+  and a machine that is silent for so long would delay every barrier as a member. A returning machine is now quarantined again at its first failure.
+
 ## Cuts between machines
 
 Outages were timed per pair of workers, so each new gateway started another 5 s. They are now timed per pair of machines, and the machine is removed as a whole. A single silent link looks the same in a mesh as between gateways,

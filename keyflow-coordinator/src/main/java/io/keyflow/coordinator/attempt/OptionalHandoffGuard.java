@@ -5,7 +5,6 @@ import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
-import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.metadata.Handoff;
 
 /**
@@ -42,17 +41,11 @@ public final class OptionalHandoffGuard implements LeaderComponent {
     }
     if (handoff.getPhase() == Handoff.Phase.PHASE_PREPARING
         && membership.getSuspects().size() > cancellationCount
-        && keepsAllOwners(handoff)) {
+        && handoffs.keepsAllOwners()) {
       handoffs.cancelPreparation(
           "suspected %s during its preparation"
               .formatted(AttemptCause.formatNames(membership.getSuspects())),
           () -> cancellationCount++);
     }
-  }
-
-  private boolean keepsAllOwners(Handoff handoff) {
-    return AssignmentUpdates.indexByIncarnation(handoff.getTarget())
-        .keySet()
-        .containsAll(AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet());
   }
 }

@@ -2,6 +2,7 @@ package io.keyflow.coordinator.attempt;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import io.keyflow.coordinator.balance.LoadMonitor;
 import io.keyflow.coordinator.handoff.HandoffController;
@@ -21,9 +22,12 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -55,6 +59,7 @@ final class Rebalancer {
   private final BackupController backups;
   private final HandoffController handoffs;
   private final AttemptLauncher launcher;
+  private final Map<String, Long> joinDeadlineNanosByMachine = new HashMap<>();
   private AttemptId attempt = AttemptId.NONE;
   private long outageStartNanos;
   private OptionalLong moveStartNanos = OptionalLong.empty();
@@ -151,6 +156,7 @@ final class Rebalancer {
             .filter(worker -> !health.isQuarantined(worker))
             .toList();
     if (candidates.isEmpty() || isReplacementNeeded) {
+      joinDeadlineNanosByMachine.clear();
       return candidates;
     }
     Duration joinDelay = context.getConfig().recovery().joinDelay();
@@ -170,7 +176,53 @@ final class Rebalancer {
                 .anyMatch(
                     worker ->
                         hasBeenResponsive(worker, joinDelay.multipliedBy(MAX_JOIN_DELAY_COUNT)));
-    return isDue ? selectFirstStep(stable) : List.of();
+    List<WorkerSession> ready = selectCompleteMachines(job, stable, joinDelay);
+    return isDue ? selectFirstStep(ready) : List.of();
+  }
+
+  /**
+   * Returns those of {@code stable} that wait for no other standby of their machine. A second
+   * handoff would compete with the first one's workers for the machine's cores, and so delay every
+   * barrier.
+   */
+  private List<WorkerSession> selectCompleteMachines(
+      JobDescriptor job, List<WorkerSession> stable, Duration joinDelay) {
+    joinDeadlineNanosByMachine
+        .keySet()
+        .retainAll(stable.stream().map(Rebalancer::getMachine).collect(toSet()));
+    if (!MetadataQueries.isServing(context.getMetadata())) {
+      return stable;
+    }
+    long nowNanos = context.getNowNanos();
+    long deadlineNanos = nowNanos + joinDelay.multipliedBy(MAX_JOIN_DELAY_COUNT).toNanos();
+    // A join that has begun stays pending, so that its failures are counted.
+    membership
+        .getJoiners()
+        .forEach(joiner -> joinDeadlineNanosByMachine.put(getMachine(joiner), nowNanos));
+    Set<WorkerSession> stableWorkers = Set.copyOf(stable);
+    Set<String> incompleteMachines =
+        membership.getStandbys().stream()
+            .filter(
+                worker ->
+                    !stableWorkers.contains(worker)
+                        && worker.getJobFingerprint().equals(job.getFingerprint())
+                        && !membership.isDraining(worker)
+                        && (!health.isQuarantined(worker) || health.isQuarantineEnding(worker)))
+            .map(Rebalancer::getMachine)
+            .collect(toSet());
+    List<WorkerSession> selected = new ArrayList<>();
+    for (WorkerSession worker : stable) {
+      String machine = getMachine(worker);
+      if (nowNanos >= joinDeadlineNanosByMachine.computeIfAbsent(machine, _ -> deadlineNanos)
+          || !incompleteMachines.contains(machine)) {
+        selected.add(worker);
+      }
+    }
+    return selected;
+  }
+
+  private static String getMachine(WorkerSession worker) {
+    return worker.getDescriptor().getMachine();
   }
 
   /** Returns the workers of as many whole machines as one handoff should add (S2). */
@@ -181,8 +233,7 @@ final class Rebalancer {
     List<WorkerSession> selected = new ArrayList<>();
     for (List<WorkerSession> machineWorkers :
         joining.stream()
-            .collect(
-                groupingBy(worker -> worker.getDescriptor().getMachine(), TreeMap::new, toList()))
+            .collect(groupingBy(Rebalancer::getMachine, TreeMap::new, toList()))
             .values()) {
       if (selected.size() < JOIN_STEP_WORKER_COUNT) {
         selected.addAll(machineWorkers);

@@ -15,6 +15,7 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.HandoffStep;
+import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +90,13 @@ public final class HandoffController implements LeaderComponent {
   /** Returns whether a handoff is in the log, or may be about to be. */
   public boolean isInProgress() {
     return context.getMetadata().hasHandoff() || writer.isWriting();
+  }
+
+  /** Returns whether every present owner is in the target of the handoff in the log. */
+  public boolean keepsAllOwners() {
+    return AssignmentUpdates.indexByIncarnation(context.getMetadata().getHandoff().getTarget())
+        .keySet()
+        .containsAll(AssignmentUpdates.indexByIncarnation(context.getAssignment()).keySet());
   }
 
   /** Returns a number that increases with each step of a worker and each copied key group. */
@@ -220,14 +229,24 @@ public final class HandoffController implements LeaderComponent {
     Optional<Participants.PreparationFailure> failure =
         workers.findPreparationFailure(PROGRESS_TIMEOUT);
     if (failure.isPresent()) {
+      List<WorkerSession> joiners = List.copyOf(membership.getJoiners());
       writer.proposeCommand(
           MetadataCommand.newBuilder().setCancelHandoff(handoff.getEpoch()),
-          () -> recordCancellation(failure.get()));
+          () -> recordCancellation(failure.get(), joiners));
       events.setCancellationCause(failure.get().cause());
       return;
     }
     workers.sendPlans();
-    // A backup that makes no progress holds up no move (M6).
+    if (missingCopyCount > 0
+        && workers.isStalledFor(PROGRESS_TIMEOUT)
+        && keepsAllOwners()
+        && countSplits(handoff.getTarget()) == countSplits(context.getAssignment())) {
+      cancelPreparation(
+          "its backups made no progress for %d s".formatted(PROGRESS_TIMEOUT.toSeconds()),
+          () -> {});
+      return;
+    }
+    // A backup that makes no progress holds up neither a drain nor new splits (M6).
     if (workers.haveReached(HandoffStep.HANDOFF_STEP_PREPARED)
         && (missingCopyCount == 0 || workers.isStalledFor(PROGRESS_TIMEOUT))
         && membership.getJoiners().stream().noneMatch(WorkerSession::isSuspected)
@@ -236,12 +255,27 @@ public final class HandoffController implements LeaderComponent {
     }
   }
 
-  private void recordCancellation(Participants.PreparationFailure failure) {
+  private static int countSplits(Assignment assignment) {
+    return assignment.getWorkersList().stream().mapToInt(WorkerAssignment::getSplitsCount).sum();
+  }
+
+  private void recordCancellation(
+      Participants.PreparationFailure failure, List<WorkerSession> joiners) {
     scheduleRetry(failure.cause());
+    Set<String> failingMachines =
+        (failure.failingJoiners().isEmpty() ? joiners : failure.failingJoiners())
+            .stream()
+                .map(worker -> worker.getDescriptor().getMachine())
+                .collect(Collectors.toSet());
     // One failure can be a reset connection. A joining worker that keeps failing would block every
-    // other move.
-    for (WorkerSession worker : failure.failingJoiners()) {
-      if (!failedJoiners.add(worker.getIncarnation()) || failure.isTimeout()) {
+    // other move. A machine that returns from a quarantine gets no retry (S4).
+    for (WorkerSession worker : joiners) {
+      boolean keepsFailing =
+          failure.failingJoiners().contains(worker)
+              && (!failedJoiners.add(worker.getIncarnation()) || failure.isTimeout());
+      if (keepsFailing
+          || (health.wasUnhealthy(worker)
+              && failingMachines.contains(worker.getDescriptor().getMachine()))) {
         health.quarantineWorker(worker, "cannot take key groups: " + failure.cause());
       }
     }

@@ -94,6 +94,16 @@ public final class HealthMonitor implements LeaderComponent {
         || getRemovalCause().filter(fault -> isOnFaultyMachine(worker, fault)).isPresent();
   }
 
+  /** Returns whether the worker's quarantine is about to end, or has just ended. */
+  public boolean isQuarantineEnding(WorkerSession worker) {
+    return quarantine.isEnding(worker);
+  }
+
+  /** Returns whether this process has been quarantined as unhealthy before. */
+  public boolean wasUnhealthy(WorkerSession worker) {
+    return quarantine.wasUnhealthy(worker);
+  }
+
   /** Returns whether the worker's machine stalls while most others do not. */
   public boolean isOnStallingMachine(WorkerSession worker) {
     return stragglers.isLate(worker.getDescriptor().getMachine())

@@ -41,12 +41,25 @@ final class Quarantine {
   }
 
   boolean isQuarantined(WorkerSession worker) {
-    long endNanos =
-        Math.max(
-            unhealthyByIncarnation.getOrDefault(worker.getIncarnation(), Entry.NONE).endNanos(),
-            lostByName.getOrDefault(worker.getName(), Entry.NONE).endNanos());
-    return context.getNowNanos() < endNanos
+    return context.getNowNanos() < getEndNanos(worker)
         || worker.getStatistics().getTaskStallMillis() >= config.unhealthyTimeout().toMillis();
+  }
+
+  /** Returns whether the worker's quarantine ends less than a join delay before or after now. */
+  boolean isEnding(WorkerSession worker) {
+    long endNanos = getEndNanos(worker);
+    return endNanos != 0
+        && Math.abs(endNanos - context.getNowNanos()) < config.joinDelay().toNanos();
+  }
+
+  boolean wasUnhealthy(WorkerSession worker) {
+    return unhealthyByIncarnation.containsKey(worker.getIncarnation());
+  }
+
+  private long getEndNanos(WorkerSession worker) {
+    return Math.max(
+        unhealthyByIncarnation.getOrDefault(worker.getIncarnation(), Entry.NONE).endNanos(),
+        lostByName.getOrDefault(worker.getName(), Entry.NONE).endNanos());
   }
 
   /** Returns whether an attempt has removed this process, which has kept running. */

@@ -43,6 +43,39 @@ class MachineFaultScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void addsWorkersOfOneMachineTogetherAlthoughOneIsLateAfterTheQuarantine() {
+    drainMachineThatRecovers();
+    runForSeconds(58);
+
+    getWorker(3).getProcess().pauseFor(Duration.ofSeconds(1));
+    driver.waitUntilServing(3);
+
+    assertThat(listMemberMachines()).containsExactly(0, 0, 1, 1, 2, 2);
+  }
+
+  @Test
+  void doublesQuarantineOfWholeMachineThatFailsItsFirstJoinAfterAQuarantine() {
+    drainMachineThatRecovers();
+    runForSeconds(30);
+    cluster.getNetwork().blockServer(getWorker(3).getTransferEndpoint(), Duration.ofSeconds(60));
+
+    driver.waitUntil(
+        () -> "the join to fail", () -> cluster.getEventCount("handoff_cancelled") > 0);
+    runForSeconds(115);
+
+    assertThat(cluster.getEventCount("handoff_started")).isEqualTo(2);
+    assertThat(driver.waitUntilServing(3)).isLessThan(Duration.ofSeconds(15));
+    assertThat(listMemberMachines()).containsExactly(0, 0, 1, 1, 2, 2);
+    assertNoRollback();
+  }
+
+  private void drainMachineThatRecovers() {
+    startCluster(6, 2, Map.of());
+    new FaultInjector(cluster).degradeMachine(1, Duration.ofSeconds(25));
+    driver.waitUntil(() -> "the quarantine", () -> cluster.getEventCount("worker_quarantined") > 0);
+  }
+
+  @Test
   void keepsMachineThatIsDegradedForTenSeconds() {
     startCluster(6, 2, Map.of());
 

@@ -84,6 +84,56 @@ class ProtectionScenarioTest extends SimulationScenario {
     assertNoRollback();
   }
 
+  /** A joiner has no barriers, and a holder closes a connection that misses 20 checkpoints. */
+  @Test
+  void keepsBackupConnectionsOfAJoinerDuringALongPreparation() {
+    startProtectedCluster(4, 1);
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("handoff_started")) {
+            getWorker(4).getProcess().setHoldsBlockingCalls(true);
+          }
+        });
+    cluster.startWorker(4);
+    driver.waitUntil(() -> "the handoff to start", () -> cluster.getMetadata().hasHandoff());
+    long endCount = cluster.getEventCount("checkpoint_replicated") + 30;
+    driver.waitUntil(
+        () -> "30 replicated checkpoints",
+        () -> cluster.getEventCount("checkpoint_replicated") >= endCount);
+    assertThat(cluster.getEventCount("handoff_committed")).isZero();
+
+    getWorker(4).getProcess().setHoldsBlockingCalls(false);
+    waitUntilMember(4);
+
+    assertThat(cluster.getEventCount("backup_interrupted")).isZero();
+    assertThat(cluster.getEventCount("handoff_started")).isOne();
+  }
+
+  @Test
+  void cancelsAJoinWhoseBackupsMakeNoProgress() {
+    startProtectedCluster(4, 1);
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("handoff_started") && !isInjected) {
+            isInjected = true;
+            // Backups are placed on the blocking executor.
+            for (var coordinator : cluster.getCoordinators()) {
+              var process = coordinator.getProcess();
+              process.setHoldsBlockingCalls(true);
+              events.schedule(Duration.ofSeconds(40), () -> process.setHoldsBlockingCalls(false));
+            }
+          }
+        });
+
+    cluster.startWorker(4);
+    runForSeconds(39);
+
+    assertThat(cluster.getEventCount("handoff_committed")).isZero();
+    assertThat(cluster.getEventCount("handoff_cancelled")).isPositive();
+    waitUntilMember(4);
+    assertNoRollback();
+  }
+
   /** The checker compares each checkpoint with its predecessor, and the loss reads the copies. */
   @Test
   void keepsTheOldOwnerAsTheBackupIfNoOtherWorkerIsOnItsMachine() {
