@@ -30,7 +30,7 @@ class StockClientFaultsIT {
     command.addAll(List.of(StockClientFaultRun.class.getName(), directory.toString()));
 
     String output =
-        KeyflowProgram.runProcess(NetworkNamespaces.createProcessBuilder(command)).assertSuccess();
+        KeyflowProgram.runProcess(NetworkNamespaces.createProcessBuilder(command).redirectErrorStream(true)).assertSuccess();
 
     System.out.print(output);
     assertThat(output).contains("fault=zone");
