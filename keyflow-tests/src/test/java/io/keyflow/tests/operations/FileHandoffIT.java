@@ -8,11 +8,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A file source's splits are added and moved within one attempt, while a client reads. */
+@Tag("long")
 class FileHandoffIT {
   private static final int LARGE_ROW_COUNT = 1_000_000;
 

@@ -9,9 +9,11 @@ import static org.junit.jupiter.api.io.CleanupMode.ON_SUCCESS;
 import io.keyflow.cli.local.ClusterFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("long")
 class DemoIT {
   @Test
   void printsACommandThatReadsAParcelAndLeavesNoProcessWhenInterrupted(

@@ -30,7 +30,9 @@ class StockClientFaultsIT {
     command.addAll(List.of(StockClientFaultRun.class.getName(), directory.toString()));
 
     String output =
-        KeyflowProgram.runProcess(NetworkNamespaces.createProcessBuilder(command).redirectErrorStream(true)).assertSuccess();
+        KeyflowProgram.runProcess(
+                NetworkNamespaces.createProcessBuilder(command).redirectErrorStream(true))
+            .assertSuccess();
 
     System.out.print(output);
     assertThat(output).contains("fault=zone");
