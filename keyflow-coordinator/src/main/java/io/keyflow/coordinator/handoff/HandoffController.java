@@ -237,7 +237,10 @@ public final class HandoffController implements LeaderComponent {
       return;
     }
     workers.sendPlans();
+    // A job that lags may need the move, for memory, cores or a reader of its splits (L9, M6).
     if (missingCopyCount > 0
+        && membership.getJobLagMillis()
+            < context.getConfig().recovery().unhealthyTimeout().toMillis()
         && workers.isStalledFor(PROGRESS_TIMEOUT)
         && keepsAllOwners()
         && countSplits(handoff.getTarget()) == countSplits(context.getAssignment())) {

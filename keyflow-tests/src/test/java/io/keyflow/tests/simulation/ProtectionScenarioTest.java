@@ -111,6 +111,27 @@ class ProtectionScenarioTest extends SimulationScenario {
 
   @Test
   void cancelsAJoinWhoseBackupsMakeNoProgress() {
+    startJoinWhoseBackupsStallFor40Seconds();
+    runForSeconds(39);
+
+    assertThat(cluster.getEventCount("handoff_committed")).isZero();
+    assertThat(cluster.getEventCount("handoff_cancelled")).isPositive();
+    waitUntilMember(4);
+    assertNoRollback();
+  }
+
+  /** M6. The job may lag because it lacks the joiner's memory or cores. */
+  @Test
+  void commitsAJoinWhoseBackupsMakeNoProgressIfTheJobLags() {
+    startJoinWhoseBackupsStallFor40Seconds();
+    cluster.getSource().getFirstSplitOutage().activateFor(Duration.ofSeconds(40));
+    runForSeconds(39);
+
+    assertThat(cluster.getEventCount("handoff_committed")).isOne();
+    assertNoRollback();
+  }
+
+  private void startJoinWhoseBackupsStallFor40Seconds() {
     startProtectedCluster(4, 1);
     cluster.addCoordinatorEventListener(
         (type, _) -> {
@@ -126,12 +147,6 @@ class ProtectionScenarioTest extends SimulationScenario {
         });
 
     cluster.startWorker(4);
-    runForSeconds(39);
-
-    assertThat(cluster.getEventCount("handoff_committed")).isZero();
-    assertThat(cluster.getEventCount("handoff_cancelled")).isPositive();
-    waitUntilMember(4);
-    assertNoRollback();
   }
 
   /** The checker compares each checkpoint with its predecessor, and the loss reads the copies. */
