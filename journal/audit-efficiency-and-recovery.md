@@ -11,6 +11,7 @@ This audit read those changes against the invariants, compared every changed tes
 | In seed 20728, an answer 0.7 s after a stop of its worker's clock lacked an event and reported a lag of 159 ms (Q3). By the code, a running peer converts its times with the old clock offset, so a time within the stop appears to follow it | The stop also counts for times up to its own length after it. `lag_ms` is too high for that long | `ClockStopsTest`, and the seed |
 | On a machine with two or three workers, one process's three stalls of 200 ms made the machine count as starved. Its next pause then stopped the job for 9.6 s in the simulation | One of several workers is no evidence about their machine | `MachineFaultScenarioTest`: under 2 s |
 | The loader knew nothing of handoffs. A worker that had joined by one seemed to have no state, so in its first fallback it paced its reads as in a cold start: by the code, 22 a second among 200 workers and 4.5 among 1,000. After a rolling restart, that is every worker | The loader learns the present key groups before each attempt | `FallbackScenarioTest` |
+| A join or a move of splits was cancelled for as long as its backups made no progress, even if the job needed it for memory or for a reader (L9, M6) | It proceeds if the job lags by 5 s | `ProtectionScenarioTest` |
 | A change to `ProtectionScenarioTest` deleted the test of a drain that outlasts its timeout, which had been added minutes earlier | Restored unchanged | It passes |
 | Once queries also waited in a recovery, a refusal could name a handoff that did not exist | The message names both | None |
 | The Javadoc promised a decoder one thread, but a task now changes threads between steps | It promises one thread at a time | None |
@@ -35,9 +36,25 @@ This audit read those changes against the invariants, compared every changed tes
 | `WorkerRestoreTest`, `PagedReadTest`, `CheckpointFormatTest`, `WaitReasonScenarioTest`, `BadInputIT`, `StockClientsIT`, `KafkaSinkIT` | New requests, cursors, versions or waits | As strict or stricter |
 | `WitnessScenarioTest` | The case without a client witness has 3 workers instead of 1 | It now has both |
 
+## Recorded runs
+
+After the fixes, simulation seeds 20000 to 20999 pass. The recorder ran as in the first audit, on a shared machine, so times are noisy.
+
+| Seed | Settings | Faults | Answers | Below a discarded replicated checkpoint | Greatest staleness beyond `lag_ms` | Longest refusal with a limit of 5 s |
+|---|---|---|---|---|---|---|
+| 7400 | Gateways and the shared thread; only the fixes of the prefetch and of starvation | 31 | 607,009 | 10,598 | 473 ms | 11.4 s |
+| 7401 | Defaults; all fixes but that of joins | 26 | 472,333 | 2,875 | 422 ms | 7.2 s |
+| 7402 | `recovery.majority-eviction-timeout: 3s` | 25 | 469,636 | 1,589 | 465 ms | 4.3 s |
+
+No run lost data, repeated an event, got an answer from a deposed owner or had one below the durable checkpoint. All three fail the recorder:
+
+- **R2.** Every answer below a discarded checkpoint came from an attempt that logged `catch_up_stalled`, with a `lag_ms` of 6.6 to 28 s.
+- **S3.** The long refusals are the wait for a paused owner and its paused backup.
+- In seed 7401, both paused workers exited on SIGHUP after 7 s, which shortened that wait. The shell that had started the recorder ended in that second and orphaned their process group.
+  A stopped Python process got the same signal in the same way. The run was not repeated.
+
 ## What remains
 
 - Beyond the design's S3, the leader waits 10 s for a paused worker on a starved machine, and before a job's first replicated checkpoint. A worker that is alone on its machine counts as starved by its own stalls.
-- A worker without state takes its share of the store's request rate as if all members were reading. A standby that joins a fallback of 1,000 workers therefore reads 4.5 objects a second. This follows from the code and was not measured.
 - The first audit's limit of `lag_ms` between a paused and a running machine is narrower, but remains. An exact conversion needs each message to name the reading on which its offset is based.
 - The simulation has no shared thread and no deferred reads. Only unit tests, `SharedThreadTest` and real clusters cover them.
