@@ -4,7 +4,7 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 
 | Area | Entry | Subject |
 |---|---|---|
-| Results | [roofline-measurements](roofline-measurements.md) | The current code, the baseline and the peers on one machine |
+| Results | [roofline-measurements](roofline-measurements.md) | Commit 6b98f0d, the baseline and the peers on one machine |
 | | [final-measurements](final-measurements.md) | Version 0.1.0, and the recovery of the peers |
 | | [fleet](fleet.md) | From 10 to 1,000 workers on separate machines |
 | | [baseline](baseline.md) | The figures with which later changes are compared |
@@ -12,17 +12,26 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [fleet-recovery](fleet-recovery.md) | Machine losses on 200 workers, and where their CPU time went |
 | | [cold-path](cold-path.md) | Timers, handshakes and class loading in a recovery |
 | | [throughput](throughput.md) | Throughput and freshness of the data plane |
+| | [dense-with-backups](dense-with-backups.md) | The CPU time, memory and query latency of large workers, and 0.2.0 against c92d8e4 |
+| | [attempt-preview](attempt-preview.md) | Preparing a recovery on a suspicion, and queries that wait for it |
+| | [restart](restart.md) | Restarts and fallbacks: waiting for workers, and reads from the store |
 | Jobs | [job-api](job-api.md) | Windows, watermarks, the Kafka sink, the file source and schema evolution |
 | | [clocks](clocks.md) | Event time and TTL under wrong clocks |
 | | [codecs](codecs.md) | JSON decoding and the binary form of records |
 | | [failing-source-records](failing-source-records.md) | Telling a bad record from a failing dependency, and where held source records are stored |
 | | [shared-decoding-rules](shared-decoding-rules.md) | One set of names and value rules for jobs, the client and the harness; the order of `keyflow produce` |
+| | [record-formats](record-formats.md) | Whole records, Avro, Protocol Buffers and more field types |
+| | [reference-tables](reference-tables.md) | Lookups without a shuffle, and event time without input |
+| | [schedules-across-epochs](schedules-across-epochs.md) | Timeouts and retries that continue across handoffs and recoveries |
 | Data plane | [kafka-source](kafka-source.md) | Reading without `KafkaConsumer`, fetch settings, recreated topics and lag |
 | | [position-validation](position-validation.md) | Truncated partitions, edited files, silent brokers and the sizes of input |
 | | [worker-jvm](worker-jvm.md) | Heap size, pauses, compilation and an idle worker |
+| | [aot-cache](aot-cache.md) | Compilation in many small workers, and `keyflow train` |
 | | [memory-limit](memory-limit.md) | The default limit, pausing the input, and records in flight |
 | | [shuffle](shuffle.md) | Channels, credit, barrier alignment and copies |
 | | [gateway-exchange](gateway-exchange.md) | One link per pair of machines, against the grid |
+| | [exchange-rounds](exchange-rounds.md) | Pipelined hops, and tasks on the exchange thread |
+| | [credit-in-bursts](credit-in-bursts.md) | Credit for a burst of slow records |
 | | [held-events](held-events.md) | Failing events, calls that never return, and the key group limit |
 | | [keyed-state](keyed-state.md) | The off-heap store: time per event, readers and memory |
 | | [keyed-write-path](keyed-write-path.md) | Fewer instructions per event, compaction, and packing resident memory |
@@ -31,23 +40,38 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [replication-cost](replication-cost.md) | Deltas at every barrier, and their CPU time and memory |
 | | [backup-form](backup-form.md) | Live backups against compressed blocks |
 | | [replicated-checkpoints](replicated-checkpoints.md) | Their log entries and schedule, and the placement of backups |
+| | [barrier-state-machine](barrier-state-machine.md) | One life cycle for replicated and durable checkpoints |
+| | [large-keys](large-keys.md) | Moving a key that is larger than the heap |
 | | [checkpoint-format](checkpoint-format.md) | The layout and compression of checkpoint objects, and S3 timeouts |
 | | [savepoints](savepoints.md) | Savepoints and operator restores |
 | | [data-identity](data-identity.md) | Positions that follow their data, store ownership and attempt numbers |
+| | [owner-record-versions](owner-record-versions.md) | The owner record on a versioned bucket |
+| | [fallback-wait](fallback-wait.md) | How long a fallback waits for input |
 | | [slow-store](slow-store.md) | Timeouts that count from the last progress |
 | Control plane | [coordinator](coordinator.md) | Level-triggered control and unhealthy workers |
 | | [handoff](handoff.md) | Moving key groups without a rollback, and the restructuring before it |
+| | [planned-promotion](planned-promotion.md) | Handoffs that keep every backup |
 | | [failure-detection](failure-detection.md) | Telling a lost machine from a paused process, and a leader without cold code |
+| | [heartbeat-datagrams](heartbeat-datagrams.md) | Heartbeats that no other work or lost packet delays |
 | | [partial-connectivity](partial-connectivity.md) | Nodes that reach less than their peers, and nodes that change their address |
 | | [backups](backups.md) | Copies in other workers' memory, seeds and the adoption of output |
 | | [stragglers](stragglers.md) | Telling a slow worker from a saturated one |
+| | [degraded-machines](degraded-machines.md) | Draining a machine that is short of CPU time |
 | | [quorum-leases](quorum-leases.md) | Leases without the leader, their model and their mutations |
+| | [lease-witness](lease-witness.md) | Leases when a virtual machine's clock stops, and the cost of a witness |
+| | [node-identity](node-identity.md) | How a node proves its cluster, store and role |
+| | [redundancy-and-suspicion](redundancy-and-suspicion.md) | Reporting and preserving redundancy |
+| | [command-outcomes](command-outcomes.md) | What commands report, and what repairs keep |
 | | [consensus](consensus.md) | Ratis settings, the start-up gate and failover time |
 | | [process-environment](process-environment.md) | The injected environment, configuration and the local cluster |
 | Queries | [query-server](query-server.md) | Peak rate, tail latency and clients that do not read |
 | | [query-scheduling](query-scheduling.md) | Prefetching, io_uring, slow views, and what the slowest 1% wait for |
 | | [query-isolation](query-isolation.md) | Views that never return, large reads, idle connections, epoll, and the worker that exited |
 | | [query-client](query-client.md) | How the Java client finds a new owner |
+| | [small-worker-queries](small-worker-queries.md) | The cost of sparse queries and of reconnections |
+| | [client-limits](client-limits.md) | Bounding the memory and connections that clients can hold |
+| | [stock-clients](stock-clients.md) | Redis and HTTP clients through losses and handoffs |
+| | [subscriptions](subscriptions.md) | Subscriptions, bulk reads and pages |
 | Testing | [benchmark](benchmark.md) | The load generator and its oracle |
 | | [machine-loss-benchmark](machine-loss-benchmark.md) | Silent network cuts on one machine and on a fleet, and their timing |
 | | [fault-harness](fault-harness.md) | Fault injection into real processes, and the checker |
@@ -60,6 +84,8 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | | [audit-promises](audit-promises.md) | An independent record of clients under faults, and the changes to fault tests |
 | | [audit-wrong-results](audit-wrong-results.md) | The fixes for wrong, lost and repeated data of 0.1.0, their combinations, and the changes to tests |
 | | [audit-recovery](audit-recovery.md) | Backups, quorum leases and failure detection, and their changes to tests |
+| | [audit-moves-and-guards](audit-moves-and-guards.md) | Handoffs, barriers, heartbeats, witnesses and port limits of 0.2.0 |
+| | [audit-efficiency-and-recovery](audit-efficiency-and-recovery.md) | Rounds, previews, waiting queries and degraded machines of 0.2.0 |
 | | [audit-ingestion](audit-ingestion.md) | The Kafka reader compared with `KafkaConsumer`, the exchange and S3 timeouts |
 | | [audit-design](audit-design.md) | Duplicated logic, class responsibilities, dead code and names |
 | | [modules](modules.md) | Module boundaries, the API check and one set of fakes |

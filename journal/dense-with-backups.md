@@ -87,3 +87,28 @@ Two drains in [roofline-measurements](roofline-measurements.md) had a p99 of 1,0
 | Now | 0.55 / 3.6 / 17 | 2 | 0 |
 
 A stalled disk stops the leader, and only the leader granted leases then. So queries waited until their deadline. [Quorum leases](quorum-leases.md) need no leader. The original logs are lost, so the evidence is this equal signature.
+
+## The release against c92d8e4
+
+0777f5f7 after `keyflow train`, and c92d8e4, each with its own generator and client. One cluster ran at a time, on 24 of 32 otherwise idle EPYC vCPUs, with files on tmpfs.
+[docs/performance.md](../docs/performance.md#hardware-and-commands) has the commands. The runs are in their order, and all were valid, without a needless rollback.
+
+| Commit | Seed | Recovery, s | Queries not good | Longest wait, ms | Cores | Resident GB | Query p99 / p99.9, ms | Freshness p99, ms |
+|---|---|---|---|---|---|---|---|---|
+| c92d8e4 | 752777536 | 0.400 | 9,223 | 490 | 4.30 | 18.3 | 3.01 / 9.6 | 26.0 |
+| 0777f5f7 | 446558589 | 0.476 | 9,154 | 522 | 4.07 | 16.5 | 2.46 / 7.5 | 26.4 |
+| c92d8e4 | 52371714 | 0.498 | 12,755 | 571 | 4.31 | 19.4 | 2.30 / 6.8 | 25.5 |
+| 0777f5f7 | 553558479 | 0.444 | 6,385 | 466 | 4.18 | 17.3 | 2.45 / 7.0 | 26.5 |
+| c92d8e4 | 530370238 | 0.471 | 11,280 | 541 | 4.30 | 19.1 | 2.24 / 7.5 | 25.5 |
+| 0777f5f7 | 765366963 | 0.329 | 5,652 | 428 | 4.07 | 16.6 | 2.11 / 6.5 | 25.7 |
+
+A drain of 60M scans with backups followed each run of 0777f5f7. c92d8e4 had none.
+
+| Seed | Scans/s | Per CPU-second | Resident GB | Query p99 / p99.9, ms | Longest durable checkpoint, s |
+|---|---|---|---|---|---|
+| 584885350 | 2,436,153 | 314,748 | 21.8 | 26.9 / 44.0 | 7.5 |
+| 393626103 | 2,676,182 | 350,057 | 22.5 | 30.1 / 52.7 | 6.0 |
+| 451675206 | 2,858,368 | 372,232 | 21.0 | 27.4 / 44.3 | 4.2 |
+
+The host withheld less CPU time as the series went on: 41, 24 and 2 s during the three runs of 0777f5f7 with their drains. Most figures improve in that order.
+All three rates are below c92d8e4's 391,000 per CPU-second, which is from another series, so these runs show no gain in the maximum rate and do not exclude a loss.
