@@ -175,9 +175,12 @@ final class ImbalanceDetector {
         move = Optional.of(new Move(target, entry.getKey(), usage));
       }
     }
-    return burdenedUsage <= Math.max(MAX_SIZE_USAGE, computeRelievedUsage(relievedUsage))
-        ? move
-        : Optional.empty();
+    // A full worker pauses all input, which is worse than a recipient with somewhat more load.
+    boolean relievesMemory =
+        move.filter(planned -> planned.usage().sizeUsage() > MAX_SIZE_USAGE).isPresent();
+    double maxBurdenedUsage =
+        Math.max(relievesMemory ? MAX_USAGE : 0, computeRelievedUsage(relievedUsage));
+    return burdenedUsage <= maxBurdenedUsage ? move : Optional.empty();
   }
 
   private static double computeRelievedUsage(double usage) {

@@ -120,7 +120,7 @@ class ImbalanceDetectorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, 4", "1000, 200"})
+  @CsvSource({"4, 4", "1000, 200", "1024, 1"})
   void relievesAWorkerBeforeItsInputPauses(int workerCount, int splitCount) {
     cluster = new ModelCluster(workerCount, splitCount);
     WorkerAssignment worker = cluster.assignment.getWorkers(3);
