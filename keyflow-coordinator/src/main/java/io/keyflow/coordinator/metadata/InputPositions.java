@@ -58,6 +58,14 @@ public final class InputPositions {
     return later.toBuilder().clearSplits().addAllSplits(positions.values()).build();
   }
 
+  /**
+   * Returns {@code durable} with the splits that the log has gained since, unless one was renamed.
+   */
+  public static InputPosition addDiscoveredSplits(InputPosition durable, InputPosition logged) {
+    InputPosition merged = addMissingSplits(durable, logged);
+    return merged.getSplitsCount() == logged.getSplitsCount() ? merged : durable;
+  }
+
   /** Makes the {@code restored} positions remember how far the {@code replaced} ones got (R2). */
   static InputPosition addRegainOffsets(InputPosition restored, InputPosition replaced) {
     Map<SplitId, SplitPosition> replacedById = MetadataQueries.indexBySplit(replaced);

@@ -7,6 +7,7 @@ import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.Savepoints;
 import io.keyflow.coordinator.checkpoint.CounterFloors;
 import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.metadata.InputPositions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CheckpointImporter;
@@ -352,9 +353,14 @@ public final class RestoreProcedure {
     SinkWriter.publishCheckpoint(deployment.store(), deployment.sinks(), manifest);
   }
 
+  /** Includes the splits that were added since the durable checkpoint, at their start offsets. */
   private Manifest readLatestManifest() throws IOException {
-    return manifests.readManifest(
-        MetadataQueries.getDurableCheckpoint(operations.getMetadata()).getManifestName());
+    ClusterMetadata metadata = operations.getMetadata();
+    Manifest manifest =
+        manifests.readManifest(MetadataQueries.getDurableCheckpoint(metadata).getManifestName());
+    return manifest.toBuilder()
+        .setInput(InputPositions.addDiscoveredSplits(manifest.getInput(), metadata.getInput()))
+        .build();
   }
 
   private static void sleep(Duration duration) throws IOException {

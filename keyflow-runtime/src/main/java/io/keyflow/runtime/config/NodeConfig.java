@@ -24,7 +24,7 @@ public record NodeConfig(
         String advertisedHost,
     @Setting(
             defaultValue = "7000",
-            description = "First of four ports: RESP, HTTP, internal and (coordinators only) Raft.")
+            description = "First of four ports: RESP, HTTP, internal, and Raft or backups.")
         int port,
     @Setting(
             defaultValue = "data",
