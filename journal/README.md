@@ -7,6 +7,8 @@ Design decisions with their measurements and failed options. [docs/](../docs/arc
 | Results | [roofline-measurements](roofline-measurements.md) | Commit 6b98f0d, the baseline and the peers on one machine |
 | | [final-measurements](final-measurements.md) | Version 0.1.0, and the recovery of the peers |
 | | [fleet](fleet.md) | From 10 to 1,000 workers on separate machines |
+| | [fleet-0.2.0](fleet-0.2.0.md) | Every fleet run of 0.2.0, what each broke, and today's bottlenecks |
+| | [figures-before-0.2.0](figures-before-0.2.0.md) | Moves and fleet figures of the two builds of 0.1.0 |
 | | [baseline](baseline.md) | The figures with which later changes are compared |
 | | [recovery-time](recovery-time.md) | The phases of a recovery, and each fast path's own gain |
 | | [fleet-recovery](fleet-recovery.md) | Machine losses on 200 workers, and where their CPU time went |

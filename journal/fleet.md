@@ -65,7 +65,7 @@ With `shuffle.message-budget=250`, 8 brokers and 12 MinIO servers, on `f8ef3c7` 
 
 ## The secured acceptance run
 
-[docs/performance.md](../docs/performance.md#fleet) has its figures (seed 20270108). What it showed beyond them:
+[figures-before-0.2.0](figures-before-0.2.0.md#fleet) has its figures (seed 20270108). What it showed beyond them:
 
 - Freshness p99 was 446 ms over 10 minutes, against 164 ms over 16 s in the earlier run without TLS. The brokers also had 4 cores
   instead of 8, and the workers a smaller young generation. The cause was not isolated.

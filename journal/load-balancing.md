@@ -61,3 +61,8 @@ its share: 942 moves. Each worker then intersected every gain with every loss in
 
 Tried and dropped: giving a returning machine its predecessor's share while other machines are still missing. The survivors that had taken the other machines' shares stay overloaded,
 so the ordinary plan was over 10% better and the replacement was not chosen.
+
+## A filling worker
+
+The threshold of 1.25 times the aim was 94% of the capacity, but the input pauses at 90%. It is now 1.1, or 82.5%. Two faults appeared behind it. After its release the donor was the least used worker,
+and got its key groups back. And with 16 key groups per worker, two more raise a recipient's load by 12%, which the test for a gain refused: among 1,000 real workers, one stayed at 86% with the state `INDIVISIBLE`.

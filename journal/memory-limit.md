@@ -65,3 +65,12 @@ Three real workers with 1,080 MiB each held 548 MB of state under load, and one 
 no process exceeded 982 MiB. With 1,000 MiB, the second loss left a survivor at 97% of its capacity with its own state, and the input paused as it should; no process exceeded 918 MiB.
 
 Frequent barriers had silently disabled the estimate of the next snapshot, which counted only the changes since the last barrier. It now adds those of the earlier ones, and the key groups that must be stored whole.
+
+## Whose memory counts
+
+The limit used to be the tightest of all cgroups and the machine, less what every process there used. On a Kubernetes node whose other pods left 1.5 GiB, a capacity of 3,072 MiB fell to 27,
+all backups were dropped and all input paused. Now only the innermost cgroup with a limit counts its usage, and with a configured limit only the worker's own cgroup does.
+The price: if an operator reserves more than the machine has, the kernel ends a worker where it used to pause.
+
+A grown heap also lowered the capacity, for good, because G1 shrinks only in a marking cycle. The worker now requests one, and derives the capacity from the least JVM size of the last 60 samples.
+The allocatable memory still follows the present size, since those pages really are in use.
