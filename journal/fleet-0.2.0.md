@@ -13,6 +13,7 @@ Each row is one run, so a difference between rows includes the difference betwee
 | 6 | 312737b | 1,000, 30M parcels | about 73 | No rollback in a preload at 7M scans/s. Then **41 unprotected key groups** after a join, and **no recovery** from the first loss. Not checked against the oracle |
 | 7 | 343cd3a | 200 | 29.6 | The manual's `peyto` run, seed 20270109 |
 | 8 | 0777f5f | 1,000 | 70.9 | The manual's run of 1,000 workers, seed 44017 |
+| 9 | 0777f5f | 48 workers on 8 machines, full load | 15.8 | Rolling restart: **98.1% good, key groups unprotected, and a needless rollback**. Seed 61803 |
 
 ## The switch of a handoff
 
@@ -32,6 +33,17 @@ Run 7's rolling restart had 1,244 late queries of 8.2M. About 500 were within a 
   The unprotected key groups were a joiner's backup connections, which holders closed as silent. The MinIO disks were also filling, by over 2 GB a minute each.
 - **Run 8** had neither. It drained seven degraded machines, each after its hypervisor withheld 47-60% of its CPU time, and took each back. Its rebalance, for one worker's memory, fell into the preload.
   A second one under the steady load was [refused by mistake](load-balancing.md#a-filling-worker), which is fixed but has not run on a fleet.
+
+## A degraded machine among eight (run 9, open)
+
+One machine lost 45-56% of its CPU time from the start, recovered, and lost it again four minutes later. Each worker had 115 MB of state.
+
+- 1.7% of the queries were late before the first restart. The machine's drain began about 70 s after the load, behind another machine's drain. 85 key groups were unprotected while it prepared and 296 at its switch; the cause was not traced.
+- While the machine was healthy, the restarts of four machines still made several hundred queries late, some of them between the switches.
+- The second time, the starved owners could not send their state: three handoffs were cancelled with "it has sent nothing for 3000 ms". Each also carried a healthy machine's join, which therefore failed too.
+- A machine that was cut off then was recovered from backups, and the job served after 1.5 s. 18 s later the leader evicted the degraded machine, and that attempt had to restore the durable checkpoint: 10 s without answers.
+
+Two things to try. A starved owner's key groups could go to their backups, which needs no seed from it. And an eviction for slowness should not be chosen while it needs the store and the job still answers.
 
 ## Today's bottlenecks
 
