@@ -53,6 +53,9 @@ No run lost data, repeated an event, got an answer from a deposed owner or had o
 - In seed 7401, both paused workers exited on SIGHUP after 7 s, which shortened that wait. The shell that had started the recorder ended in that second and orphaned their process group.
   A stopped Python process got the same signal in the same way. The run was not repeated.
 
+After the last fix (06e0de4), two more seeds ran with the defaults. Seed 7501 passed, with 24 faults and 487,727 answers. Seed 7502, with 25 faults and 475,915 answers, failed only
+on the S3 wait: 10.2 s against the limit of 5 s.
+
 ## What remains
 
 - Beyond the design's S3, the leader waits 10 s for a paused worker on a starved machine, and before a job's first replicated checkpoint. A worker that is alone on its machine counts as starved by its own stalls.

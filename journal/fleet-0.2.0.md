@@ -40,7 +40,7 @@ One machine lost 45-56% of its CPU time from the start, recovered, and lost it a
 
 - 1.7% of the queries were late before the first restart. The machine's drain began about 70 s after the load, behind another machine's drain. 85 key groups were unprotected while it prepared and 296 at its switch; the cause was not traced.
 - While the machine was healthy, the restarts of four machines still made several hundred queries late, some of them between the switches.
-- The second time, the starved owners could not send their state: three handoffs were cancelled with "it has sent nothing for 3000 ms". Each also carried a healthy machine's join, which therefore failed too.
+- The second time, the starved owners could not send their state: three handoffs were cancelled with "it has sent nothing for 3000 ms". Each also carried a healthy machine's join, which therefore failed too. Up to 135 key groups were unprotected in that period.
 - A machine that was cut off then was recovered from backups, and the job served after 1.5 s. 18 s later the leader evicted the degraded machine, and that attempt had to restore the durable checkpoint: 10 s without answers.
 
 Two things to try. A starved owner's key groups could go to their backups, which needs no seed from it. And an eviction for slowness should not be chosen while it needs the store and the job still answers.
