@@ -19,5 +19,10 @@
       <groupId>io.keyflow</groupId>
       <artifactId>keyflow-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,54 @@
+package io.keyflow.testsupport;
+
+import java.lang.reflect.Method;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.InvocationInterceptor;
+import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
+import org.junit.jupiter.api.function.Executable;
+import org.opentest4j.TestAbortedException;
+
+/** Implements {@link ExpectedFailure}. */
+final class ExpectedFailureExtension implements InvocationInterceptor {
+  @Override
+  public void interceptTestMethod(
+      Invocation<@Nullable Void> invocation,
+      ReflectiveInvocationContext<Method> method,
+      ExtensionContext context)
+      throws Throwable {
+    runTest(
+        Objects.requireNonNull(method.getExecutable().getAnnotation(ExpectedFailure.class)),
+        invocation::proceed);
+  }
+
+  @Override
+  public void interceptTestTemplateMethod(
+      Invocation<@Nullable Void> invocation,
+      ReflectiveInvocationContext<Method> method,
+      ExtensionContext context)
+      throws Throwable {
+    interceptTestMethod(invocation, method, context);
+  }
+
+  static void runTest(ExpectedFailure expected, Executable test) throws Throwable {
+    if (expected.message().isBlank()) {
+      throw new IllegalArgumentException("The message of @ExpectedFailure must not be blank.");
+    }
+    try {
+      test.execute();
+    } catch (Throwable failure) {
+      for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+        if (cause.toString().contains(expected.message())) {
+          throw new TestAbortedException("Known issue " + expected.bug(), failure);
+        }
+      }
+      throw failure;
+    }
+    if (!expected.intermittent()) {
+      throw new AssertionError(
+          "The test of known issue %s passed. Remove @ExpectedFailure and the README's entry."
+              .formatted(expected.bug()));
+    }
+  }
+}
