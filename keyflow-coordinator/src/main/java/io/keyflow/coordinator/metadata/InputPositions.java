@@ -82,6 +82,22 @@ public final class InputPositions {
     return input.build();
   }
 
+  /**
+   * Returns the positions after an operator's restore. One of older state must regain the {@code
+   * replaced} positions. Any other accepts the loss of all that was not saved (R2).
+   */
+  static InputPosition applyRestore(InputPosition restored, InputPosition replaced) {
+    InputPosition accepted = clearRegainOffsets(restored);
+    boolean isOlder = !addRegainOffsets(accepted, clearRegainOffsets(replaced)).equals(accepted);
+    return isOlder ? addRegainOffsets(accepted, replaced) : accepted;
+  }
+
+  private static InputPosition clearRegainOffsets(InputPosition positions) {
+    InputPosition.Builder input = positions.toBuilder();
+    input.getSplitsBuilderList().forEach(SplitPosition.Builder::clearRegainOffset);
+    return input.build();
+  }
+
   private static StageWatermark getMaximum(StageWatermark left, StageWatermark right) {
     return left.toBuilder()
         .setEventTimeMillis(Math.max(left.getEventTimeMillis(), right.getEventTimeMillis()))

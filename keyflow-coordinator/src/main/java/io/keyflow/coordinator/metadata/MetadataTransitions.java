@@ -121,7 +121,7 @@ final class MetadataTransitions {
     next.addCheckpoints(checkpoint).clearPendingCheckpointId().clearPendingCheckpointAttempt();
     OutputTransitions.setAsideReplayedOutput(current, checkpoint.getCheckpointId(), next);
     if (command.hasImportedJob()) {
-      next.setInput(InputPositions.addRegainOffsets(command.getInput(), current.getInput()))
+      next.setInput(InputPositions.applyRestore(command.getInput(), current.getInput()))
           .setJob(command.getImportedJob())
           .setMinAttempt(Math.max(current.getMinAttempt(), command.getMinAttempt()))
           .setSuspended(false);

@@ -11,10 +11,8 @@ import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.DrainState;
-import io.keyflow.protocol.control.RegainProgress;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -124,7 +122,6 @@ public final class WorkerNotifier implements LeaderComponent {
             .setRegistry(metadata.getRegistry())
             .setRestored(isRestored)
             .setRestoringWorkerCount(restoringWorkerCount)
-            .setRegainEnded(isRestored && hasRegainEnded())
             .setSuspended(metadata.getSuspended())
             .setRestartSafe(isRestartSafe.getAsBoolean())
             .setHandoffEpoch(metadata.getHandoff().getEpoch())
@@ -164,21 +161,5 @@ public final class WorkerNotifier implements LeaderComponent {
     boolean hasReleasedLease =
         worker.getReport().getAttempt() == context.getAttemptNumber().value();
     return hasReleasedLease ? DrainState.DRAIN_STATE_COMPLETED : DrainState.DRAIN_STATE_IN_PROGRESS;
-  }
-
-  /**
-   * While a split is blocked, the records that keyed tasks apply are those of other splits (R2).
-   */
-  private boolean hasRegainEnded() {
-    if (MetadataQueries.isServing(context.getMetadata())) {
-      return true;
-    }
-    Set<RegainProgress> reports = EnumSet.noneOf(RegainProgress.class);
-    membership
-        .getMembers()
-        .forEach(member -> reports.add(member.getAttemptReport().getRegainProgress()));
-    return !reports.contains(RegainProgress.REGAIN_PROGRESS_READING)
-        && (reports.contains(RegainProgress.REGAIN_PROGRESS_BLOCKED)
-            || !reports.contains(RegainProgress.REGAIN_PROGRESS_APPLYING));
   }
 }

@@ -144,6 +144,15 @@ class MetadataStateMachineTest {
   }
 
   @Test
+  void dropsRegainOffsetsAtARestoreOfTheLatestCheckpoint() {
+    startJob();
+    importPosition(1, "topic", 90);
+
+    assertThat(importPosition(2, "topic", 40).getRegainOffset()).isEqualTo(90);
+    assertThat(importPosition(3, "topic", 40).hasRegainOffset()).isFalse();
+  }
+
+  @Test
   void remembersGreatestOffsetOfSameSplitAcrossRestoresOfOlderState() {
     startJob();
 

@@ -3,6 +3,7 @@ package io.keyflow.tests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.CheckpointKind;
+import io.keyflow.coordinator.status.WaitReason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ class FallbackScenarioTest extends SimulationScenario {
 
   @ParameterizedTest
   @ValueSource(strings = {"source", "partition", "function"})
-  void servesOneSecondAfterTheReplayHasStalled(String failingPart) {
+  void refusesQueriesWhileTheInputOfTheDiscardedCheckpointIsOutOfReach(String failingPart) {
     startAheadOfDurableCheckpoint(Map.of("source.replay-buffer-size", "0B"));
     var outage =
         switch (failingPart) {
@@ -29,10 +30,21 @@ class FallbackScenarioTest extends SimulationScenario {
         };
     outage.activateFor(OUTAGE);
 
-    assertThat(measureFallback()).isBetween(TIMEOUT, Duration.ofMillis(1800));
+    long endNanos = events.getNowNanos() + OUTAGE.toNanos();
+    long checkpointId = getLatestCheckpointId();
+    killOwnerAndBackup();
+    runForSeconds(2);
+    long answerCount = cluster.getAnswerChecker().getAnswerCount();
+    waitForReason(
+        failingPart.equals("function")
+            ? WaitReason.Code.SOURCE_RECORD_FAILING
+            : WaitReason.Code.SOURCE_UNAVAILABLE);
+    events.runFor(Duration.ofNanos(endNanos - events.getNowNanos()));
 
-    assertThat(cluster.getEventCount("catch_up_stalled")).isPositive();
-    assertThat(driver.getStatus().lagMs()).isGreaterThan(5000);
+    assertThat(cluster.getAnswerChecker().getAnswerCount()).isEqualTo(answerCount);
+    assertThat(getLatestCheckpointId()).isGreaterThan(checkpointId);
+    assertThat(driver.waitUntilServing(2)).isLessThanOrEqualTo(Duration.ofMillis(1800));
+    assertThat(driver.getStatus().restoredCheckpointKind()).isEqualTo(CheckpointKind.DURABLE);
     driver.verifyFinalState();
   }
 
@@ -44,7 +56,6 @@ class FallbackScenarioTest extends SimulationScenario {
 
     assertThat(measureFallback()).isGreaterThan(TIMEOUT.multipliedBy(2));
 
-    assertThat(cluster.getEventCount("catch_up_stalled")).isZero();
     driver.verifyFinalState();
   }
 
@@ -119,9 +130,13 @@ class FallbackScenarioTest extends SimulationScenario {
     runForSeconds(6);
   }
 
-  private Duration measureFallback() {
+  private void killOwnerAndBackup() {
     cluster.getBackups(getWorker(0)).getFirst().getProcess().killProcess();
     getWorker(0).getProcess().killProcess();
+  }
+
+  private Duration measureFallback() {
+    killOwnerAndBackup();
     Duration duration = driver.waitUntilServing(2);
     assertThat(driver.getStatus().restoredCheckpointKind()).isEqualTo(CheckpointKind.DURABLE);
     return duration;

@@ -122,7 +122,7 @@ final class AttemptRunner {
   void applyClusterState(ClusterState state) {
     loader.setRestoringWorkerCount(state.getRestoringWorkerCount());
     if (state.getRestored()) {
-      catchUpGate.onJobRestored(state.getRegainEnded());
+      catchUpGate.onJobRestored();
     }
     if (state.getActivated()) {
       deathMonitor.onAttemptActivated();
@@ -168,7 +168,6 @@ final class AttemptRunner {
     report
         .setAttempt(progress.attempt.value())
         .setEpoch(progress.epoch.value())
-        .setRegainProgress(catchUpGate.getProgress())
         .setWarmUpPending(warmUp.isPending())
         .setPhase(progress.phase)
         .setPhaseTimes(progress.phaseTimes)

@@ -1,30 +1,19 @@
 package io.keyflow.worker.control;
 
-import io.keyflow.protocol.control.RegainProgress;
 import io.keyflow.runtime.Clock;
-import io.keyflow.worker.dataflow.CatchUpSample;
 import io.keyflow.worker.task.SourceConfig;
 import java.time.Duration;
-import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Decides when this worker answers queries again in a recovery (R2). It does so at once if it has
  * the catch-up markers and a lag under {@code source.catch-up-lag}. With {@code
- * source.serve-while-behind}, two timeouts also end the wait. Both start only when every member has
- * its state, because the replay cannot proceed before then.
- *
- * <ul>
- *   <li>The lag is awaited for {@link #TIMEOUT} after the replay has reached any regain offsets.
- *   <li>The regain offsets are awaited until no member has advanced towards them for {@link
- *       #TIMEOUT}. Each member reports its {@link RegainProgress}, and the leader combines them.
- * </ul>
+ * source.serve-while-behind}, the lag is awaited for only {@link #TIMEOUT}, from when every member
+ * has its state and the replay has reached any regain offsets. Those offsets have no timeout.
  *
  * <p>Thread ownership: the control thread.
  */
 final class CatchUpGate {
-  private static final Logger LOG = LoggerFactory.getLogger(CatchUpGate.class);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** For the timeouts, and for a lag that decreases gradually. */
@@ -39,11 +28,7 @@ final class CatchUpGate {
   private long markerNanos = NOT_YET;
   private long jobRestoredNanos = NOT_YET;
   private boolean hasOffsetsToRegain;
-  private boolean hasRegainEnded;
-  private RegainProgress progress = RegainProgress.REGAIN_PROGRESS_NONE;
-  private CatchUpSample sample = new CatchUpSample(0, 0, 0);
-  private long lastReadNanos;
-  private long lastProcessingNanos;
+
   private boolean isWaiting;
   private boolean isCheckScheduled;
 
@@ -58,31 +43,17 @@ final class CatchUpGate {
   void startAttempt(boolean newHasOffsetsToRegain) {
     isWaiting = true;
     hasOffsetsToRegain = newHasOffsetsToRegain;
-    hasRegainEnded = false;
     markerNanos = NOT_YET;
     jobRestoredNanos = NOT_YET;
-    progress =
-        hasOffsetsToRegain
-            ? RegainProgress.REGAIN_PROGRESS_READING
-            : RegainProgress.REGAIN_PROGRESS_NONE;
   }
 
   /** Ends the wait without calling the listener. */
   void cancelWait() {
     isWaiting = false;
-    // Members that still wait need to learn of a blocked split.
-    if (progress != RegainProgress.REGAIN_PROGRESS_BLOCKED) {
-      progress = RegainProgress.REGAIN_PROGRESS_NONE;
-    }
   }
 
-  RegainProgress getProgress() {
-    return progress;
-  }
-
-  void onJobRestored(boolean newHasRegainEnded) {
+  void onJobRestored() {
     jobRestoredNanos = Math.min(jobRestoredNanos, clock.getElapsedNanos());
-    hasRegainEnded = hasOffsetsToRegain && newHasRegainEnded;
     checkProgress();
   }
 
@@ -103,19 +74,13 @@ final class CatchUpGate {
       return;
     }
     boolean hasMarkers = markerNanos != NOT_YET;
-    boolean hasTimedOut =
-        hasRegainEnded || hasTimedOutSince(hasOffsetsToRegain ? markerNanos : jobRestoredNanos);
+    boolean hasTimedOut = hasTimedOutSince(hasOffsetsToRegain ? markerNanos : jobRestoredNanos);
     if ((hasTimedOut && config.serveWhileBehind())
-        || (hasMarkers && context.dataflow().getLagMillis() < config.catchUpLag().toMillis())) {
-      if (hasOffsetsToRegain && !hasMarkers) {
-        reportStall();
-      }
+        || (hasMarkers
+            && context.dataflow().sampleCatchUp().lagMillis() < config.catchUpLag().toMillis())) {
       cancelWait();
       openListener.run();
       return;
-    }
-    if (hasOffsetsToRegain) {
-      updateProgress();
     }
     if (!isCheckScheduled) {
       isCheckScheduled = true;
@@ -130,43 +95,7 @@ final class CatchUpGate {
     }
   }
 
-  private void updateProgress() {
-    CatchUpSample previous = sample;
-    sample = context.dataflow().sampleCatchUp();
-    if (sample.regainDistance() != previous.regainDistance()) {
-      lastReadNanos = clock.getElapsedNanos();
-    }
-    if (sample.processedRecordCount() != previous.processedRecordCount()) {
-      lastProcessingNanos = clock.getElapsedNanos();
-    }
-    RegainProgress current = classifyProgress();
-    if (current != progress) {
-      progress = current;
-      context.reports().requestReport();
-    }
-  }
-
-  private RegainProgress classifyProgress() {
-    if (!hasTimedOutSince(lastReadNanos)) {
-      return RegainProgress.REGAIN_PROGRESS_READING;
-    }
-    if (sample.regainDistance() > 0) {
-      return RegainProgress.REGAIN_PROGRESS_BLOCKED;
-    }
-    return markerNanos == NOT_YET && !hasTimedOutSince(lastProcessingNanos)
-        ? RegainProgress.REGAIN_PROGRESS_APPLYING
-        : RegainProgress.REGAIN_PROGRESS_NONE;
-  }
-
   private boolean hasTimedOutSince(long startNanos) {
     return clock.getElapsedNanos() - TIMEOUT.toNanos() >= Math.max(startNanos, jobRestoredNanos);
-  }
-
-  private void reportStall() {
-    long attempt = context.lifecycle().getProgress().attempt.value();
-    LOG.warn(
-        "The replay of attempt {} has stalled before the input positions of an earlier attempt. Answers lack that input until it continues, as their lag_ms shows",
-        attempt);
-    context.environment().getEventLog().recordEvent("catch_up_stalled", Map.of("attempt", attempt));
   }
 }

@@ -1,12 +1,11 @@
 package io.keyflow.worker.dataflow;
 
 /**
- * Counters whose change shows that a worker's replay advances (R2).
+ * How far a worker's replay has got (R2).
  *
- * @param regainDistance how far the worker's splits are before their regain offsets, in total
- * @param processedRecordCount the records that its keyed tasks have processed
+ * @param lagMillis bounds the age of the input that has not passed all of its tasks. An event that
+ *     an earlier stage holds counts as passed, because a recovery does not wait for it
  * @param backlogReadNanos when the last of its source tasks had read all input from before its
  *     epoch
  */
-public record CatchUpSample(
-    long regainDistance, long processedRecordCount, long backlogReadNanos) {}
+public record CatchUpSample(long lagMillis, long backlogReadNanos) {}

@@ -67,13 +67,13 @@ final class DataflowMonitor {
   }
 
   CatchUpSample sampleCatchUp() {
-    return new CatchUpSample(
-        tasks.listSourceTasks().stream()
-            .mapToLong(task -> task.getStatus().getLag().regainDistance())
-            .sum(),
+    long barrierLagMillis =
         tasks.listKeyedTasks().stream()
-            .mapToLong(task -> task.getStatistics().getRecordCount())
-            .sum(),
+            .mapToLong(task -> task.getStatistics().getBarrierLagMillis())
+            .max()
+            .orElse(Long.MAX_VALUE);
+    return new CatchUpSample(
+        Math.min(getLagMillis(), barrierLagMillis),
         tasks.listSourceTasks().stream()
             .mapToLong(task -> task.getStatus().getBacklogReadNanos())
             .max()

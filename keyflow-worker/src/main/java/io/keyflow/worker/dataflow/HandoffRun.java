@@ -73,7 +73,6 @@ final class HandoffRun implements Handoff {
   private final Executor controlExecutor;
   private final DataflowListener attemptListener;
   private final Listener listener;
-  private final @Nullable DataflowEpoch previous;
   private final DataflowEpoch next;
   private final HandoffStreams streams;
   private final WorkerAssignment share;
@@ -86,6 +85,10 @@ final class HandoffRun implements Handoff {
   private final Map<Integer, StageWatermark> barrierClocksByStage = new TreeMap<>();
   private final List<BackupTarget> inheritedBackups = new ArrayList<>();
   private final Set<Condition> conditions = EnumSet.noneOf(Condition.class);
+
+  /** Cleared by {@link #close}: the next epoch's listener would keep all earlier ones reachable. */
+  private @Nullable DataflowEpoch previous;
+
   private volatile CheckpointId barrierCheckpointId = CheckpointId.INITIAL;
   private int missingLocalInputCount;
   private int missingSnapshotCount;
@@ -182,6 +185,7 @@ final class HandoffRun implements Handoff {
     }
     if (previous != null) {
       host.removeEpoch(previous, false);
+      previous = null;
     }
     if (isLeaving) {
       host.removeEpoch(next, true);

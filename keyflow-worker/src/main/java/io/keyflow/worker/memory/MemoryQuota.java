@@ -50,6 +50,7 @@ public final class MemoryQuota {
   private final AtomicLong largestKeyGroupBytes = new AtomicLong();
   private final BackupMemory backupMemory;
   private final AtomicInteger restoringTaskCount;
+  private final AtomicInteger replayingTaskCount;
   private volatile double growthRatio = MIN_GROWTH_RATIO;
   private volatile boolean hasBackups;
 
@@ -62,6 +63,7 @@ public final class MemoryQuota {
     this.backupMemory = backupMemory;
 
     this.restoringTaskCount = new AtomicInteger(keyedTaskCount);
+    this.replayingTaskCount = new AtomicInteger(keyedTaskCount);
   }
 
   /** Returns the quota of the next attempt, which keeps the measured growth ratio. */
@@ -85,6 +87,11 @@ public final class MemoryQuota {
     private long unmeasuredInputBytes;
     private long minAllocatedBytes;
     private long pauseStateBytes = NOT_PAUSED;
+
+    /** Records that the task has the catch-up marker. Call it once. */
+    public void finishReplay() {
+      replayingTaskCount.decrementAndGet();
+    }
 
     public void addInputBytes(long byteCount) {
       unmeasuredInputBytes += byteCount;
@@ -173,6 +180,11 @@ public final class MemoryQuota {
     MemoryLimits limits = memory.getLimits();
     return (isReplaying ? stateBytes.get() >= limits.stateCapacityBytes() : isStateAtLimit(limits))
         || estimatePeakBytes() >= limits.allocatableBytes();
+  }
+
+  /** Returns whether a keyed task lacks the catch-up marker of some source (R2). */
+  public boolean isReplaying() {
+    return replayingTaskCount.get() > 0;
   }
 
   /** Returns the limit of the replay buffers, which no checkpoint frees during a recovery. */

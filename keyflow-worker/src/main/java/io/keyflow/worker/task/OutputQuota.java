@@ -58,6 +58,14 @@ public final class OutputQuota {
     }
   }
 
+  /** Adds a new block that was written under another quota. */
+  void acquireBlock(OutputBlock block) {
+    adoptBlock(block);
+    if (block.hasRejectedRecords()) {
+      totalRejectedRecordCount.addAndGet(block.recordCount());
+    }
+  }
+
   void countRejectedRecord() {
     rejectedRecordCount.incrementAndGet();
     totalRejectedRecordCount.incrementAndGet();

@@ -93,7 +93,9 @@ final class SinkBuffer {
 
   void appendStagedRecords(SinkBuffer staged) {
     endBlock();
+    int startIndex = blocks.size();
     staged.drainBlocksTo(blocks);
+    blocks.subList(startIndex, blocks.size()).forEach(quota::acquireBlock);
   }
 
   boolean hasUncommittedRecords() {

@@ -183,22 +183,13 @@ public final class TaskOutput<T> {
 
   /**
    * Returns an output with the same edges, which holds its records until they are appended here.
+   * They count for the quota only then, so it can be dropped at any time.
    */
   public TaskOutput<T> createStagedOutput() {
     Map<Integer, ChannelWriter> stagedChannels = new TreeMap<>();
     channelsByStage.forEach(
         (stageIndex, channel) -> stagedChannels.put(stageIndex, channel.createStagedWriter()));
-    return new TaskOutput<>(edges, stagedChannels, quota);
-  }
-
-  /** Releases the quota of a staged output that will not be appended. */
-  public void discardStagedOutput() {
-    List<OutputBlock> blocks = new ArrayList<>();
-    rejectedRecords.drainBlocksTo(blocks);
-    for (SinkBuffer sink : sinks) {
-      sink.drainBlocksTo(blocks);
-    }
-    blocks.forEach(quota::releaseBlock);
+    return new TaskOutput<>(edges, stagedChannels, new OutputQuota(Long.MAX_VALUE));
   }
 
   public void appendStagedOutput(TaskOutput<T> staged) {

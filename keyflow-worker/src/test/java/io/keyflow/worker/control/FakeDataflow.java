@@ -168,7 +168,7 @@ final class FakeDataflow implements Dataflow {
 
   @Override
   public CatchUpSample sampleCatchUp() {
-    return new CatchUpSample(0, 0, 0);
+    return new CatchUpSample(lagMillis, 0);
   }
 
   @Override

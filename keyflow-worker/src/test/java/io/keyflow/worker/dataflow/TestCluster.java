@@ -57,6 +57,9 @@ final class TestCluster implements AutoCloseable {
   private Assignment latestAssignment = Assignment.getDefaultInstance();
   long checkpointId;
 
+  /** The handoffs of the current attempt. */
+  int handoffCount;
+
   TestCluster(int partitionCount, long seed) {
     random = new Random(seed);
     events = new EventQueue(seed, Timing.JITTER, _ -> {});
@@ -96,6 +99,7 @@ final class TestCluster implements AutoCloseable {
   /** Starts an attempt from the latest completed checkpoint. Members learn of it one by one. */
   void startAttempt(List<TestWorker> newMembers) {
     attempt++;
+    handoffCount = 0;
     members = List.copyOf(newMembers);
     Assignment assignment = createAssignment();
     long jobTimeOffsetMillis =

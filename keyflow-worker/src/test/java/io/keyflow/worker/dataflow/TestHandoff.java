@@ -33,7 +33,7 @@ final class TestHandoff implements Handoff.Listener {
     var plan =
         new DataflowPlan(
             new AttemptId(cluster.attempt),
-            new OwnershipEpoch(cluster.attempt + 1),
+            new OwnershipEpoch(cluster.attempt + ++cluster.handoffCount),
             cluster.createAssignment(),
             new CheckpointId(cluster.saved.getLatestId()),
             InputPosition.newBuilder().setJobTimeMillis(cluster.events.getWallMillis()).build());
@@ -58,6 +58,12 @@ final class TestHandoff implements Handoff.Listener {
     cluster.waitUntil(() -> transferredCount == handoffs.size());
     handoffs.forEach(Handoff::releaseKeyGroups);
     cluster.members = List.of(receiver);
+  }
+
+  /** Ends a handoff whose ownership has switched. */
+  void completeHandoff() {
+    cluster.takeCheckpoint();
+    handoffs.forEach(Handoff::close);
   }
 
   private void replicateCheckpoint() {

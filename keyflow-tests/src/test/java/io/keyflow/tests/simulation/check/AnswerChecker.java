@@ -2,6 +2,7 @@ package io.keyflow.tests.simulation.check;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -39,7 +40,6 @@ public final class AnswerChecker {
   public record ReadStart(@Nullable Answer previous, CheckpointContent checkpoint) {}
 
   private static final long LAG_RESOLUTION_MILLIS = 500;
-  private static final long CATCH_UP_TIMEOUT_MILLIS = 1000;
 
   /** Covers the simulated clocks' rate errors. */
   private static final double MAX_CLOCK_RATE_RATIO = 1.05;
@@ -55,6 +55,7 @@ public final class AnswerChecker {
 
   private boolean hasWallClockJumped;
   private long activatedAttempt;
+  private long durableCheckpointId;
   private long answerCount;
 
   public AnswerChecker(EventQueue events, InputProducer producer, SourceConfig config) {
@@ -95,18 +96,6 @@ public final class AnswerChecker {
     attempts.values().forEach(attempt -> attempt.addFailedCall(stage, event));
   }
 
-  /** A worker has stopped waiting for the positions of earlier attempts (R2). */
-  public void recordCatchUpStall(long attemptNumber) {
-    AttemptHistory attempt = attempts.get(attemptNumber);
-    if (attempt != null) {
-      long ageMillis = events.getWallMillis() - attempt.getStartMillis();
-      events.checkInvariant(
-          config.serveWhileBehind() && ageMillis * MAX_CLOCK_RATE_RATIO >= CATCH_UP_TIMEOUT_MILLIS,
-          () -> "R2: attempt %d ended its wait after %d ms".formatted(attemptNumber, ageMillis));
-      attempt.recordStall();
-    }
-  }
-
   public void checkHeldKey(String stage, String key) {
     events.checkInvariant(
         getActivatedAttempt().mayHoldKey(stage, key),
@@ -118,6 +107,13 @@ public final class AnswerChecker {
     owners
         .computeIfAbsent(attempt.getNumber(), _ -> new OwnershipChecker(events))
         .recordCommit(metadata);
+    long previousCheckpointId = durableCheckpointId;
+    durableCheckpointId = MetadataQueries.getDurableCheckpointId(metadata).value();
+    if (durableCheckpointId != previousCheckpointId
+        && attempt.getAssignment().getWorkersCount() == 0) {
+      // An operator has restored the latest durable checkpoint, which gives up the later ones (R2).
+      checkpointedOffsets.clear();
+    }
     latestCheckpoint
         .offsets()
         .forEach((split, offset) -> checkpointedOffsets.merge(split, offset, Math::max));
@@ -126,9 +122,7 @@ public final class AnswerChecker {
           AttemptHistory.parseSplit(position.getId()), position.getNextOffset(), Math::max);
     }
     if (!attempts.containsKey(attempt.getNumber())) {
-      var history =
-          new AttemptHistory(
-              metadata, latestCheckpoint, computeRequiredOffsets(), events.getWallMillis());
+      var history = new AttemptHistory(metadata, latestCheckpoint, computeRequiredOffsets());
       if (attempt.getReplicatedCheckpointId() > 0) {
         history.inheritFailures(attempts.lastEntry().getValue());
       }

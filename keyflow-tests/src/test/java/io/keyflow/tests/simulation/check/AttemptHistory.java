@@ -16,8 +16,6 @@ import java.util.Set;
 /** What one attempt must have read, and what it may hold. */
 final class AttemptHistory {
   private final long[] requiredOffsets;
-  private final long startMillis;
-  private boolean isStalled;
 
   /** When each split was assigned in a handoff, or {@code Long.MIN_VALUE} if from the start. */
   private final Map<Integer, Long> splitStartMillis = new HashMap<>();
@@ -31,12 +29,7 @@ final class AttemptHistory {
   private CheckpointContent latestCheckpointOfOldOwners;
 
   /** The attempt may answer once it has read its splits up to {@code requiredOffsets} (R2). */
-  AttemptHistory(
-      ClusterMetadata metadata,
-      CheckpointContent restored,
-      long[] requiredOffsets,
-      long startMillis) {
-    this.startMillis = startMillis;
+  AttemptHistory(ClusterMetadata metadata, CheckpointContent restored, long[] requiredOffsets) {
     latestCheckpoint = restored;
     latestCheckpointOfOldOwners = restored;
     addSplits(metadata, Long.MIN_VALUE);
@@ -96,18 +89,8 @@ final class AttemptHistory {
     return failedKeys.contains(List.of(stage, key));
   }
 
-  long getStartMillis() {
-    return startMillis;
-  }
-
-  /** From now on, answers need only the restored checkpoint. */
-  void recordStall() {
-    isStalled = true;
-  }
-
   boolean isRequired(InputEvent event) {
-    return !isStalled
-        && event.split() < requiredOffsets.length
+    return event.split() < requiredOffsets.length
         && event.offset() < requiredOffsets[event.split()];
   }
 

@@ -323,9 +323,6 @@ public final class SimulatedCluster implements AutoCloseable {
           if (type.equals("lease_acquired")) {
             checkLease(host, (Long) fields.get("attempt"));
           }
-          if (type.equals("catch_up_stalled")) {
-            answerChecker.recordCatchUpStall((Long) fields.get("attempt"));
-          }
           listeners.forEach(listener -> listener.recordEvent(type, fields));
           eventListeners.forEach(listener -> listener.accept(host, type));
         });

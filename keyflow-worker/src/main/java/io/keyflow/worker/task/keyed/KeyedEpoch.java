@@ -20,6 +20,7 @@ import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;
+import io.keyflow.worker.task.source.SplitLag;
 
 /**
  * One ownership epoch of a keyed task that has its key groups: it feeds the aligned input to the
@@ -253,6 +254,13 @@ final class KeyedEpoch<O> {
     Barrier forwarded = barrier.limitSourceTime(clocks.getJobTimeMillis());
     clocks.setSourceTimeMillis(
         Math.max(clocks.getSourceTimeMillis(), forwarded.sourceTimeMillis()));
+    if (forwarded.sourceTimeMillis() != Long.MIN_VALUE) {
+      // Source time trails the time up to which the input has been read by the validity of an end.
+      statistics.setBarrierLagMillis(
+          clocks.getJobTimeMillis()
+              - forwarded.sourceTimeMillis()
+              - SplitLag.END_VALIDITY_NANOS / 1_000_000);
+    }
     var outputs = output.writeBarrier(forwarded);
     StageWatermark barrierClocks = clocks.build();
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
@@ -279,6 +287,9 @@ final class KeyedEpoch<O> {
   private void applyProgress(Progress progress) {
 
     input.consumeElement();
+    if (progress.isCaughtUp() && !isInputCaughtUp) {
+      memoryAccount.finishReplay();
+    }
     isInputCaughtUp = progress.isCaughtUp();
     boolean hasLagDropped =
         readUpToNanos != Progress.NO_INPUT

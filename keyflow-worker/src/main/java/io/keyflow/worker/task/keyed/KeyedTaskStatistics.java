@@ -44,6 +44,7 @@ public final class KeyedTaskStatistics {
 
   private volatile long readUpToNanos = Progress.UNKNOWN_TIME;
   private volatile boolean isReadUpToFrozen;
+  private volatile long barrierLagMillis = Long.MAX_VALUE;
 
   /** Returns the {@link Progress#readUpToNanos} that the task's state reflects. */
   public long getReadUpToNanos() {
@@ -94,7 +95,17 @@ public final class KeyedTaskStatistics {
     }
   }
 
+  /** Returns the age of the input behind the attempt's latest barrier, when that arrived. */
+  public long getBarrierLagMillis() {
+    return barrierLagMillis;
+  }
+
+  void setBarrierLagMillis(long lagMillis) {
+    barrierLagMillis = lagMillis;
+  }
+
   void resetReadUpTo() {
+    barrierLagMillis = Long.MAX_VALUE;
     isReadUpToFrozen = false;
     readUpToNanos = Progress.UNKNOWN_TIME;
   }

@@ -10,6 +10,7 @@ import io.keyflow.worker.task.source.SourceLag.BlockingSplit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Follows how far the splits of one source task and attempt are behind their input (Q3), and
@@ -35,9 +36,9 @@ final class CatchUpTracker {
       this.regainOffset = regainOffset;
     }
 
-    /** A split that now ends before its logged position has nothing more to regain. */
+    /** A lower end does not count: a new partition leader's high watermark can be behind. */
     boolean hasRegainedPosition() {
-      return state.getNextOffset() >= regainOffset || lag.isConfirmed();
+      return state.getNextOffset() >= regainOffset;
     }
   }
 
@@ -79,6 +80,13 @@ final class CatchUpTracker {
 
   boolean hasRegainedPositions() {
     return splits.stream().allMatch(TrackedSplit::hasRegainedPosition);
+  }
+
+  /** Returns the indexes of the splits that are before their regain offsets. */
+  int[] listRegainingSplits() {
+    return IntStream.range(0, splits.size())
+        .filter(index -> !splits.get(index).hasRegainedPosition())
+        .toArray();
   }
 
   /** Returns whether the task has passed an end of each split that it observed in this epoch. */
@@ -129,20 +137,17 @@ final class CatchUpTracker {
 
   SourceLag measureLag() {
     long readUpToNanos = Progress.NO_INPUT;
-    long regainDistance = 0;
     BlockingSplit blockingSplit = null;
     for (TrackedSplit split : splits) {
       long offset = split.state.getNextOffset();
       long targetOffset = split.hasRegainedPosition() ? split.endOffset : split.regainOffset;
-      regainDistance += split.hasRegainedPosition() ? 0 : targetOffset - offset;
       if (offset < targetOffset
           && (blockingSplit == null || split.lag.getReadUpToNanos() < readUpToNanos)) {
         blockingSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
       }
       readUpToNanos = Math.min(readUpToNanos, split.lag.getReadUpToNanos());
     }
-    return new SourceLag(
-        lagRecordCount, lagRecordCountNanos, readUpToNanos, regainDistance, blockingSplit);
+    return new SourceLag(lagRecordCount, lagRecordCountNanos, readUpToNanos, blockingSplit);
   }
 
   /** Returns the splits' positions, with what a later attempt needs to know of their lag. */

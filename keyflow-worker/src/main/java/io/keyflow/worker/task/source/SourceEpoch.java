@@ -64,6 +64,18 @@ final class SourceEpoch<T> {
   private TaskOutput<T> output;
   private SourcePoller<T> poller;
   private @Nullable Runnable deferredSnapshot;
+
+  /** The view of the reader, if the latest seek has omitted splits that wait for the replay. */
+  private @Nullable SubsetReader subsetReader;
+
+  private int activeSplitCount;
+
+  /** Whether a split has reached its regain offset, or has none. */
+  private boolean readsNewInput;
+
+  /** The keyed records sent since {@link #readsNewInput} holds. */
+  private long newInputBytes;
+
   private boolean isPositioned;
   private boolean needsSeek;
   private boolean isCaughtUp;
@@ -103,7 +115,12 @@ final class SourceEpoch<T> {
     retainedBatches.takePendingReplay(task.getPrefetchedBatches());
     channelsByStage.forEach(
         (stageIndex, channel) ->
-            channel.setBatchObserver(batch -> retainedBatches.recordBatch(stageIndex, batch)));
+            channel.setBatchObserver(
+                batch -> {
+                  retainedBatches.recordBatch(stageIndex, batch);
+                  newInputBytes += readsNewInput ? batch.getSizeBytes() : 0;
+                }));
+    activeSplitCount = splits.size();
     catchUp =
         new CatchUpTracker(
             positions,
@@ -118,7 +135,8 @@ final class SourceEpoch<T> {
   }
 
   /** Reads one batch, and returns the result of {@link Tasklet#runStep}. */
-  long readRecords(SourceReader reader) throws IOException {
+  long readRecords(SourceReader taskReader) throws IOException {
+    SourceReader reader = subsetReader == null ? taskReader : subsetReader;
     if (poller.commitFinishedJobs() && !catchUp.isConfirmed()) {
       // The next poll can wait for records.
       catchUp.sampleReader(reader, false, clock.getElapsedNanos());
@@ -140,6 +158,11 @@ final class SourceEpoch<T> {
     flushOutput();
     retainedBatches.limitSize(epoch.memoryQuota().getMaxReplayBytes());
     retainedBatches.offerSegmentEnd(this::listPositions);
+    int[] activeIndexes = selectReplayingSplits();
+    if (activeIndexes != null && activeIndexes.length == 0) {
+      writeProgress();
+      return Math.min(OutputQuota.RETRY_NANOS, refreshLag(reader));
+    }
     if (retainedBatches.hasPendingReplay()) {
       if (output.isQuotaExhausted()) {
         return OutputQuota.RETRY_NANOS;
@@ -158,7 +181,8 @@ final class SourceEpoch<T> {
     if (!definition.tables().areCurrent()) {
       return Math.min(ReferenceTables.RETRY_NANOS, refreshLag(reader));
     }
-    needsSeek |= poller.needsSeek();
+    int newActiveSplitCount = activeIndexes == null ? splits.size() : activeIndexes.length;
+    needsSeek |= poller.needsSeek() || newActiveSplitCount != activeSplitCount;
     boolean isRetryDue = failures.isRetryDue(clock.getElapsedNanos());
     if ((needsSeek || isRetryDue) && poller.hasRunningJobs()) {
       return Tasklet.WAIT_FOR_WAKE_UP;
@@ -169,11 +193,30 @@ final class SourceEpoch<T> {
       return Tasklet.RUN_AGAIN;
     }
     if (needsSeek) {
+      activeSplitCount = newActiveSplitCount;
+      subsetReader = activeIndexes == null ? null : new SubsetReader(taskReader, activeIndexes);
+      reader = subsetReader == null ? taskReader : subsetReader;
       reader.resumeSplits(listReaderPositions());
       poller.onSeek();
       needsSeek = false;
     }
     return pollReader(reader);
+  }
+
+  /**
+   * Returns the indexes of the only splits that may be read, or null for all. Until the whole job
+   * has regained its positions, new input is limited to that of one queue, because its state would
+   * take the memory that the replay needs (R2, L9).
+   */
+  private int @Nullable [] selectReplayingSplits() {
+    if (!epoch.isRecovery() || !epoch.memoryQuota().isReplaying() || deferredSnapshot != null) {
+      return null;
+    }
+    int[] regainingIndexes = catchUp.listRegainingSplits();
+    readsNewInput = regainingIndexes.length < splits.size();
+    return newInputBytes > epoch.memoryQuota().getMaxQueueBytes() / definition.taskCount()
+        ? regainingIndexes
+        : null;
   }
 
   SourceWarmUp<T> createWarmUp(SplitPosition start, Duration duration) {
@@ -241,6 +284,7 @@ final class SourceEpoch<T> {
     poller = new SourcePoller<>(task, epoch, splits, caller);
     failures.recoverFromAbandonedCall(caller, failure);
     needsSeek |= wasPolling;
+    subsetReader = wasPolling ? null : subsetReader;
     return wasPolling;
   }
 
@@ -314,6 +358,9 @@ final class SourceEpoch<T> {
       requireNonNull(splitsById.get(end.getId())).advanceTo(end);
     }
     status.setLag(catchUp.measureLag());
+    if (!isCaughtUp && catchUp.hasRegainedPositions()) {
+      writeProgress(); // The marker must not wait for a poll, which can fail.
+    }
     return Tasklet.RUN_AGAIN;
   }
 

@@ -10,17 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param recordCountNanos the monotonic time at which the source confirmed {@code recordCount}, or
  *     {@link Progress#UNKNOWN_TIME}
  * @param readUpToNanos see {@link Progress#readUpToNanos}
- * @param regainDistance how far the splits are before their regain offsets, in total (R2)
  * @param blockingSplit a split that has not reached an offset that a recovery waits for
  */
 public record SourceLag(
     long recordCount,
     long recordCountNanos,
     long readUpToNanos,
-    long regainDistance,
     @Nullable BlockingSplit blockingSplit) {
   /** The lag of a task without splits. */
-  static final SourceLag NONE = new SourceLag(0, Progress.NO_INPUT, Progress.NO_INPUT, 0, null);
+  static final SourceLag NONE = new SourceLag(0, Progress.NO_INPUT, Progress.NO_INPUT, null);
 
   /** A split that has been read up to {@code offset} and must reach {@code targetOffset}. */
   public record BlockingSplit(String name, long offset, long targetOffset) {}

@@ -111,9 +111,7 @@ final class SourcePoller<T> {
         hasDiscardedJobs = true;
         serialUntilNanos = definition.clock().getElapsedNanos() + SERIAL_NANOS_AFTER_FAILURE;
       }
-      if (hasDiscardedJobs) {
-        job.getHandler().getOutput().createSuccessor().discardStagedOutput();
-      } else {
+      if (!hasDiscardedJobs) {
         output.appendStagedOutput(job.getHandler().getOutput());
         job.getHandler().advanceSplits();
         freeJobs.addFirst(job);

@@ -24,6 +24,10 @@ final class SourceRetrier<T> {
   private static final long STEP_NANOS = 5_000_000;
   private static final long FIRST_DELAY_NANOS = 50_000_000;
   private static final long MAX_BLOCKED_DELAY_NANOS = 2_000_000_000;
+
+  /** While queries wait for the blocked split (R2). */
+  private static final long MAX_REPLAY_DELAY_NANOS = 500_000_000;
+
   private static final long MAX_HELD_DELAY_NANOS = 60_000_000_000L;
   private static final int MAX_PROBE_COUNT = 32;
 
@@ -237,7 +241,11 @@ final class SourceRetrier<T> {
       schedule.headDueNanos =
           nowNanos
               + Math.max(
-                  computeDelayNanos(head.getFailureCount() - 2, MAX_BLOCKED_DELAY_NANOS),
+                  computeDelayNanos(
+                      head.getFailureCount() - 2,
+                      epoch.memoryQuota().isReplaying()
+                          ? MAX_REPLAY_DELAY_NANOS
+                          : MAX_BLOCKED_DELAY_NANOS),
                   IDLE_TIME_PER_FAILED_TIME * (nowNanos - startNanos));
     }
   }

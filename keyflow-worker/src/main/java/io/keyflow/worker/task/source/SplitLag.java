@@ -21,7 +21,7 @@ public final class SplitLag {
    * How long a split that was read to its end is assumed to stay empty. A reader's request waits
    * this long for a record, so this is also the resolution of {@code lag_ms}.
    */
-  static final long END_VALIDITY_NANOS = 500_000_000;
+  public static final long END_VALIDITY_NANOS = 500_000_000;
 
   /** Spaces the samples by their age, so that their count grows with the lag's logarithm. */
   private static final int AGE_PER_SAMPLE_INTERVAL = 32;

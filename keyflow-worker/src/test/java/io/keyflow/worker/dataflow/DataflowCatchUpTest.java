@@ -1,0 +1,103 @@
+package io.keyflow.worker.dataflow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.JobBuilder;
+import io.keyflow.api.Stage;
+import io.keyflow.worker.dataflow.CountingJob.Event;
+import io.keyflow.worker.memory.MemoryLimits;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a recovery waits for, and what it reads meanwhile (R2). */
+class DataflowCatchUpTest {
+  private static final int REGAIN_OFFSET = 100;
+  private static final int SPLIT_EVENT_COUNT = 1000;
+
+  /** With 12 splits, the unreadable one shares its task with two others. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 12})
+  void leavesTheRemainingMemoryToASplitThatStillReplays(int splitCount) {
+    try (var cluster = new TestCluster(splitCount, 1).startJob(new CountingJob(), 2, Map.of())) {
+      cluster.takeCheckpoint();
+      cluster.saved.setRegainOffset(REGAIN_OFFSET);
+      cluster.workers.forEach(
+          worker -> worker.memory.limits = new MemoryLimits(Long.MAX_VALUE, 1 << 20, "the cgroup"));
+      cluster.source.stallSplit(0);
+      cluster.startAttempt(cluster.workers);
+      for (int index = 0; index < splitCount * SPLIT_EVENT_COUNT; index++) {
+        appendEvent(cluster, index % splitCount);
+      }
+
+      cluster.advanceMillis(10_000);
+      cluster.takeCheckpoint();
+
+      assertThat(cluster.sumCounts(0))
+          .isEqualTo(cluster.saved.sumOffsets())
+          .isBetween((splitCount - 1L) * REGAIN_OFFSET, 2L * splitCount * REGAIN_OFFSET);
+      cluster.source.resumeSplit(0);
+      cluster.waitUntilCaughtUp();
+      assertThat(cluster.sumCounts(0)).isEqualTo((long) splitCount * SPLIT_EVENT_COUNT);
+    }
+  }
+
+  @Test
+  void waitsForASplitThatReportsAnEndBeforeItsRegainOffset() {
+    try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 1, Map.of())) {
+      cluster.takeCheckpoint();
+      cluster.saved.setRegainOffset(1);
+      cluster.startAttempt(cluster.workers);
+
+      cluster.advanceMillis(5000);
+
+      assertThat(cluster.workers.getFirst().caughtUpAttempt).isLessThan(cluster.attempt);
+      appendEvent(cluster, 0);
+      cluster.waitUntilCaughtUp();
+    }
+  }
+
+  @Test
+  void doesNotWaitForAnEventThatAnEarlierStageHolds() {
+    try (var cluster =
+        new TestCluster(1, 1).startJob(DataflowCatchUpTest::defineFailingJob, 2, Map.of())) {
+      appendEvent(cluster, 0);
+      cluster.advanceMillis(5000);
+      cluster.takeCheckpoint();
+      cluster.source.setFailure(new IOException("injected outage"));
+      cluster.startAttempt(cluster.workers);
+      cluster.advanceMillis(500);
+      cluster.takeCheckpoint();
+      assertThat(cluster.workers)
+          .allMatch(worker -> worker.dataflow.sampleCatchUp().lagMillis() > 700);
+
+      cluster.source.setFailure(null);
+      cluster.advanceMillis(500);
+      cluster.takeCheckpoint();
+
+      for (TestWorker worker : cluster.workers) {
+        assertThat(worker.dataflow.sampleCatchUp().lagMillis()).isLessThan(700);
+        assertThat(worker.dataflow.getLagMillis()).isGreaterThan(5000);
+      }
+    }
+  }
+
+  private static void defineFailingJob(JobBuilder job) {
+    Stage<Event> first =
+        CountingJob.readEvents(job)
+            .keyBy(Event.class, Event::key)
+            .process(
+                "first",
+                (_, _) -> {
+                  throw new IllegalStateException("injected failure");
+                });
+    CountingJob.countEvents("second", first, Event::second);
+  }
+
+  private static void appendEvent(TestCluster cluster, int split) {
+    String key = TestCluster.KEYS.getFirst();
+    cluster.source.appendRecord(split, new Event(key, key, 0).toJson());
+  }
+}
