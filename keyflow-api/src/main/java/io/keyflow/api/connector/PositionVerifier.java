@@ -13,8 +13,40 @@ public interface PositionVerifier extends Closeable {
    */
   record Repair(SplitPosition position, String description) {}
 
+  /** How the records of a split relate to those that were read up to a position. */
+  enum Match {
+    /** The split starts with those records. */
+    COMPLETE,
+    /** The split has the same data, but some of those records are missing or changed. */
+    INCOMPLETE,
+    /** The split may have the same data or other data. */
+    AMBIGUOUS,
+    /** The split has other data. */
+    NONE
+  }
+
   /** Returns empty if reading can continue at {@code resumePosition} without loss or repetition. */
   Optional<Repair> verifyPosition(ResumePosition resumePosition) throws IOException;
+
+  /**
+   * Compares the records before {@code read} with split {@code splitId}, for which {@link
+   * Source#identifyData} returns the same name. The split of {@code read} may no longer exist. Each
+   * discovery calls this for the splits that share such a name, so it should read little.
+   */
+  default Match matchSplit(ResumePosition read, String splitId) throws IOException {
+    var moved = new SplitPosition(splitId, read.position().identity(), read.position().offset());
+    return verifyPosition(new ResumePosition(moved, read.fingerprint())).isEmpty()
+        ? Match.COMPLETE
+        : Match.INCOMPLETE;
+  }
+
+  /**
+   * Returns whether the unread split {@code splitId} can be a copy of split {@code originalId}, for
+   * which {@link Source#identifyData} returns the same name. It is not read while that is so.
+   */
+  default boolean mayBeCopy(String splitId, String originalId) throws IOException {
+    return false;
+  }
 
   @Override
   default void close() throws IOException {}

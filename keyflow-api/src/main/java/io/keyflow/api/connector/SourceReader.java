@@ -69,6 +69,14 @@ public interface SourceReader extends Closeable {
   long[] fetchEndOffsets() throws IOException;
 
   /**
+   * Like {@link #fetchEndOffsets}, but also after the records that are written and not readable
+   * yet, such as committed ones behind another producer's open transaction.
+   */
+  default long[] fetchWrittenEndOffsets() throws IOException {
+    return fetchEndOffsets();
+  }
+
+  /**
    * Returns the last known number of unread records in a split, or -1 if unknown. It includes
    * records that are written but not readable yet, because zero makes the split idle and lets
    * watermarks pass it. Zero must be confirmed within the last few seconds. Does not block.

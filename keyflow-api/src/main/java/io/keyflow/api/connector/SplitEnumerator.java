@@ -13,6 +13,22 @@ public interface SplitEnumerator extends Closeable {
   List<SplitPosition> discoverSplits() throws IOException;
 
   /**
+   * Returns false if the latest {@link #discoverSplits} could not reach a split, and has listed it
+   * with the offset 0. A source that the job does not read yet then waits.
+   */
+  default boolean isStartOffsetKnown(SplitPosition discovered) {
+    return true;
+  }
+
+  /**
+   * Describes the input that the latest {@link #discoverSplits} has omitted because it cannot be
+   * read yet. Status shows the descriptions.
+   */
+  default List<String> describeOmittedSplits() {
+    return List.of();
+  }
+
+  /**
    * Returns the offset of the first record that a discovered split ever had. A split that is added
    * to a source that the job already reads starts there, so that the reader reports records that
    * were deleted before the discovery.

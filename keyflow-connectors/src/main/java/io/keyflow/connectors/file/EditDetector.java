@@ -64,7 +64,7 @@ final class EditDetector {
       nowNanos = System.nanoTime();
       budget.balanceNanos -= isSmall ? 0 : nowNanos - stepStartNanos;
       if (actual.endOffset() == expected.endOffset()) {
-        isEdited = !actual.equals(expected);
+        isEdited = !actual.hasSameContent(expected);
         expected = null;
         nextPassNanos = nowNanos + (nowNanos - passStartNanos); // Other files get the budget.
       }

@@ -7,6 +7,7 @@ import io.keyflow.api.connector.SplitUnavailableException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ final class FileCursor {
   private static final int BATCH_BYTES = 256 << 10;
   private static final int REJECTED_PREFIX_BYTES = 1024;
 
+  /** A partial line that does not grow for this long is reported. */
+  private static final long PARTIAL_LINE_REPORT_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final Path sourcePath;
   private final SplitPosition split;
   private final int splitIndex;
@@ -33,6 +37,8 @@ final class FileCursor {
   private long endOffsetNanos = System.nanoTime();
   private long knownEndOffset = -1;
   private long deliveredCount;
+  private long observedSize = -1;
+  private long sizeChangeNanos;
 
   FileCursor(Path sourcePath, ResumePosition start, int splitIndex, EditDetector.Budget budget)
       throws SplitUnavailableException {
@@ -57,7 +63,7 @@ final class FileCursor {
     return resumePosition;
   }
 
-  /** Returns why the latest {@link #readBatch} failed, or null. */
+  /** Returns what kept the latest {@link #readBatch} from reading further, or null. */
   @Nullable IOException getFailure() {
     return failure;
   }
@@ -94,13 +100,25 @@ final class FileCursor {
   boolean readBatch(RecordHandler handler) {
     try (JsonLinesFile file = openFile()) {
       boolean hasProgress = readBatch(file, handler);
-      failure = null;
+      failure = findPartialLine(file);
       return hasProgress;
     } catch (IOException e) {
       failure = e;
       knownEndOffset = -1;
       return false;
     }
+  }
+
+  private @Nullable IOException findPartialLine(JsonLinesFile file) throws IOException {
+    if (file.getSize() != observedSize) {
+      observedSize = file.getSize();
+      sizeChangeNanos = endOffsetNanos;
+    }
+    return position == knownEndOffset
+            && endOffsetNanos - sizeChangeNanos >= PARTIAL_LINE_REPORT_NANOS
+            && file.hasPartialLine(position)
+        ? new IOException(file.describePartialLine(position))
+        : null;
   }
 
   private boolean readBatch(JsonLinesFile file, RecordHandler handler) throws IOException {

@@ -1,12 +1,18 @@
 package io.keyflow.connectors.file;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
 
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SplitUnavailableException;
 import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
 /**
@@ -17,16 +23,28 @@ import java.util.zip.CRC32C;
  * @param headChecksum covers the blocks before the tail
  * @param lineChecksum the {@link #hashLine} of the last line that is not blank, by which a repair
  *     finds that line again
+ * @param prefixChecksums cover the first 32, 64, 128 and so on up to {@link #MAX_PREFIX_BYTES}
+ *     bytes, so that a shorter file can be compared too. Format v1 has none
  */
-record FileFingerprint(long endOffset, long headChecksum, int tailChecksum, int lineChecksum) {
-  static final FileFingerprint EMPTY = new FileFingerprint(0, 0, 0, 0);
+record FileFingerprint(
+    long endOffset,
+    long headChecksum,
+    int tailChecksum,
+    int lineChecksum,
+    List<Integer> prefixChecksums) {
+  static final FileFingerprint EMPTY = new FileFingerprint(0, 0, 0, 0, List.of());
   static final int STEP_BYTES = 256 << 10;
   static final int BLOCK_BYTES = 4096;
+
+  /** The tail starts at offset 0 until the fingerprint has this size. */
+  static final int MAX_PREFIX_BYTES = 2 * BLOCK_BYTES;
+
+  private static final int MIN_PREFIX_BYTES = 32;
 
   private static final long ODD_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final Pattern FORMAT =
       Pattern.compile(
-          "v1 end=(\\d+) head=(\\p{XDigit}{1,16}) tail=(\\p{XDigit}{1,8}) line=(\\p{XDigit}{1,8})");
+          "v[12] end=(\\d+) head=(\\p{XDigit}{1,16}) tail=(\\p{XDigit}{1,8}) line=(\\p{XDigit}{1,8})(?: prefixes=((?:\\p{XDigit}{8}){0,9}))?");
 
   /** Returns the stored fingerprint, or {@link #EMPTY} if it covers unread bytes. */
   static FileFingerprint parseFingerprint(ResumePosition stored) throws SplitUnavailableException {
@@ -36,15 +54,19 @@ record FileFingerprint(long endOffset, long headChecksum, int tailChecksum, int 
     Matcher fields = FORMAT.matcher(stored.fingerprint());
     if (!fields.matches()) {
       throw new SplitUnavailableException(
-          "The fingerprint of file '%s' is '%s', expected format v1"
+          "The fingerprint of file '%s' is '%s', expected format v1 or v2"
               .formatted(stored.position().splitId(), stored.fingerprint()));
     }
+    String prefixes = requireNonNullElse(fields.group(5), "");
     var fingerprint =
         new FileFingerprint(
             Long.parseLong(requireNonNull(fields.group(1))),
             Long.parseUnsignedLong(requireNonNull(fields.group(2)), 16),
             Integer.parseUnsignedInt(requireNonNull(fields.group(3)), 16),
-            Integer.parseUnsignedInt(requireNonNull(fields.group(4)), 16));
+            Integer.parseUnsignedInt(requireNonNull(fields.group(4)), 16),
+            IntStream.range(0, prefixes.length() / 8)
+                .mapToObj(index -> HexFormat.fromHexDigits(prefixes, 8 * index, 8 * index + 8))
+                .toList());
     return fingerprint.endOffset > stored.position().offset() ? EMPTY : fingerprint;
   }
 
@@ -64,14 +86,41 @@ record FileFingerprint(long endOffset, long headChecksum, int tailChecksum, int 
   }
 
   String formatFingerprint() {
-    return "v1 end="
+    return "v2 end="
         + endOffset
         + " head="
         + Long.toHexString(headChecksum)
         + " tail="
         + Integer.toHexString(tailChecksum)
         + " line="
-        + Integer.toHexString(lineChecksum);
+        + Integer.toHexString(lineChecksum)
+        + " prefixes="
+        + prefixChecksums.stream()
+            .map(checksum -> HexFormat.of().toHexDigits(checksum.intValue()))
+            .collect(joining());
+  }
+
+  /** Ignores the prefix checksums, which a fingerprint that began in format v1 lacks. */
+  boolean hasSameContent(FileFingerprint other) {
+    return endOffset == other.endOffset
+        && headChecksum == other.headChecksum
+        && tailChecksum == other.tailChecksum;
+  }
+
+  /** Returns the size of the shortest prefix that differs from {@code firstBytes} of a file. */
+  OptionalInt findDifferentPrefix(byte[] firstBytes) {
+    int sizeBytes = MIN_PREFIX_BYTES;
+    for (int checksum : prefixChecksums) {
+      if (sizeBytes <= firstBytes.length && computeCrc(firstBytes, 0, sizeBytes) != checksum) {
+        return OptionalInt.of(sizeBytes);
+      }
+      sizeBytes *= 2;
+    }
+    return OptionalInt.empty();
+  }
+
+  boolean hasAllPrefixes() {
+    return (MIN_PREFIX_BYTES << prefixChecksums.size()) > MAX_PREFIX_BYTES;
   }
 
   long getTailStart() {
@@ -95,7 +144,17 @@ record FileFingerprint(long endOffset, long headChecksum, int tailChecksum, int 
         newEndOffset,
         head,
         computeCrc(bytes, tailIndex, endIndex),
-        hashLine(bytes, tailIndex, endIndex));
+        hashLine(bytes, tailIndex, endIndex),
+        getTailStart() == 0 ? computePrefixChecksums(bytes, endIndex) : prefixChecksums);
+  }
+
+  private static List<Integer> computePrefixChecksums(byte[] bytes, int endIndex) {
+    return IntStream.iterate(
+            MIN_PREFIX_BYTES,
+            size -> size <= Math.min(endIndex, MAX_PREFIX_BYTES),
+            size -> 2 * size)
+        .mapToObj(size -> computeCrc(bytes, 0, size))
+        .toList();
   }
 
   /** Extends this fingerprint by up to {@link #STEP_BYTES} of {@code file}. */

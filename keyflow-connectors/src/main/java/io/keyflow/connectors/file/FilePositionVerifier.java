@@ -4,13 +4,20 @@ import io.keyflow.api.connector.PositionVerifier;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SplitPosition;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Compares a file with what was read from it, and finds where reading continues after an edit. */
 final class FilePositionVerifier implements PositionVerifier {
   private final Path sourcePath;
+
+  /** Each new file is compared with all others, and most differ within these bytes. */
+  private final Map<String, byte[]> firstBytesBySplit = new HashMap<>();
 
   FilePositionVerifier(Path sourcePath) {
     this.sourcePath = sourcePath;
@@ -34,6 +41,15 @@ final class FilePositionVerifier implements PositionVerifier {
         return Optional.empty();
       }
       OptionalLong lastLineEnd = findLastLineEnd(expected, file);
+      if (lastLineEnd.isEmpty()
+          && expected.findDifferentPrefix(readFirstBytes(file)).stream()
+              .anyMatch(size -> size <= offset / 2)) {
+        return Optional.of(
+            new Repair(
+                position.withOffset(0),
+                "it was recreated with the same first line; any old input from offset %d is lost, and all %d bytes of the new file are read, even lines that the old one had"
+                    .formatted(offset, file.getSize())));
+      }
       long newOffset =
           lastLineEnd.isPresent() ? lastLineEnd.getAsLong() : findLineStart(file, offset);
       return Optional.of(
@@ -51,13 +67,85 @@ final class FilePositionVerifier implements PositionVerifier {
     }
   }
 
+  /** Compares the start and the tail. The reader finds an edit between them. */
+  @Override
+  public Match matchSplit(ResumePosition read, String splitId) throws IOException {
+    FileFingerprint expected = FileFingerprint.parseFingerprint(read);
+    try (JsonLinesFile file = JsonLinesFile.openSplit(sourcePath, splitId)) {
+      boolean hasSameStart = expected.findDifferentPrefix(readFirstBytes(file)).isEmpty();
+      boolean isShorter = file.getSize() < read.position().offset();
+      if (!hasSameStart) {
+        return Match.NONE;
+      }
+      if (!isShorter
+          && expected.matchesTail(file.readRange(expected.getTailStart(), expected.endOffset()))) {
+        return Match.COMPLETE;
+      }
+      if (!isShorter) {
+        return expected.hasAllPrefixes() ? Match.AMBIGUOUS : Match.NONE;
+      }
+      // A rotation by copy and truncation loses the lines that are written between the two steps,
+      // which may have been read. The original's name exists throughout.
+      String originalId = read.position().splitId();
+      return !splitId.equals(originalId)
+              && !expected.prefixChecksums().isEmpty()
+              && file.hasSeveralLines()
+              && Files.exists(FileNames.resolveSplit(sourcePath, originalId))
+          ? Match.INCOMPLETE
+          : Match.AMBIGUOUS;
+    }
+  }
+
+  /**
+   * Either file can have grown since a copy was made, so only a different byte excludes one. An
+   * original with a single line is the exception: that line is a header, with which all files
+   * start.
+   */
+  @Override
+  public boolean mayBeCopy(String splitId, String originalId) throws IOException {
+    if (hasDifferentByte(getFirstBytes(splitId), getFirstBytes(originalId))) {
+      return false;
+    }
+    try (JsonLinesFile file = JsonLinesFile.openSplit(sourcePath, splitId);
+        JsonLinesFile original = JsonLinesFile.openSplit(sourcePath, originalId)) {
+      long commonSize = Math.min(file.getSize(), original.getSize());
+      for (long start = 0; start < commonSize; start += FileFingerprint.STEP_BYTES) {
+        long end = Math.min(commonSize, start + FileFingerprint.STEP_BYTES);
+        if (hasDifferentByte(file.readRange(start, end), original.readRange(start, end))) {
+          return false;
+        }
+      }
+      return original.hasSeveralLines() || !file.hasSeveralLines();
+    }
+  }
+
+  private byte[] getFirstBytes(String splitId) throws IOException {
+    byte[] bytes = firstBytesBySplit.get(splitId);
+    if (bytes == null) {
+      try (JsonLinesFile file = JsonLinesFile.openSplit(sourcePath, splitId)) {
+        bytes = readFirstBytes(file);
+      }
+      firstBytesBySplit.put(splitId, bytes);
+    }
+    return bytes;
+  }
+
+  private static byte[] readFirstBytes(JsonLinesFile file) throws IOException {
+    return file.readRange(0, Math.min(file.getSize(), FileFingerprint.MAX_PREFIX_BYTES));
+  }
+
+  private static boolean hasDifferentByte(byte[] left, byte[] right) {
+    int length = Math.min(left.length, right.length);
+    return !Arrays.equals(left, 0, length, right, 0, length);
+  }
+
   private static boolean matchesFile(FileFingerprint expected, JsonLinesFile file)
       throws IOException {
     FileFingerprint actual = FileFingerprint.EMPTY;
     while (actual.endOffset() < expected.endOffset()) {
       actual = actual.extendTowards(expected.endOffset(), file);
     }
-    return actual.equals(expected);
+    return actual.hasSameContent(expected);
   }
 
   /** Returns the end of the copy of the last read line that is nearest to its former offset. */

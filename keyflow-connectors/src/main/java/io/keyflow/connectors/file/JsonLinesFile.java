@@ -10,7 +10,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Optional;
@@ -27,12 +26,10 @@ import tools.jackson.core.json.JsonFactory;
  * An open file, as of the moment when it was opened, to which a writer may be appending.
  *
  * <p>A last line without a newline is readable if it is a complete JSON object or array. Otherwise
- * the writer is assumed to be in the middle of it, until the file has been unmodified for {@code
- * PARTIAL_LINE_TIMEOUT}.
+ * the writer may be in the middle of it, however long ago the file was modified.
  */
 final class JsonLinesFile implements Closeable {
   static final int MAX_LINE_BYTES = 16 << 20;
-  static final Duration PARTIAL_LINE_TIMEOUT = Duration.ofMinutes(1);
 
   private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
   private static final int SCAN_BYTES = 8192;
@@ -57,8 +54,7 @@ final class JsonLinesFile implements Closeable {
 
   /** Opens the file of split {@code splitId} of the source at {@code sourcePath}. */
   static JsonLinesFile openSplit(Path sourcePath, String splitId) throws IOException {
-    return new JsonLinesFile(
-        Files.isDirectory(sourcePath) ? sourcePath.resolve(splitId) : sourcePath);
+    return new JsonLinesFile(FileNames.resolveSplit(sourcePath, splitId));
   }
 
   Version getVersion() {
@@ -81,7 +77,6 @@ final class JsonLinesFile implements Closeable {
     long lastLineStart = findLastLineStart();
     boolean isReadable =
         lastLineStart == size
-            || version.modificationTime.plus(PARTIAL_LINE_TIMEOUT).isBefore(Instant.now())
             || (size - lastLineStart <= MAX_LINE_BYTES
                 && isCompleteContainer(readRange(lastLineStart, size)));
     return isReadable ? size : lastLineStart;
@@ -92,12 +87,35 @@ final class JsonLinesFile implements Closeable {
     return findByte(startOffset, value -> value == '\n');
   }
 
+  /** Returns whether any line that is not blank follows the first such line. */
+  boolean hasSeveralLines() throws IOException {
+    return findNonBlank(findLineEnd(findNonBlank(findContentStart()))) < size;
+  }
+
+  /**
+   * Returns the offset of the first byte from {@code startOffset} that is not whitespace, or the
+   * file size.
+   */
+  long findNonBlank(long startOffset) throws IOException {
+    return findByte(startOffset, value -> !isWhitespace(value));
+  }
+
+  /** Returns whether text follows {@code readableEnd}, a result of {@link #findReadableEnd}. */
+  boolean hasPartialLine(long readableEnd) throws IOException {
+    return readableEnd < size && findNonBlank(Math.max(readableEnd, findContentStart())) < size;
+  }
+
+  String describePartialLine(long lineOffset) {
+    return "The last line of file %s, at offset %d, has no newline and is no complete JSON object or array. If its writer has finished, append a newline"
+        .formatted(path, lineOffset);
+  }
+
   /**
    * Returns a digest of the start of the first non-blank line, or empty if no such line is readable
    * yet.
    */
   Optional<String> computeIdentity() throws IOException {
-    long startOffset = findByte(findContentStart(), value -> !isWhitespace(value));
+    long startOffset = findNonBlank(findContentStart());
     long endOffset = findByte(startOffset, value -> value == '\n' || value == '\r');
     if (endOffset == size && findReadableEnd() <= startOffset) {
       return Optional.empty();
@@ -157,7 +175,7 @@ final class JsonLinesFile implements Closeable {
     try (JsonParser parser = JSON_FACTORY.createParser(ObjectReadContext.empty(), line)) {
       JsonToken token = parser.nextToken();
       parser.skipChildren();
-      return token != null && token.isStructStart();
+      return token != null && token.isStructStart() && parser.nextToken() == null;
     } catch (JacksonException _) {
       return false;
     }

@@ -30,7 +30,20 @@ public final class JsonLinesSource implements Source {
 
   @Override
   public SplitEnumerator createEnumerator() {
-    return this::discoverSplits;
+    return new SplitEnumerator() {
+      private final List<String> omissions = new ArrayList<>();
+
+      @Override
+      public List<SplitPosition> discoverSplits() throws IOException {
+        omissions.clear();
+        return JsonLinesSource.this.discoverSplits(omissions);
+      }
+
+      @Override
+      public List<String> describeOmittedSplits() {
+        return List.copyOf(omissions);
+      }
+    };
   }
 
   /** The first line names the data, so a file keeps its position when it is renamed. */
@@ -49,13 +62,16 @@ public final class JsonLinesSource implements Source {
     return new FilePositionVerifier(path);
   }
 
-  private List<SplitPosition> discoverSplits() throws IOException {
+  private List<SplitPosition> discoverSplits(List<String> omissions) throws IOException {
     List<SplitPosition> splits = new ArrayList<>();
     for (Path filePath : listFiles()) {
       try (var file = new JsonLinesFile(filePath)) {
-        file.computeIdentity()
-            .ifPresent(
-                identity -> splits.add(new SplitPosition(getFileName(filePath), identity, 0)));
+        Optional<String> identity = file.computeIdentity();
+        if (identity.isPresent()) {
+          splits.add(new SplitPosition(FileNames.getSplitId(filePath), identity.get(), 0));
+        } else if (file.hasPartialLine(0)) {
+          omissions.add(file.describePartialLine(file.findReadableEnd()));
+        }
       } catch (NoSuchFileException e) {
         throw new IOException("The JSON Lines source " + filePath + " does not exist", e);
       }

@@ -8,7 +8,9 @@ import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
+import io.keyflow.connectors.CollectingHandler;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -21,6 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonLinesSourceTest {
@@ -76,14 +79,46 @@ class JsonLinesSourceTest {
   }
 
   @Test
-  void deliversIncompleteLastLineAfterTimeout() throws IOException {
+  void reportsAPartialLineOfAnyAgeAndDeliversItOnceItIsComplete() throws IOException {
     Path file = appendText("input.jsonl", "{}\n{\"a\":");
+    Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
     SourceReader reader = createReader(file);
     assertThat(readToEnd(reader)).containsExactly("{}");
 
-    Files.setLastModifiedTime(file, FileTime.from(Instant.EPOCH));
+    var handler = new CollectingHandler();
+    handler.pollUntil(reader, 1, () -> reader.getSplitFailure(0) != null);
+    assertThat(handler.getValues()).isEmpty();
+    assertThat(reader.getSplitFailure(0)).hasMessageContaining("at offset 3, has no newline");
+    assertThat(reader.estimateLagRecords(0)).isZero();
 
-    assertThat(readToEnd(reader)).containsExactly("{\"a\":");
+    appendText("input.jsonl", "1}\n");
+    assertThat(readToEnd(reader)).containsExactly("{\"a\":1}");
+    assertThat(reader.getSplitFailure(0)).isNull();
+  }
+
+  @Test
+  void reportsAFileWhoseOnlyLineIsPartial() throws IOException {
+    appendText("input.log", "[1] te");
+    var enumerator = new JsonLinesSource(directory).createEnumerator();
+
+    assertThat(enumerator.discoverSplits()).isEmpty();
+    assertThat(enumerator.describeOmittedSplits())
+        .singleElement()
+        .asString()
+        .contains("input.log", "append a newline");
+  }
+
+  /** The second name is Latin-1, which neither the POSIX locale nor one with UTF-8 can decode. */
+  @ParameterizedTest
+  @CsvSource({"montr%C3%A9al, montréal", "montr%E9al, ./montr%E9al", "a%20+%2541%3F, a +%41?"})
+  void readsAFileWithAnyNameInAnyLocale(String encodedName, String expectedSplitId)
+      throws IOException {
+    Files.writeString(Path.of(URI.create(directory.toUri() + encodedName)), "[1]\n");
+
+    assertThat(readToEnd(createReader(directory))).containsExactly("[1]");
+    assertThat(new JsonLinesSource(directory).createEnumerator().discoverSplits())
+        .extracting(SplitPosition::splitId)
+        .containsExactly(expectedSplitId);
   }
 
   @Test

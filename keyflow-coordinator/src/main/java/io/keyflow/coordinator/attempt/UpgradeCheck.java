@@ -6,9 +6,9 @@ import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.source.ContentMatch;
 import io.keyflow.coordinator.source.SplitDiscovery;
 import io.keyflow.coordinator.source.SplitMatch;
-import io.keyflow.coordinator.source.VerifiedRename;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.CheckpointObject;
@@ -99,20 +99,20 @@ final class UpgradeCheck {
 
   private Result checkInput() {
     List<SplitPosition> discovered = new ArrayList<>();
-    List<VerifiedRename> renames = new ArrayList<>();
+    List<ContentMatch> contentMatches = new ArrayList<>();
     for (SplitDiscovery discovery : discoveries) {
       if (discovery.getDiscoveredSplits().isEmpty()) {
         return new Pending(Optional.empty());
       }
       discovered.addAll(discovery.getDiscoveredSplits().get());
-      renames.addAll(discovery.getVerifiedRenames());
+      discovery.getContentMatch().ifPresent(contentMatches::add);
     }
     var match =
         new SplitMatch(
             context.getMetadata().getInput().getSplitsList(),
             deployment.sources(),
             discovered,
-            renames);
+            contentMatches);
     List<String> problems = new ArrayList<>(match.getConflicts());
     problems.addAll(match.describeReboundSources());
     return problems.isEmpty()

@@ -2,9 +2,9 @@ package io.keyflow.coordinator.savepoint;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.source.ContentMatch;
 import io.keyflow.coordinator.source.SourceEnumerator;
 import io.keyflow.coordinator.source.SplitMatch;
-import io.keyflow.coordinator.source.VerifiedRename;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitId;
@@ -25,15 +25,17 @@ final class InputMigration {
   static InputRepair planInput(Manifest manifest, Map<String, Source> sources) throws IOException {
     List<SplitPosition> stored = manifest.getInput().getSplitsList();
     List<SplitPosition> discovered = discoverSplits(sources);
-    List<VerifiedRename> renames = new ArrayList<>();
-    for (var source : sources.entrySet()) {
-      renames.addAll(
-          VerifiedRename.findRenames(
-              source.getValue(),
-              selectSource(stored, source.getKey()),
-              selectSource(discovered, source.getKey())));
+    List<ContentMatch> contentMatches = new ArrayList<>();
+    for (String sourceName : sources.keySet()) {
+      contentMatches.add(
+          ContentMatch.compareSplits(
+              sources, sourceName, stored, selectSource(discovered, sourceName)));
     }
-    var match = new SplitMatch(stored, sources, discovered, renames);
+    List<SplitPosition> identified =
+        contentMatches.stream()
+            .flatMap(content -> content.listIdentifiedSplits().stream())
+            .toList();
+    var match = new SplitMatch(stored, sources, identified, contentMatches);
     Set<SplitId> conflictingIds = match.getConflictingIds();
     List<SplitPosition> kept =
         stored.stream().filter(position -> !conflictingIds.contains(position.getId())).toList();

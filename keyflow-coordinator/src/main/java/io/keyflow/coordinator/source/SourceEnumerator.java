@@ -73,6 +73,11 @@ public final class SourceEnumerator {
         .toList();
   }
 
+  /** Describes the input that the latest {@link #synchronizeSplits} has omitted. */
+  synchronized List<String> describeOmittedSplits() {
+    return enumerator == null ? List.of() : enumerator.describeOmittedSplits();
+  }
+
   synchronized void close() {
     isClosed = true;
     closeEnumerator();
@@ -80,7 +85,8 @@ public final class SourceEnumerator {
 
   /** Moves each new split to its first offset if the job already reads splits of its identity. */
   private List<SplitPosition> rewindAddedSplits(
-      SplitEnumerator origin, List<SplitPosition> splits, InputPosition checkpointed) {
+      SplitEnumerator origin, List<SplitPosition> splits, InputPosition checkpointed)
+      throws IOException {
     Set<SplitId> knownIds = MetadataQueries.indexBySplit(checkpointed).keySet();
     Set<String> knownIdentities =
         checkpointed.getSplitsList().stream()
@@ -91,6 +97,13 @@ public final class SourceEnumerator {
     for (SplitPosition split : splits) {
       boolean isAdded =
           !knownIds.contains(split.getId()) && knownIdentities.contains(split.getIdentity());
+      if (!isAdded
+          && !knownIds.contains(split.getId())
+          && !origin.isStartOffsetKnown(toConnectorPosition(split))) {
+        throw new IOException(
+            "Split %s is unreachable, so its start offset is unknown"
+                .formatted(split.getId().getSplit()));
+      }
       result.add(
           isAdded
               ? split.toBuilder()
@@ -127,7 +140,7 @@ public final class SourceEnumerator {
     }
   }
 
-  private static io.keyflow.api.connector.SplitPosition toConnectorPosition(SplitPosition split) {
+  static io.keyflow.api.connector.SplitPosition toConnectorPosition(SplitPosition split) {
     return new io.keyflow.api.connector.SplitPosition(
         split.getId().getSplit(), split.getIdentity(), split.getNextOffset());
   }

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.connector.Source;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -18,11 +20,12 @@ import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.SplitChanges;
 import io.keyflow.protocol.metadata.SplitMove;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +33,12 @@ import org.jspecify.annotations.Nullable;
  * reads them. A split that has the data of a stored position gets that position instead (R3).
  */
 public final class SplitDiscovery implements LeaderComponent {
-  /**
-   * A new split with the data ID of a stored one can be a copy that a log rotation is about to
-   * complete by truncating the original. It then gets the original's position instead.
-   */
-  private static final Duration COPY_DELAY = Duration.ofSeconds(10);
-
-  private record Discovery(List<SplitPosition> splits, List<VerifiedRename> renames) {}
+  /** {@code metadata} has the positions with which the splits were compared. */
+  private record Discovery(
+      ClusterMetadata metadata,
+      ContentMatch contentMatch,
+      List<SplitPosition> splits,
+      List<String> omissions) {}
 
   private final LeaderContext context;
   private final String sourceName;
@@ -44,11 +46,11 @@ public final class SplitDiscovery implements LeaderComponent {
   private final SourceEnumerator enumerator;
   private final BlockingCaller caller;
   private final CommandWriter writer;
-  private Optional<List<SplitPosition>> discoveredSplits = Optional.empty();
-  private List<VerifiedRename> renames = List.of();
-  private Map<SplitId, Long> firstSeenNanosBySplit = Map.of();
-  private long discoveryNanos;
-  private boolean precedesFirstCheckpoint;
+  private @Nullable Discovery discovery;
+
+  /** For each new split, the last checkpoint ID that was allocated when it was found to be new. */
+  private final Map<SplitId, Long> checkpointIdsByNewSplit = new HashMap<>();
+
   private @Nullable InputPosition matchedInput;
   private Optional<SplitMatch> match = Optional.empty();
   private CheckpointId reportedCheckpointId = CheckpointId.NONE;
@@ -64,17 +66,16 @@ public final class SplitDiscovery implements LeaderComponent {
   }
 
   /**
-   * Returns the result of the latest successful discovery, unless a first checkpoint has been
-   * imported since. Its positions decide where an added split starts.
+   * Returns the result of the latest successful discovery, unless the positions on which it depends
+   * have been replaced since.
    */
   public Optional<List<SplitPosition>> getDiscoveredSplits() {
-    return precedesFirstCheckpoint && context.getMetadata().getCheckpointsCount() > 0
-        ? Optional.empty()
-        : discoveredSplits;
+    return findValidDiscovery().map(Discovery::splits);
   }
 
-  public List<VerifiedRename> getVerifiedRenames() {
-    return renames;
+  /** Is present if {@link #getDiscoveredSplits} is. */
+  public Optional<ContentMatch> getContentMatch() {
+    return findValidDiscovery().map(Discovery::contentMatch);
   }
 
   /** Returns the positions whose splits have been renamed within this source. */
@@ -92,13 +93,13 @@ public final class SplitDiscovery implements LeaderComponent {
     ClusterMetadata metadata = context.getMetadata();
     CheckpointId checkpointId = MetadataQueries.getDurableCheckpointId(metadata);
     if (!checkpointId.equals(reportedCheckpointId)
+        || (discovery != null && mayHaveMoved(discovery))
         || context.getLoop().hasReached(nextDiscoveryNanos)) {
       boolean isStoreOwner = context.isStoreOwner();
       caller.startCall(
           () -> discoverSplits(metadata, isStoreOwner),
-          discovery -> {
-            recordDiscovery(discovery);
-            precedesFirstCheckpoint = metadata.getCheckpointsCount() == 0;
+          result -> {
+            discovery = result;
             matchedInput = null;
             reportedCheckpointId = checkpointId;
             nextDiscoveryNanos =
@@ -108,8 +109,8 @@ public final class SplitDiscovery implements LeaderComponent {
     }
     SplitChanges changes = getChanges();
     List<SplitPosition> added =
-        changes.getAddedList().stream().filter(split -> !mayBeCopy(split, metadata)).toList();
-    if (changes.getMovesCount() == 0 && !added.isEmpty()) {
+        selectConfirmedSplits(changes.getMovesCount() == 0 ? changes.getAddedList() : List.of());
+    if (!added.isEmpty()) {
       writer.proposeCommand(
           MetadataCommand.newBuilder().setAddSplits(AddSplits.newBuilder().addAllSplits(added)));
     }
@@ -126,6 +127,10 @@ public final class SplitDiscovery implements LeaderComponent {
                         WaitReason.Code.SOURCE_DATA_LOST,
                         "No new split is read, because %s. `keyflow restore --skip-missing-input` accepts that."
                             .formatted(conflict))));
+    findValidDiscovery()
+        .flatMap(found -> found.omissions().stream().findFirst())
+        .ifPresent(
+            omission -> reasons.add(new WaitReason(WaitReason.Code.SOURCE_UNAVAILABLE, omission)));
     caller
         .getFailure()
         .ifPresent(
@@ -146,27 +151,64 @@ public final class SplitDiscovery implements LeaderComponent {
       throws IOException {
     List<SplitPosition> splits =
         enumerator.synchronizeSplits(metadata.getClusterId(), metadata.getInput(), isStoreOwner);
-    return new Discovery(
-        splits, VerifiedRename.findRenames(source, selectOwnPositions(metadata), splits));
+    ContentMatch contentMatch =
+        ContentMatch.compareSplits(
+            context.getDeployment().sources(),
+            sourceName,
+            MetadataQueries.getRestorableInput(metadata).getSplitsList(),
+            splits);
+    List<String> omissions = new ArrayList<>(contentMatch.describeAmbiguities());
+    omissions.addAll(enumerator.describeOmittedSplits());
+    return new Discovery(metadata, contentMatch, contentMatch.listIdentifiedSplits(), omissions);
   }
 
-  private void recordDiscovery(Discovery discovery) {
-    discoveredSplits = Optional.of(discovery.splits());
-    renames = discovery.renames();
-    discoveryNanos = context.getNowNanos();
-    Map<SplitId, Long> firstSeenNanos = new HashMap<>();
-    for (SplitPosition split : discovery.splits()) {
-      firstSeenNanos.put(
-          split.getId(), firstSeenNanosBySplit.getOrDefault(split.getId(), discoveryNanos));
+  /** The positions of a first checkpoint decide where an added split starts. */
+  private Optional<Discovery> findValidDiscovery() {
+    return Optional.ofNullable(discovery)
+        .filter(
+            found ->
+                found.metadata().getCheckpointsCount() > 0
+                    || context.getMetadata().getCheckpointsCount() == 0)
+        .filter(found -> !mayHaveMoved(found));
+  }
+
+  /** Positions move at the start of an attempt, or by an import while no worker runs (R3). */
+  private boolean mayHaveMoved(Discovery found) {
+    ClusterMetadata metadata = context.getMetadata();
+    return found.contentMatch().dependsOnPositions()
+        && (metadata.getAttempt().getNumber() != found.metadata().getAttempt().getNumber()
+            || (!hasWorkers(metadata)
+                && !MetadataQueries.getDurableCheckpointId(metadata)
+                    .equals(MetadataQueries.getDurableCheckpointId(found.metadata()))));
+  }
+
+  /**
+   * A split that starts like another may be that one, renamed after its reader had passed the
+   * compared position. It is new only if the positions of a later barrier show that too.
+   */
+  private List<SplitPosition> selectConfirmedSplits(List<SplitPosition> newSplits) {
+    checkpointIdsByNewSplit
+        .keySet()
+        .retainAll(newSplits.stream().map(SplitPosition::getId).collect(Collectors.toSet()));
+    List<SplitPosition> confirmed = new ArrayList<>();
+    for (SplitPosition split : newSplits) {
+      Discovery found = requireNonNull(discovery);
+      long allocatedId =
+          checkpointIdsByNewSplit.computeIfAbsent(
+              split.getId(), _ -> context.getMetadata().getLastCheckpointId());
+      long comparedId =
+          Math.max(
+              MetadataQueries.getDurableCheckpointId(found.metadata()).value(),
+              found.metadata().getReplicatedCheckpoint().getCheckpointId());
+      if (!found.contentMatch().wasCompared(split.getId()) || comparedId > allocatedId) {
+        confirmed.add(split);
+      }
     }
-    firstSeenNanosBySplit = firstSeenNanos;
+    return confirmed;
   }
 
-  private boolean mayBeCopy(SplitPosition split, ClusterMetadata metadata) {
-    long ageNanos =
-        discoveryNanos - firstSeenNanosBySplit.getOrDefault(split.getId(), discoveryNanos);
-    return ageNanos < COPY_DELAY.toNanos()
-        && VerifiedRename.sharesDataId(source, split, selectOwnPositions(metadata));
+  private static boolean hasWorkers(ClusterMetadata metadata) {
+    return metadata.getAttempt().getAssignment().getWorkersCount() > 0;
   }
 
   private List<SplitPosition> selectOwnPositions(ClusterMetadata metadata) {
@@ -194,7 +236,10 @@ public final class SplitDiscovery implements LeaderComponent {
       match =
           Optional.of(
               new SplitMatch(
-                  selectOwnPositions(metadata), Map.of(sourceName, source), splits.get(), renames));
+                  selectOwnPositions(metadata),
+                  Map.of(sourceName, source),
+                  splits.get(),
+                  getContentMatch().stream().toList()));
     }
     // Until an upgrade has started, this coordinator's source can read other data than the
     // workers'.

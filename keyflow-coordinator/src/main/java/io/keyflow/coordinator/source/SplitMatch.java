@@ -23,7 +23,7 @@ import java.util.Set;
 public final class SplitMatch {
   private final Map<String, Source> sources;
   private final Map<SplitId, SplitPosition> stored;
-  private final List<VerifiedRename> renames;
+  private final List<ContentMatch> contentMatches;
 
   /** Stored positions whose data is not under their own name, and that have not moved. */
   private final Map<SplitId, SplitPosition> orphans;
@@ -43,9 +43,9 @@ public final class SplitMatch {
       List<SplitPosition> storedPositions,
       Map<String, Source> sources,
       List<SplitPosition> discovered,
-      List<VerifiedRename> renames) {
+      List<ContentMatch> contentMatches) {
     this.sources = sources;
-    this.renames = renames;
+    this.contentMatches = contentMatches;
     this.stored =
         MetadataQueries.indexBySplit(
             InputPosition.newBuilder().addAllSplits(storedPositions).build());
@@ -132,13 +132,29 @@ public final class SplitMatch {
         });
     // The reader of a replaced split reports it, so its position must stay.
     newSplits.stream().filter(split -> !orphans.containsKey(split.getId())).forEach(added::add);
-    for (SplitMove move : moves) {
-      SplitPosition replaced = orphans.get(move.getTo());
-      if (replaced != null) {
-        conflictingIds.add(replaced.getId());
-        conflicts.add(
-            "%s was replaced by the former %s; any later input of it is lost"
-                .formatted(describePosition(replaced), move.getFrom().getSplit()));
+    for (SplitMove move : List.copyOf(moves)) {
+      if (orphans.containsKey(move.getTo())) {
+        moves.add(
+            SplitMove.newBuilder()
+                .setFrom(move.getTo())
+                .setTo(createReplacedId(move.getTo()))
+                .build());
+      }
+    }
+  }
+
+  /**
+   * Returns an unused ID for a position whose name another one takes. Its reader reports it as
+   * deleted, and it moves again if its data returns.
+   */
+  private SplitId createReplacedId(SplitId formerId) {
+    for (int number = 1; ; number++) {
+      SplitId id =
+          formerId.toBuilder()
+              .setSplit("%s (replaced %d)".formatted(formerId.getSplit(), number))
+              .build();
+      if (!stored.containsKey(id)) {
+        return id;
       }
     }
   }
@@ -163,8 +179,8 @@ public final class SplitMatch {
   }
 
   private boolean canContinue(SplitPosition position, SplitPosition split) {
-    return renames.stream()
-        .noneMatch(rename -> rename.appliesTo(position) && !rename.target().equals(split.getId()));
+    return contentMatches.stream()
+        .allMatch(match -> match.canContinue(position.getId(), split.getId()));
   }
 
   private void addConflict(SplitPosition split, List<SplitPosition> candidates, String cause) {

@@ -120,11 +120,10 @@ class SplitMatchTest {
   }
 
   @Test
-  void reportsAFileThatReplacesAnother() {
-    assertThat(createMatch("a/one/x/70 a/two/y/5", Map.of("a", FILES), "a/two/x/0").getConflicts())
-        .singleElement()
-        .asString()
-        .contains("two", "up to offset 5");
+  void keepsThePositionOfAReplacedFileForItsReaderToReport() {
+    assertThat(applyMatch("a/one/x/70 a/two/y/5", Map.of("a", FILES), "a/two/x/0"))
+        .extracting(position -> position.getId().getSplit() + "@" + position.getNextOffset())
+        .containsExactly("two@70", "two (replaced 1)@5");
   }
 
   @Test

@@ -1,0 +1,233 @@
+package io.keyflow.coordinator.source;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.keyflow.api.connector.PositionVerifier;
+import io.keyflow.api.connector.PositionVerifier.Match;
+import io.keyflow.api.connector.ResumePosition;
+import io.keyflow.api.connector.Source;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Tells apart the splits of one source for which {@link Source#identifyData} returns the same name,
+ * such as files with the same first line, by their records. Immutable once it is returned.
+ */
+public final class ContentMatch {
+  private final String sourceName;
+  private final List<SplitPosition> discovered;
+
+  /** For each position that was compared, the split that has its data, if any. */
+  private final Map<SplitId, Optional<SplitId>> targetsByPosition = new HashMap<>();
+
+  private final Map<SplitId, String> ambiguitiesBySplit = new LinkedHashMap<>();
+  private final Set<SplitId> comparedSplitIds = new HashSet<>();
+
+  private ContentMatch(String sourceName, List<SplitPosition> discovered) {
+    this.sourceName = sourceName;
+    this.discovered = discovered;
+  }
+
+  /**
+   * Compares the {@code discovered} splits of one of the job's {@code sources} with each other, and
+   * with the {@code stored} positions of that source and of removed ones. Blocks.
+   */
+  public static ContentMatch compareSplits(
+      Map<String, Source> sources,
+      String sourceName,
+      List<SplitPosition> stored,
+      List<SplitPosition> discovered)
+      throws IOException {
+    Source source = requireNonNull(sources.get(sourceName));
+    Map<String, List<SplitPosition>> positionsByDataId =
+        groupByDataId(
+            source,
+            stored.stream()
+                .filter(
+                    position ->
+                        position.getId().getSource().equals(sourceName)
+                            || !sources.containsKey(position.getId().getSource()))
+                .toList());
+    Map<String, List<SplitPosition>> splitsByDataId = groupByDataId(source, discovered);
+    splitsByDataId
+        .entrySet()
+        .removeIf(
+            group ->
+                haveOneName(
+                    positionsByDataId.getOrDefault(group.getKey(), List.of()), group.getValue()));
+    var match = new ContentMatch(sourceName, discovered);
+    try (PositionVerifier verifier =
+        splitsByDataId.isEmpty() ? null : source.createPositionVerifier()) {
+      if (verifier != null) {
+        for (var group : splitsByDataId.entrySet()) {
+          match.compareGroup(
+              verifier,
+              positionsByDataId.getOrDefault(group.getKey(), List.of()),
+              group.getValue());
+        }
+      }
+    }
+    return match;
+  }
+
+  /** Returns the discovered splits, except those that may or may not be new input. */
+  public List<SplitPosition> listIdentifiedSplits() {
+    return discovered.stream()
+        .filter(split -> !ambiguitiesBySplit.containsKey(split.getId()))
+        .toList();
+  }
+
+  /** Describes each split that {@link #listIdentifiedSplits} omits. */
+  public List<String> describeAmbiguities() {
+    return List.copyOf(ambiguitiesBySplit.values());
+  }
+
+  /** Returns false if the records show that {@code split} does not continue {@code position}. */
+  boolean canContinue(SplitId position, SplitId split) {
+    return !split.getSource().equals(sourceName)
+        || targetsByPosition.getOrDefault(position, Optional.of(split)).equals(Optional.of(split));
+  }
+
+  boolean wasCompared(SplitId split) {
+    return comparedSplitIds.contains(split);
+  }
+
+  /** Returns whether this result is obsolete once positions have moved. */
+  boolean dependsOnPositions() {
+    return !targetsByPosition.isEmpty();
+  }
+
+  private void compareGroup(
+      PositionVerifier verifier, List<SplitPosition> positions, List<SplitPosition> splits)
+      throws IOException {
+    List<SplitId> splitIds = splits.stream().map(SplitPosition::getId).toList();
+    comparedSplitIds.addAll(splitIds);
+    Set<SplitId> unclaimedIds = new LinkedHashSet<>(splitIds);
+    // A position within a common prefix matches several splits, so greater offsets choose first.
+    NavigableMap<Long, List<SplitPosition>> positionsByOffset =
+        positions.stream()
+            .collect(groupingBy(SplitPosition::getNextOffset, TreeMap::new, toList()));
+    List<SplitPosition> unmatched = new ArrayList<>();
+    for (List<SplitPosition> peers : positionsByOffset.descendingMap().values()) {
+      List<SplitPosition> renamed =
+          claimSplits(verifier, peers, Match.COMPLETE, true, unclaimedIds);
+      unmatched.addAll(claimSplits(verifier, renamed, Match.COMPLETE, false, unclaimedIds));
+    }
+    unmatched = claimSplits(verifier, unmatched, Match.INCOMPLETE, true, unclaimedIds);
+    unmatched = claimSplits(verifier, unmatched, Match.INCOMPLETE, false, unclaimedIds);
+    List<SplitId> originalIds = new ArrayList<>(splitIds);
+    originalIds.removeAll(unclaimedIds);
+    for (SplitPosition position : unmatched) {
+      // Its reader reports that the split was changed or deleted.
+      SplitId namesake = getNamesake(position);
+      targetsByPosition.put(
+          position.getId(),
+          unclaimedIds.remove(namesake) ? Optional.of(namesake) : Optional.empty());
+    }
+    for (SplitId split : unclaimedIds) {
+      findAmbiguity(verifier, split.getSplit(), originalIds, unmatched)
+          .ifPresentOrElse(
+              cause ->
+                  ambiguitiesBySplit.put(
+                      split,
+                      "Split %s of source %s is not read, because %s"
+                          .formatted(split.getSplit(), sourceName, cause)),
+              () -> originalIds.add(split));
+    }
+  }
+
+  /**
+   * Gives each position a split with the {@code expected} match, and returns those that got none.
+   */
+  private List<SplitPosition> claimSplits(
+      PositionVerifier verifier,
+      List<SplitPosition> positions,
+      Match expected,
+      boolean keepsName,
+      Set<SplitId> unclaimedIds)
+      throws IOException {
+    List<SplitPosition> unmatched = new ArrayList<>();
+    for (SplitPosition position : positions) {
+      SplitId namesake = getNamesake(position);
+      for (SplitId split : unclaimedIds) {
+        if (split.equals(namesake) == keepsName
+            && matchSplit(verifier, position, split.getSplit()) == expected) {
+          targetsByPosition.put(position.getId(), Optional.of(split));
+          break;
+        }
+      }
+      targetsByPosition
+          .getOrDefault(position.getId(), Optional.empty())
+          .ifPresentOrElse(unclaimedIds::remove, () -> unmatched.add(position));
+    }
+    return unmatched;
+  }
+
+  private static Optional<String> findAmbiguity(
+      PositionVerifier verifier,
+      String splitName,
+      List<SplitId> originalIds,
+      List<SplitPosition> unmatched)
+      throws IOException {
+    for (SplitId original : originalIds) {
+      if (verifier.mayBeCopy(splitName, original.getSplit())) {
+        return Optional.of(
+            "it may be a copy of split %s. It is read once their contents differ. Remove it if it is a copy that stays."
+                .formatted(original.getSplit()));
+      }
+    }
+    for (SplitPosition position : unmatched) {
+      if (matchSplit(verifier, position, splitName) == Match.AMBIGUOUS) {
+        return Optional.of(
+            "it starts like the former split %s, which was read up to offset %d. It is read from its start once that differs, or after `keyflow restore --skip-missing-input`."
+                .formatted(position.getId().getSplit(), position.getNextOffset()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private SplitId getNamesake(SplitPosition position) {
+    return position.getId().toBuilder().setSource(sourceName).build();
+  }
+
+  private static Match matchSplit(PositionVerifier verifier, SplitPosition read, String splitName)
+      throws IOException {
+    return verifier.matchSplit(
+        new ResumePosition(SourceEnumerator.toConnectorPosition(read), read.getFingerprint()),
+        splitName);
+  }
+
+  private static boolean haveOneName(List<SplitPosition> positions, List<SplitPosition> splits) {
+    return Stream.concat(positions.stream(), splits.stream())
+            .map(split -> split.getId().getSplit())
+            .distinct()
+            .count()
+        == 1;
+  }
+
+  private static Map<String, List<SplitPosition>> groupByDataId(
+      Source source, List<SplitPosition> splits) {
+    Map<String, List<SplitPosition>> groups = new LinkedHashMap<>();
+    for (SplitPosition split : splits) {
+      source
+          .identifyData(split.getId().getSplit(), split.getIdentity())
+          .ifPresent(dataId -> groups.computeIfAbsent(dataId, _ -> new ArrayList<>()).add(split));
+    }
+    return groups;
+  }
+}

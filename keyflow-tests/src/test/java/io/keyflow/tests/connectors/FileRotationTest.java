@@ -1,0 +1,209 @@
+package io.keyflow.tests.connectors;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.connector.RecordHandler;
+import io.keyflow.api.connector.ResumePosition;
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitUnavailableException;
+import io.keyflow.connectors.file.JsonLinesSource;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.source.ContentMatch;
+import io.keyflow.coordinator.source.SourceEnumerator;
+import io.keyflow.coordinator.source.SplitMatch;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitPosition;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the leader's matching of splits and the file reader on a directory that is rotated. */
+class FileRotationTest implements RecordHandler {
+  private static final String HEADER = "{\"header\":\"the first line of each file\"}\n";
+
+  @TempDir Path directory;
+  private InputPosition input = InputPosition.getDefaultInstance();
+  private final List<String> writtenEvents = new ArrayList<>();
+  private final List<String> readEvents = new ArrayList<>();
+  private final List<String> waitCauses = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", HEADER})
+  void readsEachEventOnceAcrossRepeatedCopiesAndTruncations(String header) throws IOException {
+    writeFile("log", header, 20);
+    readDirectory();
+    for (int rotation = 1; rotation <= 4; rotation++) {
+      for (int number = rotation - 1; number > 0; number--) {
+        renameFile("log." + number, "log." + (number + 1));
+      }
+      Files.copy(directory.resolve("log"), directory.resolve("log.1"));
+      assertEventsAreReadOnce("may be a copy of split log.");
+      writeFile("log", header, 200 * rotation);
+      assertEventsAreReadOnce();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", HEADER})
+  void doesNotReadACopyThatLacksTheLastLinesBeforeTheTruncation(String header) throws IOException {
+    writeFile("log", header, 20);
+    Files.copy(directory.resolve("log"), directory.resolve("log.1"));
+    appendEvents("log", 3);
+    assertEventsAreReadOnce("may be a copy");
+    writeFile("log", header, 5);
+    assertEventsAreReadOnce("truncated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 500, 600})
+  void readsANewFileWithTheFirstLineOfADeletedOneFromItsStart(int eventCount) throws IOException {
+    writeFile("day1", HEADER, 500);
+    readDirectory();
+    Files.delete(directory.resolve("day1"));
+    writeFile("day2", HEADER, 0);
+    assertEventsAreReadOnce("starts like the former split day1", "'day1'");
+    appendEvents("day2", eventCount);
+    assertEventsAreReadOnce("'day1'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", HEADER})
+  void continuesWhenARotationReplacesTheOldestFile(String header) throws IOException {
+    writeFile("log.1", header, 20);
+    writeFile("log", header, 20);
+    readDirectory();
+    appendEvents("log", 3);
+    renameFile("log", "log.1");
+    writeFile("log", header, 30);
+    assertEventsAreReadOnce("'log.1 (replaced 1)'");
+  }
+
+  @Test
+  void tellsARenamedFileFromANewOneWithTheSameFirstLine() throws IOException {
+    writeFile("b.open", HEADER, 20);
+    readDirectory();
+    renameFile("b.open", "b.jsonl");
+    writeFile("a.open", HEADER, 20);
+    assertEventsAreReadOnce();
+  }
+
+  @Test
+  void readsANewFileBesideOneThatHasOnlyTheHeader() throws IOException {
+    writeFile("day1", HEADER, 0);
+    readDirectory();
+    writeFile("day2", HEADER, 20);
+    assertEventsAreReadOnce();
+  }
+
+  @Test
+  void repairReadsAFileThatWasRecreatedWithTheSameFirstLineFromItsStart() throws IOException {
+    writeFile("log", HEADER, 20);
+    readDirectory();
+    writeFile("log", HEADER, 30);
+    var repair =
+        new JsonLinesSource(directory)
+            .createPositionVerifier()
+            .verifyPosition(convertPosition(input.getSplits(0)));
+    assertThat(repair.orElseThrow().position().offset()).isZero();
+  }
+
+  @Override
+  public void onRecord(
+      int splitIndex,
+      long offset,
+      long timestampMillis,
+      byte[] array,
+      int arrayOffset,
+      int length) {
+    String line = new String(array, arrayOffset, length, UTF_8);
+    if (!line.equals(HEADER.strip())) {
+      readEvents.add(line);
+    }
+  }
+
+  @Override
+  public void onInvalidRecord(int splitIndex, long offset, byte[] prefix, String cause) {
+    throw new AssertionError(cause);
+  }
+
+  private void assertEventsAreReadOnce(String... expectedCauses) throws IOException {
+    readDirectory();
+    readDirectory();
+    assertThat(readEvents).containsExactlyInAnyOrderElementsOf(writtenEvents);
+    assertThat(waitCauses)
+        .zipSatisfy(
+            List.of(expectedCauses), (actual, expected) -> assertThat(actual).contains(expected));
+  }
+
+  private void readDirectory() throws IOException {
+    Source source = new JsonLinesSource(directory);
+    Map<String, Source> sources = Map.of("events", source);
+    ContentMatch content =
+        ContentMatch.compareSplits(
+            sources,
+            "events",
+            input.getSplitsList(),
+            SourceEnumerator.discoverSplits("events", source.createEnumerator()));
+    var match =
+        new SplitMatch(
+            input.getSplitsList(), sources, content.listIdentifiedSplits(), List.of(content));
+    assertThat(match.getConflicts()).isEmpty();
+    waitCauses.clear();
+    waitCauses.addAll(content.describeAmbiguities());
+    InputPosition.Builder next =
+        MetadataQueries.applySplitChanges(input, match.getChanges()).toBuilder();
+    for (SplitPosition.Builder split : next.getSplitsBuilderList()) {
+      try (SourceReader reader = source.createReader()) {
+        reader.resumeSplits(List.of(convertPosition(split.build())));
+        reader.poll(Duration.ZERO, this);
+        split
+            .setNextOffset(reader.getPosition(0))
+            .setFingerprint(reader.getResumePosition(0).fingerprint());
+      } catch (SplitUnavailableException e) {
+        waitCauses.add(e.getMessage());
+      }
+    }
+    input = next.build();
+  }
+
+  private static ResumePosition convertPosition(SplitPosition split) {
+    return new ResumePosition(
+        new io.keyflow.api.connector.SplitPosition(
+            split.getId().getSplit(), split.getIdentity(), split.getNextOffset()),
+        split.getFingerprint());
+  }
+
+  private void writeFile(String name, String header, int eventCount) throws IOException {
+    Files.writeString(directory.resolve(name), header);
+    appendEvents(name, eventCount);
+  }
+
+  private void appendEvents(String name, int eventCount) throws IOException {
+    List<String> events =
+        IntStream.range(0, eventCount)
+            .mapToObj(index -> "{\"event_id\":%d}".formatted(10_000 + writtenEvents.size() + index))
+            .toList();
+    Files.write(directory.resolve(name), events, StandardOpenOption.APPEND);
+    writtenEvents.addAll(events);
+  }
+
+  private void renameFile(String oldName, String newName) throws IOException {
+    Files.move(
+        directory.resolve(oldName),
+        directory.resolve(newName),
+        StandardCopyOption.REPLACE_EXISTING);
+  }
+}
