@@ -3,8 +3,12 @@ package io.keyflow.connectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.format.Formats;
+import io.keyflow.api.format.TopicRecord;
+import io.keyflow.api.format.WholeRecordDecoder;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +19,12 @@ import java.util.stream.IntStream;
 /** Polls a reader as a source task does, and keeps each value or cause of rejection as text. */
 public final class CollectingHandler implements RecordHandler {
   private final List<String> values = new ArrayList<>();
+
+  private final List<String> invalidRecordKeys = new ArrayList<>();
+
+  public List<String> getInvalidRecordKeys() {
+    return invalidRecordKeys;
+  }
 
   public List<String> getValues() {
     return values;
@@ -39,6 +49,21 @@ public final class CollectingHandler implements RecordHandler {
   public void onRecord(
       int splitIndex, long offset, long timestamp, byte[] array, int arrayOffset, int length) {
     values.add(new String(array, arrayOffset, length, UTF_8));
+  }
+
+  @Override
+  public void onInvalidRecord(
+      int splitIndex,
+      long offset,
+      long timestamp,
+      byte[] prefix,
+      String cause,
+      RecordAttributes attributes) {
+    var decoder =
+        (WholeRecordDecoder<TopicRecord<String, byte[]>>)
+            Formats.sourceRecords(Formats.text(), Formats.bytes()).createDecoder();
+    invalidRecordKeys.add(decoder.decodeRecord(null, 0, 0, timestamp, attributes).key());
+    onInvalidRecord(splitIndex, offset, prefix, cause);
   }
 
   @Override

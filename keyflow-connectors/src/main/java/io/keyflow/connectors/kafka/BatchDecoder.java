@@ -6,6 +6,7 @@ import io.keyflow.api.connector.RecordHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.record.TimestampType;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A reusable cursor over the records of a batch, which allocates nothing per record. Its memory is
  * bounded by {@link #MAX_RECORD_BYTES}, whatever the batch expands to: of a larger record it keeps
- * only the start of the value.
+ * only the key and the start of the value.
  *
  * <p>Thread ownership: confined to the reader's thread.
  */
@@ -31,6 +32,9 @@ final class BatchDecoder implements RecordAttributes {
 
   /** The part of a value that an oversized record keeps, and that a record's checksum covers. */
   private static final int PREFIX_BYTES = 1024;
+
+  /** An invalid record keeps a key up to this size, by which a table finds its row. */
+  private static final int MAX_KEPT_KEY_BYTES = 64 << 10;
 
   private static final int MAX_VARINT_BYTES = 5;
 
@@ -58,6 +62,7 @@ final class BatchDecoder implements RecordAttributes {
   private int valueLength;
   private int headerBytes;
   private @Nullable String rejectionCause;
+  private byte @Nullable [] rejectedKey;
 
   BatchDecoder(boolean checksCrcs) {
     this.checksCrcs = checksCrcs;
@@ -141,7 +146,12 @@ final class BatchDecoder implements RecordAttributes {
       handler.onRecord(splitIndex, offset, timestamp, valueArray, valueOffset, valueLength, this);
     } else {
       handler.onInvalidRecord(
-          splitIndex, offset, timestamp, copyValuePrefix(), rejectionCause, RecordAttributes.NONE);
+          splitIndex,
+          offset,
+          timestamp,
+          copyValuePrefix(),
+          rejectionCause,
+          RecordAttributes.of(rejectedKey, List.of()));
     }
   }
 
@@ -184,6 +194,7 @@ final class BatchDecoder implements RecordAttributes {
     headerBytes = recordBytes - (window.getPosition() - recordStart);
     window.skipBytes(headerBytes);
     if (headerBytes > MAX_HEADER_COUNT && openHeaders() > MAX_HEADER_COUNT) {
+      rejectedKey = copyKey();
       rejectionCause =
           "The record has %d headers, the limit is %d".formatted(openHeaders(), MAX_HEADER_COUNT);
     }
@@ -211,7 +222,17 @@ final class BatchDecoder implements RecordAttributes {
     valueOffset = window.skipBytes(valueLength);
   }
 
+  private byte @Nullable [] copyKey() {
+    return keyLength < 0 || keyLength > MAX_KEPT_KEY_BYTES
+        ? null
+        : Arrays.copyOfRange(window.getArray(), keyOffset, keyOffset + keyLength);
+  }
+
+  /** Removes the key from the window, after copying it to {@code rejectedKey}. */
   private void discardKey() throws IOException {
+    stream.requestBytes(Math.clamp(keyLength, 0, MAX_KEPT_KEY_BYTES));
+    keyOffset = window.getPosition();
+    rejectedKey = copyKey();
     stream.discardBytes(Math.max(0, keyLength));
     stream.requestBytes(MAX_VARINT_BYTES + PREFIX_BYTES);
   }

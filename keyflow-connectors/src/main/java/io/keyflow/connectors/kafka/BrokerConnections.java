@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.ClientUtils;
@@ -154,6 +155,22 @@ final class BrokerConnections implements AutoCloseable {
     hasPendingIo |= prober.startProbe(intervalNanos);
   }
 
+  /** Asks {@code broker} for metadata, unless it owes a response. */
+  void probeBroker(Node broker) {
+    hasPendingIo |= prober.tryProbeBroker(broker);
+  }
+
+  /** See {@link MetadataProber#findAnsweredNanos}. */
+  OptionalLong findAnsweredNanos(List<Node> brokers) {
+    return prober.findAnsweredNanos(brokers);
+  }
+
+  /** Returns whether a part of the response to the present request has arrived. */
+  boolean isReceiving(Node broker) {
+    Call call = selector.findCall(broker.idString());
+    return call != null && call.receivedBytes > 0;
+  }
+
   /** Accepts lower leader epochs, which a cluster has after it was restored from older disks. */
   void forgetLeaderEpochs() {
     retainsLeaderEpochs = false;
@@ -225,7 +242,7 @@ final class BrokerConnections implements AutoCloseable {
         receiver.handleResponse(connectionId, parseResponse(call, buffer), buffer);
       } else if (call.hasIoFailed
           || selector.isDisconnected(call)
-          || lastPollNanos - call.sendNanos > requestTimeoutNanos) {
+          || call.measureSilenceNanos(lastPollNanos) > requestTimeoutNanos) {
         calls.remove();
         if (!selector.isDisconnected(call)) {
           client.disconnect(connectionId);

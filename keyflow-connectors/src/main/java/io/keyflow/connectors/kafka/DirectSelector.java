@@ -40,15 +40,27 @@ final class DirectSelector extends Selector {
   static final class Call {
     final KafkaChannel channel;
     final RequestHeader header;
-    final long sendNanos = System.nanoTime();
+
     private final NetworkSend send;
     @Nullable ByteBuffer response;
     boolean hasIoFailed;
+    int receivedBytes;
+    private long progressNanos = System.nanoTime();
 
     private Call(KafkaChannel channel, RequestHeader header, NetworkSend send) {
       this.channel = channel;
       this.header = header;
       this.send = send;
+    }
+
+    /** Returns the time since the request, or since the latest bytes of its response. */
+    long measureSilenceNanos(long nowNanos) {
+      NetworkReceive receive = channel.currentReceive();
+      if (receive != null && receive.bytesRead() != receivedBytes) {
+        receivedBytes = receive.bytesRead();
+        progressNanos = nowNanos;
+      }
+      return nowNanos - progressNanos;
     }
   }
 
@@ -170,11 +182,12 @@ final class DirectSelector extends Selector {
     completedReceives().removeIf(this::tryTakeResponse);
   }
 
-  /** A channel takes one send at a time. */
+  /** A channel takes one send at a time. A request behind a slow response would time out. */
   @Override
   public boolean isChannelReady(String connectionId) {
     Call call = findCall(connectionId);
-    return super.isChannelReady(connectionId) && (call == null || call.send.completed());
+    return super.isChannelReady(connectionId)
+        && (call == null || (call.send.completed() && call.receivedBytes == 0));
   }
 
   private boolean tryTakeResponse(NetworkReceive receive) {

@@ -9,6 +9,7 @@ import java.util.Iterator;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /**
@@ -67,7 +68,8 @@ final class FetchQueue {
 
   /**
    * Delivers up to {@code maxRecordCount} records and returns their count. A corrupt batch becomes
-   * the failure of its partition, which fetches it again.
+   * the failure of its partition, which fetches it again. If it was fetched only to validate the
+   * position, the next fetch starts after it.
    */
   int deliverRecords(RecordHandler handler, int maxRecordCount) {
     remainingRecordCount = maxRecordCount;
@@ -85,7 +87,12 @@ final class FetchQueue {
         }
       } catch (IOException | KafkaException | DecodeException e) {
         discardPartition(batch.partition());
-        batch.partition().recordCorruptBatch(e);
+        if (precedesPosition(batch)) {
+          batch.partition().rewindToPosition();
+          batch.partition().setValidation(PartitionState.Validation.EPOCH);
+        } else {
+          batch.partition().recordCorruptBatch(e);
+        }
       }
     }
     return maxRecordCount - remainingRecordCount;
@@ -96,6 +103,15 @@ final class FetchQueue {
     while (!responses.isEmpty()) {
       bufferRelease.accept(responses.remove().buffer());
     }
+  }
+
+  /** Checks two fields of the header, because either may be the corrupt one. */
+  private static boolean precedesPosition(Batch batch) {
+    RecordBatch header = batch.records().header();
+    long position = batch.partition().getPosition();
+    return header.lastOffset() < position
+        && !(header instanceof DefaultRecordBatch current
+            && current.baseOffset() + Math.max(1, current.countOrNull()) > position);
   }
 
   private boolean canDeliver() {

@@ -14,6 +14,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: see {@link PositionVerifier}.
  */
 final class KafkaPositionVerifier implements PositionVerifier {
+  /** {@code leaderEpoch} is that of the broker whose log was compared, or -1. */
+  record Verdict(Optional<Repair> repair, int leaderEpoch) {}
+
   private final String topicName;
   private final ConsumerConfig config;
   private final RecordSampler sampler = new RecordSampler();
@@ -35,11 +39,16 @@ final class KafkaPositionVerifier implements PositionVerifier {
 
   @Override
   public Optional<Repair> verifyPosition(ResumePosition stored) throws IOException {
+    return diagnosePosition(stored, -1).repair();
+  }
+
+  /** Looks for a leader with at least {@code minLeaderEpoch} before it accepts an earlier one. */
+  Verdict diagnosePosition(ResumePosition stored, int minLeaderEpoch) throws IOException {
     try {
       if (openInspector == null) {
         openInspector = new PartitionInspector(topicName, config);
       }
-      return verifyPosition(openInspector, stored);
+      return verifyPosition(openInspector, stored, minLeaderEpoch);
     } catch (KafkaException e) {
       close(); // The next call starts with new metadata.
       throw KafkaFailures.convertFailure(
@@ -58,16 +67,19 @@ final class KafkaPositionVerifier implements PositionVerifier {
     }
   }
 
-  private Optional<Repair> verifyPosition(PartitionInspector inspector, ResumePosition stored)
-      throws IOException {
+  private Verdict verifyPosition(
+      PartitionInspector inspector, ResumePosition stored, int minLeaderEpoch) throws IOException {
     SplitPosition position = stored.position();
     TopicPartition partition = TopicClient.parseSplitId(topicName, position.splitId());
     Uuid topicId = inspector.fetchTopicId();
     if (TopicIdentity.isOtherTopic(position.identity(), topicId)) {
-      return Optional.of(repairRecreatedTopic(inspector, partition, position, topicId));
+      return new Verdict(
+          Optional.of(repairRecreatedTopic(inspector, partition, position, topicId)), -1);
     }
     LogFingerprint fingerprint = LogFingerprint.parseFingerprint(stored);
-    Leader leader = inspector.findLeader(partition, fingerprint.getLastEpoch().orElse(-1));
+    Leader leader =
+        inspector.findLeader(
+            partition, Math.max(minLeaderEpoch, fingerprint.getLastEpoch().orElse(-1)));
     long offset = position.offset();
     long startOffset = inspector.fetchStartOffset(leader);
     long divergentOffset = findDivergentOffset(inspector, leader, fingerprint, offset, startOffset);
@@ -85,9 +97,10 @@ final class KafkaPositionVerifier implements PositionVerifier {
     } else if (offset < startOffset) {
       description = describeDeletion(offset, startOffset);
     } else {
-      return Optional.empty();
+      return new Verdict(Optional.empty(), leader.epoch());
     }
-    return Optional.of(new Repair(position.withOffset(newOffset), description));
+    return new Verdict(
+        Optional.of(new Repair(position.withOffset(newOffset), description)), leader.epoch());
   }
 
   private static String describeDeletion(long offset, long startOffset) {
@@ -134,7 +147,19 @@ final class KafkaPositionVerifier implements PositionVerifier {
           epoch > 0 ? inspector.fetchEpochEnd(leader, epoch - 1) : Optional.empty();
       commonEnd = previous.map(EpochEndOffset::endOffset).orElse(startOffset);
     }
-    return Math.min(commonEnd, highWatermark);
+    // A replica that has copied a compacted log lacks the epochs whose records were all removed.
+    boolean isCompacted =
+        startOffset <= commonEnd
+            && commonEnd < offset
+            && offset < highWatermark
+            && inspector.inspectBatch(
+                leader,
+                commonEnd,
+                batches ->
+                    !batches.isEmpty()
+                        && batches.getFirst().header() instanceof DefaultRecordBatch next
+                        && next.baseOffset() >= offset);
+    return isCompacted ? offset : Math.min(commonEnd, highWatermark);
   }
 
   /**

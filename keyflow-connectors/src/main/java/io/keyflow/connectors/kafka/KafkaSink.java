@@ -1,15 +1,19 @@
 package io.keyflow.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.SinkPublisher;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.config.ConfigDef;
 
 /**
  * Writes to one Kafka topic, exactly once for {@code read_committed} consumers.
@@ -59,6 +63,7 @@ public final class KafkaSink implements Sink {
     Map<String, Object> properties = new HashMap<>(clientProperties);
     properties.putIfAbsent(
         ProducerConfig.TRANSACTION_TIMEOUT_CONFIG, (int) defaultTimeout.toMillis());
+    extendSendTimeouts(properties);
     var topic = new TopicClient(topicName, clientProperties);
     try {
       topic.createTopicIfAbsent(Optional.empty(), 1, Map.of());
@@ -66,6 +71,23 @@ public final class KafkaSink implements Sink {
     } catch (IOException | RuntimeException e) {
       topic.close();
       throw e;
+    }
+  }
+
+  /**
+   * A record can wait in the producer's buffer, and the commit for it, as long as the transaction
+   * lasts.
+   */
+  static void extendSendTimeouts(Map<String, Object> properties) {
+    String name = ProducerConfig.TRANSACTION_TIMEOUT_CONFIG;
+    int transactionMillis =
+        (Integer) ConfigDef.parseType(name, properties.get(name), ConfigDef.Type.INT);
+    Map<String, Object> defaults = ProducerConfig.configDef().defaultValues();
+    for (String timeoutName :
+        List.of(ProducerConfig.MAX_BLOCK_MS_CONFIG, ProducerConfig.DELIVERY_TIMEOUT_MS_CONFIG)) {
+      if (transactionMillis > ((Number) requireNonNull(defaults.get(timeoutName))).longValue()) {
+        properties.putIfAbsent(timeoutName, transactionMillis);
+      }
     }
   }
 

@@ -44,6 +44,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
   private final TopicClient topic;
   private final String topicName;
   private final SinkProgress progress;
+  private final ProgressCopy progressCopy;
   private final KafkaProducer<byte[], byte[]> producer;
   private RefusalFinder refusals = new RefusalFinder(this::probeRecord);
   private final boolean isUncompressed;
@@ -58,6 +59,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
     this.topicName = topicName;
     this.isUncompressed = "none".equals(properties.get(ProducerConfig.COMPRESSION_TYPE_CONFIG));
     this.progress = new SinkProgress(topicName, transactionalId, properties);
+    this.progressCopy = new ProgressCopy(topic, topicName, transactionalId);
     Map<String, Object> producerProperties = new HashMap<>(properties);
     producerProperties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     try {
@@ -82,7 +84,12 @@ final class KafkaSinkPublisher implements SinkPublisher {
     // A broker that is down now must not leave the progress with fewer replicas than the output.
     lastPublishedId =
         progress.readLastPublishedId(
-            topic.describeTopic().partitions().getFirst().replicas().size());
+            producer, topic.describeTopic().partitions().getFirst().replicas().size());
+    try {
+      lastPublishedId = progressCopy.synchronizeId(producer, lastPublishedId);
+    } catch (KafkaException e) {
+      throw topic.convertFailure("copy the progress of", e);
+    }
     isInitialized = true;
   }
 
@@ -115,6 +122,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
     long[] nextIndex = {0};
     producer.beginTransaction();
     try {
+
       batch.forEachWholeRecord(
           record -> {
             long index = nextIndex[0]++;
@@ -129,6 +137,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
                     }));
           });
       checkSend(producer.send(progress.createRecord(checkpointId)));
+      progressCopy.sendId(producer, checkpointId);
       producer.commitTransaction();
       return null;
     } catch (KafkaException e) {

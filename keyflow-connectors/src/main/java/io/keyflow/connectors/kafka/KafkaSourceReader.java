@@ -11,14 +11,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads splits with a {@link TopicFetcher}. Only {@link #fetchEndOffsets}, which source tasks do
- * not call, waits for a broker. It does not use {@code KafkaConsumer}, which allocates several
+ * Reads splits with a {@link TopicFetcher}. Only a request for end offsets, which source tasks do
+ * not make, waits for a broker. It does not use {@code KafkaConsumer}, which allocates several
  * objects per record. See journal/kafka-source.md.
  *
  * <p>Thread ownership: see {@link SourceReader}.
@@ -59,6 +61,7 @@ final class KafkaSourceReader implements SourceReader {
     replacePartitions(newPartitions);
     if (!partitions.isEmpty()) {
       fetcher.startFetches();
+      fetcher.startLeaderConfirmation();
     }
   }
 
@@ -103,6 +106,15 @@ final class KafkaSourceReader implements SourceReader {
 
   @Override
   public long[] fetchEndOffsets() throws IOException {
+    return fetchLatestOffsets(IsolationLevel.READ_COMMITTED);
+  }
+
+  @Override
+  public long[] fetchWrittenEndOffsets() throws IOException {
+    return fetchLatestOffsets(IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  private long[] fetchLatestOffsets(IsolationLevel isolationLevel) throws IOException {
     if (partitions.isEmpty()) {
       return new long[0];
     }
@@ -118,8 +130,31 @@ final class KafkaSourceReader implements SourceReader {
                 .formatted(position.splitId(), topicId, position.identity()));
       }
     }
-    return topic.fetchOffsets(
-        partitions.stream().map(PartitionState::getPartition).toList(), OffsetSpec.latest());
+    List<ListOffsetsResultInfo> ends =
+        topic.listOffsets(
+            partitions.stream().map(PartitionState::getPartition).toList(),
+            OffsetSpec.latest(),
+            isolationLevel);
+    try {
+      checkLeaderEpochs(ends);
+    } catch (KafkaException e) {
+      // The next client may get its metadata from another broker.
+      try (TopicClient failed = topic) {
+        topic = null;
+        throw failed.convertFailure("confirm the end offsets of", e);
+      }
+    }
+    return ends.stream().mapToLong(ListOffsetsResultInfo::offset).toArray();
+  }
+
+  private void checkLeaderEpochs(List<ListOffsetsResultInfo> ends) {
+    int[] presentEpochs = fetcher.fetchLeaderEpochs(partitions);
+    for (int index = 0; index < presentEpochs.length; index++) {
+      if (ends.get(index).leaderEpoch().orElse(Integer.MAX_VALUE) < presentEpochs[index]) {
+        throw new KafkaException(
+            "a deposed leader has answered for partition " + partitions.get(index).getPartition());
+      }
+    }
   }
 
   @Override
@@ -134,7 +169,8 @@ final class KafkaSourceReader implements SourceReader {
 
   @Override
   public long getKnownEndOffset(int splitIndex) {
-    return partitions.get(splitIndex).getHighWatermark();
+    PartitionState partition = partitions.get(splitIndex);
+    return partition.wasLeaderConfirmed() ? partition.getHighWatermark() : -1;
   }
 
   @Override
@@ -188,7 +224,8 @@ final class KafkaSourceReader implements SourceReader {
 
   private boolean isValidating() {
     for (PartitionState partition : partitions) {
-      if (partition.getValidation() != PartitionState.Validation.COMPLETE) {
+      if (partition.getValidation() != PartitionState.Validation.COMPLETE
+          || !partition.wasLeaderConfirmed()) {
         return true;
       }
     }

@@ -1,5 +1,7 @@
 package io.keyflow.connectors.kafka;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import java.io.IOException;
@@ -7,16 +9,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
+import java.util.function.Function;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 
 /** Lists a topic's partitions, and commits checkpointed offsets to a group without members. */
 final class KafkaSplitEnumerator implements SplitEnumerator {
   private final TopicClient topic;
   private final Optional<String> groupId;
+  private Map<String, Long> startOffsetsBySplit = Map.of();
 
   KafkaSplitEnumerator(TopicClient topic, Optional<String> groupId) {
     this.topic = topic;
@@ -26,18 +29,28 @@ final class KafkaSplitEnumerator implements SplitEnumerator {
   @Override
   public List<SplitPosition> discoverSplits() throws IOException {
     TopicDescription description = topic.describeTopic();
-    List<TopicPartition> partitions =
+    Function<TopicPartitionInfo, TopicPartition> toPartition =
+        info -> new TopicPartition(description.name(), info.partition());
+    List<TopicPartition> onlinePartitions =
         description.partitions().stream()
-            .map(partition -> new TopicPartition(description.name(), partition.partition()))
+            .filter(info -> info.leader() != null && !info.leader().isEmpty())
+            .map(toPartition)
             .toList();
-    long[] startOffsets = topic.fetchOffsets(partitions, OffsetSpec.earliest());
+    startOffsetsBySplit =
+        topic.fetchAvailableStartOffsets(onlinePartitions).entrySet().stream()
+            .collect(toMap(entry -> TopicClient.getSplitId(entry.getKey()), Map.Entry::getValue));
     String topicId = description.topicId().toString();
-    return IntStream.range(0, partitions.size())
-        .mapToObj(
-            index ->
-                new SplitPosition(
-                    TopicClient.getSplitId(partitions.get(index)), topicId, startOffsets[index]))
+    return description.partitions().stream()
+        .map(toPartition.andThen(TopicClient::getSplitId))
+        .map(
+            splitId ->
+                new SplitPosition(splitId, topicId, startOffsetsBySplit.getOrDefault(splitId, 0L)))
         .toList();
+  }
+
+  @Override
+  public boolean isStartOffsetKnown(SplitPosition discovered) {
+    return startOffsetsBySplit.containsKey(discovered.splitId());
   }
 
   @Override

@@ -4,15 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.keyflow.api.connector.PositionVerifier;
-import io.keyflow.api.connector.PositionVerifier.Repair;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SplitUnavailableException;
+import io.keyflow.connectors.kafka.KafkaPositionVerifier.Verdict;
 import io.keyflow.connectors.kafka.PartitionState.Validation;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -29,12 +28,12 @@ final class LossDiagnosis implements AutoCloseable {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final long LOSS_RECHECK_NANOS = SECONDS.toNanos(10);
 
-  private final Supplier<PositionVerifier> verifierFactory;
+  private final Supplier<KafkaPositionVerifier> verifierFactory;
   private final ExecutorService executor;
-  private final Map<PartitionState, Future<Optional<Repair>>> runningChecks = new HashMap<>();
+  private final Map<PartitionState, Future<Verdict>> runningChecks = new HashMap<>();
   private final Map<PartitionState, Long> nextCheckNanos = new HashMap<>();
 
-  LossDiagnosis(String topicName, Supplier<PositionVerifier> verifierFactory) {
+  LossDiagnosis(String topicName, Supplier<KafkaPositionVerifier> verifierFactory) {
     this.verifierFactory = verifierFactory;
     executor =
         Executors.newSingleThreadExecutor(
@@ -47,11 +46,12 @@ final class LossDiagnosis implements AutoCloseable {
       if (partition.getValidation() != Validation.DIAGNOSIS) {
         continue;
       }
-      Future<Optional<Repair>> check = runningChecks.get(partition);
+      Future<Verdict> check = runningChecks.get(partition);
       long nowNanos = System.nanoTime();
       if (check == null && nowNanos - nextCheckNanos.getOrDefault(partition, nowNanos) >= 0) {
         ResumePosition position = partition.getResumePosition();
-        runningChecks.put(partition, executor.submit(() -> verifyPosition(position)));
+        int leaderEpoch = partition.getReplicas().getLeaderEpoch().orElse(-1);
+        runningChecks.put(partition, executor.submit(() -> verifyPosition(position, leaderEpoch)));
       } else if (check != null && check.isDone()) {
         runningChecks.remove(partition);
         applyResult(partition, check);
@@ -73,29 +73,31 @@ final class LossDiagnosis implements AutoCloseable {
     executor.shutdownNow();
   }
 
-  private Optional<Repair> verifyPosition(ResumePosition position) throws IOException {
-    try (PositionVerifier verifier = verifierFactory.get()) {
-      return verifier.verifyPosition(position);
+  private Verdict verifyPosition(ResumePosition position, int leaderEpoch) throws IOException {
+    try (KafkaPositionVerifier verifier = verifierFactory.get()) {
+      return verifier.diagnosePosition(position, leaderEpoch);
     }
   }
 
-  private static void applyResult(PartitionState partition, Future<Optional<Repair>> check) {
+  private static void applyResult(PartitionState partition, Future<Verdict> check) {
     PartitionHealth health = partition.getHealth();
     if (check.state() != Future.State.SUCCESS) {
       health.recordDelay(String.valueOf(check.exceptionNow().getMessage()));
-    } else if (check.resultNow().isPresent()) {
+    } else if (check.resultNow().repair().isPresent()) {
       health.recordLostInput(
           new SplitUnavailableException(
               "Cannot read Kafka partition %s from offset %d: %s"
                   .formatted(
                       partition.getPartition(),
                       partition.getPosition(),
-                      check.resultNow().get().description())));
+                      check.resultNow().repair().get().description())));
     } else if (!health.hasLostInput()
         || partition.getPosition() == 0
         || !partition.getFingerprint().isEmpty()) {
       // Without a fingerprint, a truncated log that has grown again would look like the original.
-      partition.setValidation(Validation.EPOCH);
+      boolean isPresentLeader =
+          check.resultNow().leaderEpoch() == partition.getReplicas().getLeaderEpoch().orElse(-1);
+      partition.setValidation(isPresentLeader ? Validation.VERIFIED : Validation.RECORD);
     }
   }
 }

@@ -2,8 +2,12 @@ package io.keyflow.connectors.kafka;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.NetworkClient;
@@ -19,12 +23,19 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * <p>Thread ownership: confined to the reader's thread.
  */
 final class MetadataProber {
+  private record Probe(int brokerId, long startNanos) {}
+
   private final NetworkClient client;
   private final DirectSelector selector;
   private final ConnectionPairs pairs;
   private final Metadata metadata;
   private final MetadataRequest.Builder request;
   private final List<Node> connectingBrokers = new ArrayList<>();
+  private final Map<String, Probe> probesByConnection = new HashMap<>();
+
+  /** When the latest probe that each broker has answered was started. */
+  private final Map<Integer, Long> answeredNanosByBroker = new HashMap<>();
+
   private int brokerIndex = ThreadLocalRandom.current().nextInt(1 << 16);
   private long lastProbeNanos = System.nanoTime();
 
@@ -52,15 +63,32 @@ final class MetadataProber {
     brokers.sort(Comparator.comparingInt(Node::id)); // Each update shuffles them.
     for (int count = 0; count < brokers.size(); count++) {
       brokerIndex = (brokerIndex + 1) % brokers.size();
-      Node broker = selectConnection(brokers.get(brokerIndex));
-      if (!connectingBrokers.contains(broker)
-          && !client.hasInFlightRequests(broker.idString())
-          && selector.findCall(broker.idString()) == null) {
-        if (!sendRequest(broker)) {
-          connectingBrokers.add(broker);
-        }
+      if (tryProbeBroker(brokers.get(brokerIndex))) {
         break;
       }
+    }
+    return true;
+  }
+
+  /** Returns the latest time as of which the metadata includes what one of {@code brokers} knew. */
+  OptionalLong findAnsweredNanos(List<Node> brokers) {
+    return brokers.stream()
+        .flatMap(broker -> Stream.ofNullable(answeredNanosByBroker.get(broker.id())))
+        .mapToLong(Long::longValue)
+        .max();
+  }
+
+  /** Returns false if {@code broker} owes a response. */
+  boolean tryProbeBroker(Node broker) {
+    Node connection = selectConnection(broker);
+    if (connectingBrokers.contains(connection)
+        || client.hasInFlightRequests(connection.idString())
+        || selector.findCall(connection.idString()) != null) {
+      return false;
+    }
+    probesByConnection.put(connection.idString(), new Probe(broker.id(), System.nanoTime()));
+    if (!sendRequest(connection)) {
+      connectingBrokers.add(connection);
     }
     return true;
   }
@@ -77,6 +105,10 @@ final class MetadataProber {
     if (response.responseBody() instanceof MetadataResponse body && !body.brokers().isEmpty()) {
       metadata.updateWithCurrentRequestVersion(
           body, /* isPartialUpdate= */ false, System.currentTimeMillis());
+      Probe probe = probesByConnection.remove(response.destination());
+      if (probe != null) {
+        answeredNanosByBroker.merge(probe.brokerId(), probe.startNanos(), Math::max);
+      }
     }
   }
 

@@ -54,6 +54,10 @@ final class PartitionResponseHandler {
       try {
         handleBatches(partition, data, readNanos, followsRecords, output);
       } catch (KafkaException e) {
+        if (partition.getValidation() == Validation.RECORD) {
+          partition.setValidation(Validation.EPOCH); // The corrupt batch may precede the position.
+          return;
+        }
         retryFetch(partition);
         partition.getHealth().recordFailure(describeBroker(broker) + ": " + e.getMessage(), e);
       }
@@ -62,11 +66,15 @@ final class PartitionResponseHandler {
 
   void handleError(PartitionState partition, Errors error, Node broker) {
     boolean isOutOfRange = error == Errors.OFFSET_OUT_OF_RANGE;
-    if (isOutOfRange && partition.getValidation() == Validation.RECORD) {
+    if ((isOutOfRange || error == Errors.CORRUPT_MESSAGE)
+        && partition.getValidation() == Validation.RECORD) {
       partition.setValidation(Validation.EPOCH);
       return;
     }
-    if (isOutOfRange && !partition.getReplicas().isReadingFromFollower()) {
+    // A follower also returns this error for an epoch that it does not know.
+    if (isOutOfRange
+        && (!partition.getReplicas().isReadingFromFollower()
+            || partition.getValidation() == Validation.EPOCH)) {
       startDiagnosis(partition);
       return;
     }
@@ -108,6 +116,10 @@ final class PartitionResponseHandler {
     }
     if (partition.getValidation() == Validation.RECORD
         && !validateLastRecord(partition, data, batches, followsRecords)) {
+      return;
+    }
+    if (partition.hasOmittedEpoch()) {
+      startDiagnosis(partition);
       return;
     }
     partition.recordSuccess(hasBytes);

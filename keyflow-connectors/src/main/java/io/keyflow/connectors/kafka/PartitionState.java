@@ -1,5 +1,8 @@
 package io.keyflow.connectors.kafka;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
@@ -32,14 +35,26 @@ final class PartitionState {
   enum Validation {
     /** It starts at the last delivered record, and must return that record and its epoch. */
     RECORD,
-    /** That record was deleted. The fetch carries the last epoch for the broker to check. */
+    /**
+     * That record was deleted or is corrupt. The fetch carries the last epoch for the broker to
+     * check.
+     */
     EPOCH,
     /** A check has failed. Nothing is fetched until {@link LossDiagnosis} finds no loss. */
     DIAGNOSIS,
+    /**
+     * The diagnosis has found no loss in the log of the present leader, which may lack the last
+     * epoch.
+     */
+    VERIFIED,
     COMPLETE
   }
 
   private static final long CORRUPT_BATCH_BACKOFF_MILLIS = 1000;
+  private static final long UNCONFIRMED_LEADER_REPORT_NANOS = SECONDS.toNanos(3);
+
+  /** Exceeds the time between the fetches of a partition that receives records. */
+  private static final long FETCH_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
 
   private final TopicPartition partition;
   private final int splitIndex;
@@ -54,6 +69,14 @@ final class PartitionState {
   private Uuid fetchedTopicId = Uuid.ZERO_UUID;
   private long highWatermark = FetchResponse.INVALID_HIGH_WATERMARK;
   private long highWatermarkNanos = System.nanoTime();
+
+  /** Up to this time, no other leader can have had records after the high watermark. */
+  private long confirmedNanos = highWatermarkNanos;
+
+  private long unconfirmedSinceNanos;
+  private @Nullable IOException unconfirmedLeaderFailure;
+  private boolean wasLeaderConfirmed;
+  private boolean hasOmittedEpoch;
   private boolean isIdle;
   private boolean isFetching;
   private boolean isResponseObsolete;
@@ -88,7 +111,8 @@ final class PartitionState {
   }
 
   @Nullable IOException getFailure() {
-    return health.getFailure(position);
+    IOException failure = health.getFailure(position);
+    return failure == null ? unconfirmedLeaderFailure : failure;
   }
 
   /** Returns the offset after the delivered records. */
@@ -159,11 +183,35 @@ final class PartitionState {
     if (highWatermark > position) {
       return highWatermark - position;
     }
-    return highWatermark >= 0 && getLagAgeNanos() < maxAgeNanos ? 0 : -1;
+    return highWatermark >= 0 && wasLeaderConfirmed && getLagAgeNanos() < maxAgeNanos ? 0 : -1;
   }
 
   long getLagAgeNanos() {
-    return System.nanoTime() - highWatermarkNanos;
+    return System.nanoTime() - confirmedNanos;
+  }
+
+  /** Returns whether the high watermark may be that of a deposed leader. */
+  boolean needsLeaderConfirmation() {
+    return validation == Validation.COMPLETE
+        && highWatermark >= 0
+        && (!wasLeaderConfirmed || confirmedNanos != highWatermarkNanos);
+  }
+
+  boolean wasLeaderConfirmed() {
+    return wasLeaderConfirmed;
+  }
+
+  /**
+   * Records that the broker that reported the high watermark was still the leader at {@code
+   * timeNanos}.
+   */
+  void confirmLeader(long timeNanos) {
+    if (timeNanos - confirmedNanos > 0) {
+      confirmedNanos = timeNanos - highWatermarkNanos < 0 ? timeNanos : highWatermarkNanos;
+      unconfirmedSinceNanos = highWatermarkNanos;
+      unconfirmedLeaderFailure = null;
+      wasLeaderConfirmed = true;
+    }
   }
 
   long getHighWatermark() {
@@ -209,6 +257,10 @@ final class PartitionState {
     if (validation == Validation.RECORD && position == 0) {
       validation = Validation.EPOCH;
     }
+    hasOmittedEpoch =
+        validation == Validation.EPOCH
+            && !canValidateEpoch
+            && fingerprint.getLastEpoch().isPresent();
     RecordSample lastRecord = fingerprint.lastRecord();
     long lastRecordOffset = lastRecord.isPresent() ? lastRecord.offset() : position - 1;
     return new FetchRequest.PartitionData(
@@ -220,6 +272,11 @@ final class PartitionState {
         validation == Validation.EPOCH && canValidateEpoch
             ? fingerprint.getLastEpoch()
             : Optional.empty());
+  }
+
+  /** Returns whether the latest fetch lacks an epoch that the broker should have checked. */
+  boolean hasOmittedEpoch() {
+    return hasOmittedEpoch;
   }
 
   void startRequest() {
@@ -255,8 +312,23 @@ final class PartitionState {
     if (replicas.isReadingFromFollower()) {
       highWatermark = highWatermark < 0 ? highWatermark : Math.max(highWatermark, offset);
     } else if (offset >= 0) {
+      if (!needsLeaderConfirmation()) {
+        unconfirmedSinceNanos = readNanos;
+      }
+      boolean hasAdvanced = wasLeaderConfirmed && highWatermark >= 0 && offset > highWatermark;
+      long previousReadNanos = highWatermarkNanos;
       highWatermark = offset;
       highWatermarkNanos = readNanos;
+      if (hasAdvanced) {
+        // All in-sync replicas have fetched from this broker since its previous response.
+        confirmLeader(previousReadNanos + FETCH_INTERVAL_NANOS);
+      } else if (unconfirmedLeaderFailure == null
+          && readNanos - unconfirmedSinceNanos > UNCONFIRMED_LEADER_REPORT_NANOS) {
+        unconfirmedLeaderFailure =
+            new IOException(
+                "Cannot confirm the end of Kafka partition %s: its leader may have been deposed, and no other in-sync replica replies"
+                    .formatted(partition));
+      }
     }
   }
 

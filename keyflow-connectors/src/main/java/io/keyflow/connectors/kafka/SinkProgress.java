@@ -8,11 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.TopicConfig;
@@ -26,6 +29,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 final class SinkProgress {
   static final String TOPIC_SUFFIX = ".keyflow-progress";
 
+  private static final String FENCE_KEY = "fence";
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final int MAX_EMPTY_POLL_COUNT = 600;
 
@@ -43,6 +47,8 @@ final class SinkProgress {
     properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
     properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, "false");
     properties.put(ConsumerConfig.FETCH_MIN_BYTES_CONFIG, "1");
+    // A deposed leader answers fetches without an error, so only new metadata replaces it.
+    properties.put(ConsumerConfig.METADATA_MAX_AGE_CONFIG, "1000");
   }
 
   ProducerRecord<byte[], byte[]> createRecord(long checkpointId) {
@@ -53,8 +59,13 @@ final class SinkProgress {
         Long.toString(checkpointId).getBytes(UTF_8));
   }
 
-  /** Returns the last committed ID, or -1. Creates the topic if it is absent. */
-  long readLastPublishedId(int minReplicaCount) throws IOException {
+  /**
+   * Returns the last committed ID, or -1. Creates the topic if it is absent.
+   *
+   * @param producer has fenced all earlier ones, and has no open transaction
+   */
+  long readLastPublishedId(Producer<byte[], byte[]> producer, int minReplicaCount)
+      throws IOException {
     try (var topic = new TopicClient(partition.topic(), properties)) {
       topic.createTopicIfAbsent(
           Optional.of(1),
@@ -70,14 +81,29 @@ final class SinkProgress {
             "Kafka topic '%s' has cleanup.policy=%s, which can delete the sink's progress. Set cleanup.policy=compact."
                 .formatted(partition.topic(), cleanupPolicy));
       }
-      // Another producer's open transaction can hold the last stable offset below our last commit.
-      long highWatermark = topic.fetchHighWatermark(partition);
       try {
-        return readUpToOffset(highWatermark);
+        return readUpToOffset(commitFence(producer));
       } catch (KafkaException | NumberFormatException e) {
         throw topic.convertFailure("read", e);
       }
     }
+  }
+
+  /**
+   * Appends a record and returns the offset after it. A deposed broker still reports its old end
+   * offset, but can neither acknowledge this write nor serve the log up to it.
+   */
+  private long commitFence(Producer<byte[], byte[]> producer) {
+    producer.beginTransaction();
+    Future<RecordMetadata> result =
+        producer.send(
+            new ProducerRecord<>(
+                partition.topic(),
+                partition.partition(),
+                FENCE_KEY.getBytes(UTF_8),
+                transactionalId.getBytes(UTF_8)));
+    producer.commitTransaction();
+    return result.resultNow().offset() + 1;
   }
 
   private long readUpToOffset(long endOffset) throws IOException {

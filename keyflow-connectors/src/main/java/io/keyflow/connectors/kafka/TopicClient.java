@@ -1,6 +1,7 @@
 package io.keyflow.connectors.kafka;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import io.keyflow.api.connector.SplitUnavailableException;
 import java.io.Closeable;
@@ -14,7 +15,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -25,6 +29,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 
 /**
@@ -92,24 +97,60 @@ final class TopicClient implements Closeable {
 
   /** Returns offsets in the order of {@code partitions}. The latest is the last stable offset. */
   long[] fetchOffsets(List<TopicPartition> partitions, OffsetSpec offsetSpec) throws IOException {
-    return fetchOffsets(partitions, offsetSpec, IsolationLevel.READ_COMMITTED);
+    return listOffsets(partitions, offsetSpec, IsolationLevel.READ_COMMITTED).stream()
+        .mapToLong(ListOffsetsResultInfo::offset)
+        .toArray();
   }
 
-  private long[] fetchOffsets(
+  List<ListOffsetsResultInfo> listOffsets(
       List<TopicPartition> partitions, OffsetSpec offsetSpec, IsolationLevel isolationLevel)
       throws IOException {
     Map<TopicPartition, OffsetSpec> request = new HashMap<>();
     partitions.forEach(partition -> request.put(partition, offsetSpec));
     var options = new ListOffsetsOptions(isolationLevel);
     var offsets = awaitResult("list the offsets of", admin.listOffsets(request, options).all());
-    return partitions.stream()
-        .mapToLong(partition -> requireNonNull(offsets.get(partition)).offset())
-        .toArray();
+    return partitions.stream().map(partition -> requireNonNull(offsets.get(partition))).toList();
   }
 
-  long fetchHighWatermark(TopicPartition partition) throws IOException {
-    return fetchOffsets(List.of(partition), OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED)[
-        0];
+  /** Returns the earliest offsets of those {@code partitions} whose leaders reply in time. */
+  Map<TopicPartition, Long> fetchAvailableStartOffsets(List<TopicPartition> partitions)
+      throws IOException {
+    var result =
+        admin.listOffsets(
+            partitions.stream().collect(toMap(partition -> partition, _ -> OffsetSpec.earliest())));
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    for (TopicPartition partition : partitions) {
+      try {
+        offsets.put(
+            partition,
+            awaitResult("list the offsets of", result.partitionResult(partition)).offset());
+      } catch (IOException e) {
+        if (!hasCause(e, RetriableException.class)) {
+          throw e;
+        }
+      }
+    }
+    return offsets;
+  }
+
+  /** Returns the group's committed offset, once no transaction is about to change it, or -1. */
+  long fetchGroupOffset(String groupId, TopicPartition partition) throws IOException {
+    var result =
+        admin.listConsumerGroupOffsets(
+            Map.of(groupId, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition))),
+            new ListConsumerGroupOffsetsOptions().requireStable(true));
+    OffsetAndMetadata committed =
+        awaitResult(
+                "read the offsets of group '%s' for".formatted(groupId),
+                result.partitionsToOffsetAndMetadata(groupId))
+            .get(partition);
+    return committed == null ? -1 : committed.offset();
+  }
+
+  /** Returns whether a request of this class has failed with an exception of {@code type}. */
+  static boolean hasCause(IOException failure, Class<? extends KafkaException> type) {
+    return failure.getCause() instanceof ExecutionException wrapper
+        && type.isInstance(wrapper.getCause());
   }
 
   String fetchTopicSetting(String settingName) throws IOException {
@@ -134,8 +175,7 @@ final class TopicClient implements Closeable {
           new NewTopic(topicName, partitionCount, Optional.of(replicaCount)).configs(settings);
       awaitResult("create", admin.createTopics(List.of(newTopic)).all());
     } catch (IOException e) {
-      if (!(e.getCause() instanceof ExecutionException failure
-          && failure.getCause() instanceof TopicExistsException)) {
+      if (!hasCause(e, TopicExistsException.class)) {
         throw e;
       }
     }

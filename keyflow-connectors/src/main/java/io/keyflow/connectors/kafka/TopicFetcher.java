@@ -9,6 +9,7 @@ import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.connectors.kafka.PartitionState.Validation;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -23,6 +24,7 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
@@ -71,7 +73,7 @@ final class TopicFetcher implements AutoCloseable {
   /** A new leader is found within this fraction of the time that Kafka took to elect it. */
   private static final int DELAY_PER_PROBE_INTERVAL = 32;
 
-  /** Reveals a leader that was deposed, but still answers fetches with no records. */
+  /** Keeps the in-sync replicas current, and reveals an unclean election. */
   private static final long HEALTHY_PROBE_INTERVAL_NANOS = SECONDS.toNanos(5);
 
   /**
@@ -97,6 +99,7 @@ final class TopicFetcher implements AutoCloseable {
   private final FetchSchedule schedule;
   private final BrokerConnections connections;
   private final Metadata metadata;
+  private final LeaderConfirmer leaderConfirmer;
   private final FetchQueue queue;
   private final PartitionResponseHandler responseHandler;
   private final String bootstrapFailure;
@@ -125,6 +128,7 @@ final class TopicFetcher implements AutoCloseable {
     schedule = new FetchSchedule(config.maxWaitMs);
     connections = new BrokerConnections(topicName, consumerConfig);
     metadata = connections.getMetadata();
+    leaderConfirmer = new LeaderConfirmer(connections);
     queue = new FetchQueue(config.checkCrcs, connections::releaseBuffer);
     responseHandler =
         new PartitionResponseHandler(
@@ -148,6 +152,46 @@ final class TopicFetcher implements AutoCloseable {
     partitions.addAll(newPartitions);
     queue.clear();
     connections.getPairs().postponeConnects();
+  }
+
+  /** Lets the confirmation of the leaders overlap with the first fetches of an assignment. */
+  void startLeaderConfirmation() {
+    leaderConfirmer.probeFollowers(partitions);
+  }
+
+  /**
+   * Waits until the metadata has the present leaders, and returns the epoch of each of {@code
+   * requested}, or -1.
+   */
+  int[] fetchLeaderEpochs(List<PartitionState> requested) {
+    long startNanos = System.nanoTime();
+    List<PartitionState> remaining = new ArrayList<>(requested);
+    while (true) {
+      remaining.removeIf(
+          partition ->
+              connections.getTopicId() != null
+                  && leaderConfirmer.findMetadataNanos(partition).orElse(startNanos - 1)
+                          - startNanos
+                      >= 0);
+      if (remaining.isEmpty()) {
+        return requested.stream()
+            .mapToInt(
+                partition -> metadata.currentLeader(partition.getPartition()).epoch.orElse(-1))
+            .toArray();
+      }
+      if (System.nanoTime() - startNanos > getMaxLagAgeNanos()) {
+        throw new TimeoutException(
+            "no in-sync replica confirms the leader of partition "
+                + remaining.getFirst().getPartition());
+      }
+      try {
+        leaderConfirmer.probeFollowers(remaining);
+        pollResponses(CHECK_INTERVAL_MILLIS);
+      } catch (KafkaException e) {
+        discardFetches();
+        throw e;
+      }
+    }
   }
 
   /** Sends the first fetches, which then overlap with whatever precedes the first poll. */
@@ -456,6 +500,7 @@ final class TopicFetcher implements AutoCloseable {
 
   private void pollResponses(long timeoutMillis) {
     connections.pollResponses(timeoutMillis, this::handleResponse);
+    leaderConfirmer.confirmLeaders(partitions);
     lastPollNanos = System.nanoTime();
     long elapsedNanos = lastPollNanos - lastCheckNanos;
     if (elapsedNanos >= MILLISECONDS.toNanos(CHECK_INTERVAL_MILLIS)) {
@@ -508,7 +553,9 @@ final class TopicFetcher implements AutoCloseable {
       delayed.values().forEach(partition -> partition.getHealth().recordThrottling(quota));
       return;
     }
-    String cause = describeBroker(broker) + " does not reply";
+    String cause =
+        describeBroker(broker)
+            + (connections.isReceiving(broker) ? " sends its response slowly" : " does not reply");
     delayed.values().forEach(partition -> partition.getHealth().recordDelay(cause));
   }
 

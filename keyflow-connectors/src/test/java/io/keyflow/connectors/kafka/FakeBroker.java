@@ -23,6 +23,8 @@ final class FakeBroker implements AutoCloseable {
   private final AtomicInteger connectionCount = new AtomicInteger();
   private final Function<AbstractRequest, ApiMessage> handler;
 
+  private volatile int chunkDelayMillis;
+
   /** {@code handler} runs on the connection's thread, and returns null to close the connection. */
   FakeBroker(Function<AbstractRequest, ApiMessage> handler) throws IOException {
     this.handler = handler;
@@ -35,6 +37,11 @@ final class FakeBroker implements AutoCloseable {
 
   int getConnectionCount() {
     return connectionCount.get();
+  }
+
+  /** Pauses after each KiB of a response. */
+  void setChunkDelay(int delayMillis) {
+    chunkDelayMillis = delayMillis;
   }
 
   int getPort() {
@@ -56,7 +63,12 @@ final class FakeBroker implements AutoCloseable {
       byte[] response;
       while ((response = handleRequest(input.readNBytes(input.readInt()))) != null) {
         output.writeInt(response.length);
-        output.write(response);
+        int offset = 0;
+        for (; chunkDelayMillis > 0 && offset + 1024 < response.length; offset += 1024) {
+          output.write(response, offset, 1024);
+          Utils.sleep(chunkDelayMillis);
+        }
+        output.write(response, offset, response.length - offset);
       }
     } catch (IOException _) {
       // The server or the client has closed its socket.

@@ -40,6 +40,7 @@ final class FakeCluster implements AutoCloseable {
   private final Queue<AbstractRequest> requests = new ConcurrentLinkedQueue<>();
   private final AtomicInteger heldFetchCount = new AtomicInteger();
   private volatile boolean holdsWaitingFetches;
+  private volatile List<Integer> inSyncBrokerIds = List.of();
   private volatile int throttledBrokerId = -1;
   private volatile FakePartition deposedView;
   private volatile Uuid topicId = Uuid.randomUuid();
@@ -78,6 +79,14 @@ final class FakeCluster implements AutoCloseable {
   /** Leaves every later fetch that may wait unanswered, as a long wait without records does. */
   void holdWaitingFetches() {
     holdsWaitingFetches = true;
+  }
+
+  void synchronizeReplicas() {
+    inSyncBrokerIds = BROKER_IDS;
+  }
+
+  FakeBroker getBroker(int brokerId) {
+    return brokers.get(brokerId);
   }
 
   void throttleFetches(int brokerId) {
@@ -170,6 +179,7 @@ final class FakeCluster implements AutoCloseable {
     var result =
         new ListOffsetsResponseData.ListOffsetsPartitionResponse()
             .setPartitionIndex(target.partitionIndex())
+            .setLeaderEpoch(partition.getLeaderEpoch())
             .setOffset(
                 target.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP
                     ? partition.getStartOffset()
@@ -178,6 +188,7 @@ final class FakeCluster implements AutoCloseable {
         .setTopics(
             List.of(
                 new ListOffsetsResponseData.ListOffsetsTopicResponse()
+                    .setName(TOPIC_NAME)
                     .setPartitions(List.of(result))));
   }
 
@@ -212,6 +223,7 @@ final class FakeCluster implements AutoCloseable {
                   .setPartitionIndex(id)
                   .setLeaderId(view.get(id).getLeaderId())
                   .setLeaderEpoch(view.get(id).getLeaderEpoch())
+                  .setIsrNodes(inSyncBrokerIds)
                   .setReplicaNodes(BROKER_IDS));
     }
     metadata.topics().add(topic.setTopicId(topicId));

@@ -82,6 +82,16 @@ final class FakePartition {
     batchesByOffset.remove(offset);
   }
 
+  /** Forgets an epoch without records, as a replica does that copies a compacted log. */
+  synchronized void removeEpoch(int epoch) {
+    startOffsetsByEpoch.remove(epoch);
+  }
+
+  synchronized void corruptBatch(long offset) {
+    ByteBuffer batch = batchesByOffset.get(offset).buffer();
+    batch.put(batch.limit() - 2, (byte) '?');
+  }
+
   synchronized EpochEndOffset findEpochEnd(int epoch) {
     if (epoch == getLeaderEpoch()) {
       return new EpochEndOffset().setLeaderEpoch(epoch).setEndOffset(endOffset);

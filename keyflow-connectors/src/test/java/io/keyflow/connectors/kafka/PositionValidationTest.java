@@ -130,7 +130,37 @@ class PositionValidationTest {
   }
 
   @Test
-  void detectsATruncationByItsEpochIfRetentionHasDeletedTheLastRecord() throws IOException {
+  void continuesOnAReplicaThatLacksACompactedEpoch() throws IOException {
+    readFromStart("a");
+    partition.electLeader(0, 1, 1);
+    appendAndRead("b");
+    ResumePosition checkpoint = reader.getResumePosition(0);
+    partition.electLeader(1, 2, 2);
+    partition.appendValues("c");
+    partition.compactRecord(1);
+    partition.removeEpoch(1);
+
+    assertThat(verifyPosition(checkpoint)).isEmpty();
+    recoverOnNewReader(checkpoint);
+    assertThat(readToEnd()).containsExactly("c");
+  }
+
+  @Test
+  void continuesAfterACorruptBatchThatWasReadBefore() throws IOException {
+    readFromStart("a", "b");
+    partition.corruptBatch(1);
+    recoverOnNewReader(reader.getResumePosition(0));
+    appendAndRead("c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsATruncationByItsEpochIfRetentionHasDeletedTheLastRecord(boolean isOldBroker)
+      throws IOException {
+    if (isOldBroker) {
+      cluster.setMaxFetchVersion(11);
+      cluster.setTopicId(Uuid.ZERO_UUID);
+    }
     readFromStart("a", "b", "c");
     ResumePosition checkpoint = reader.getResumePosition(0);
 

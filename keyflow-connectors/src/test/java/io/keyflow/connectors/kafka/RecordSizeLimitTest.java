@@ -110,6 +110,24 @@ class RecordSizeLimitTest {
   }
 
   @Test
+  void keepsTheKeyOfARejectedRecord() throws IOException {
+    Header[] headers =
+        Collections.nCopies(BatchDecoder.MAX_HEADER_COUNT + 1, new RecordHeader("", null))
+            .toArray(Header[]::new);
+    FetchQueue queue =
+        createQueue(
+            MemoryRecords.withRecords(
+                Compression.zstd().build(),
+                new SimpleRecord("large".getBytes(UTF_8), new byte[BatchDecoder.MAX_RECORD_BYTES]),
+                new SimpleRecord(0, "headers".getBytes(UTF_8), new byte[1], headers)));
+    while (!queue.isEmpty()) {
+      queue.deliverRecords(handler, 100);
+    }
+
+    assertThat(handler.getInvalidRecordKeys()).containsExactly("large", "headers");
+  }
+
+  @Test
   void limitsTheBytesOfOneDeliveryFromABatchOfManyLargeRecords() throws IOException {
     var record = new SimpleRecord(new byte[FetchQueue.MAX_DELIVERY_BYTES / 4]);
     FetchQueue queue =

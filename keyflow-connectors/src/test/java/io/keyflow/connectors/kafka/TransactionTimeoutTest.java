@@ -7,13 +7,28 @@ import io.keyflow.api.connector.SinkPublisher;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class TransactionTimeoutTest {
   private long nowNanos;
   private final TransactionTimeout timeout = new TransactionTimeout(() -> nowNanos);
   private final List<Long> attemptMinutes = new ArrayList<>();
+
+  @Test
+  void sendsMayTakeAsLongAsTheTransactionUnlessConfigured() {
+    Map<String, Object> properties = new HashMap<>(Map.of("transaction.timeout.ms", "240000"));
+    KafkaSink.extendSendTimeouts(properties);
+    assertThat(properties)
+        .containsEntry("max.block.ms", 240_000)
+        .containsEntry("delivery.timeout.ms", 240_000);
+
+    properties.put("max.block.ms", "1000");
+    KafkaSink.extendSendTimeouts(properties);
+    assertThat(properties).containsEntry("max.block.ms", "1000");
+  }
 
   @Test
   void growsUntilASlowTransactionCommits() {

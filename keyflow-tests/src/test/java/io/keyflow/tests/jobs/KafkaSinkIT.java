@@ -85,6 +85,24 @@ class KafkaSinkIT implements SinkContract {
   }
 
   @Test
+  void skipsPublishedCheckpointsAfterTheProgressTopicIsDeleted() throws Exception {
+    try (SinkPublisher first = createPublisher("a", Map.of())) {
+      first.publish(1, createBatch("1"));
+    }
+    String progressTopic = topic + ".keyflow-progress";
+    admin.deleteTopics(List.of(progressTopic)).all().get();
+    await()
+        .atMost(CommittedOutput.WAIT_TIMEOUT)
+        .until(() -> !admin.listTopics().names().get().contains(progressTopic));
+
+    try (SinkPublisher second = createPublisher("a", Map.of())) {
+      second.publish(1, createBatch("1"));
+      second.publish(2, createBatch("2"));
+    }
+    assertCommittedValues("1", "2");
+  }
+
+  @Test
   void publishesARecordOfTheLargestSizeThatAWorkerAccepts() throws IOException {
     String value = "x".repeat(SinkEdgeWriter.MAX_RECORD_BYTES);
     try (SinkPublisher publisher = createPublisher("a", Map.of())) {
