@@ -96,10 +96,13 @@ final class FileCursor {
         : Math.ceilDiv(knownEndOffset - position, (position - split.offset()) / deliveredCount);
   }
 
-  /** Delivers the next lines, and returns whether it has made progress. */
-  boolean readBatch(RecordHandler handler) {
+  /**
+   * Delivers the next lines, up to the one that reaches {@code maxBytes}, and returns whether it
+   * has made progress.
+   */
+  boolean readBatch(RecordHandler handler, long maxBytes) {
     try (JsonLinesFile file = openFile()) {
-      boolean hasProgress = readBatch(file, handler);
+      boolean hasProgress = readBatch(file, handler, maxBytes);
       failure = findPartialLine(file);
       return hasProgress;
     } catch (IOException e) {
@@ -121,7 +124,8 @@ final class FileCursor {
         : null;
   }
 
-  private boolean readBatch(JsonLinesFile file, RecordHandler handler) throws IOException {
+  private boolean readBatch(JsonLinesFile file, RecordHandler handler, long maxBytes)
+      throws IOException {
     long endOffset = refreshEndOffset(file);
     // One read returns both the new lines and the last bytes before them.
     long batchStart = fingerprint.getTailStart();
@@ -137,7 +141,7 @@ final class FileCursor {
     }
     // The fingerprint is behind after a long line, and at a position that had none.
     if (fingerprint.endOffset() == position) {
-      readLines(file, batch, batchStart, handler);
+      readLines(file, batch, batchStart, handler, maxBytes);
     }
     fingerprint = fingerprint.extendTo(Math.min(position, batchEnd), batch);
     resumePosition = null;
@@ -145,7 +149,8 @@ final class FileCursor {
   }
 
   /** Delivers the lines of {@code batch} from the position. Blank lines only advance it. */
-  private void readLines(JsonLinesFile file, byte[] batch, long batchStart, RecordHandler handler)
+  private void readLines(
+      JsonLinesFile file, byte[] batch, long batchStart, RecordHandler handler, long maxBytes)
       throws IOException {
     long firstLineStart = position == 0 ? file.findContentStart() : position;
     position = firstLineStart;
@@ -153,6 +158,9 @@ final class FileCursor {
       if (batch[index] == '\n') {
         deliverLine(batch, (int) (position - batchStart), index, handler);
         position = batchStart + index + 1;
+        if (position - firstLineStart >= maxBytes) {
+          return;
+        }
       }
     }
     if (position == firstLineStart) {

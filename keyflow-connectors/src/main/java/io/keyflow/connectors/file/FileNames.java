@@ -35,7 +35,8 @@ final class FileNames {
         splitId.startsWith(ENCODED_PREFIX)
             ? splitId.substring(ENCODED_PREFIX.length())
             : URLEncoder.encode(splitId, UTF_8).replace("+", "%20");
-    return sourcePath.resolve(Path.of(URI.create("file:///" + encodedName)).getFileName());
+    return sourcePath.resolve(
+        requireNonNull(Path.of(URI.create("file:///" + encodedName)).getFileName()));
   }
 
   private static String getLastSegment(String path) {

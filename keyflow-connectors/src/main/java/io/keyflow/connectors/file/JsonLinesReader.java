@@ -25,6 +25,7 @@ final class JsonLinesReader implements SourceReader {
   private final EditDetector.Budget editDetectionBudget = new EditDetector.Budget();
   private List<FileCursor> cursors = List.of();
   private int nextCursorIndex;
+  private long maxPollBytes = Long.MAX_VALUE;
 
   JsonLinesReader(Path sourcePath) {
     this.sourcePath = sourcePath;
@@ -53,7 +54,7 @@ final class JsonLinesReader implements SourceReader {
       FileCursor cursor = cursors.get(nextCursorIndex);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
       long previousCount = cursor.getDeliveredCount();
-      boolean hasProgress = cursor.readBatch(handler);
+      boolean hasProgress = cursor.readBatch(handler, maxPollBytes);
       int recordCount = (int) (cursor.getDeliveredCount() - previousCount);
       if (recordCount > 0
           || (hasProgress
@@ -107,6 +108,11 @@ final class JsonLinesReader implements SourceReader {
   @Override
   public long estimateLagRecords(int splitIndex) {
     return cursors.get(splitIndex).estimateLagRecords();
+  }
+
+  @Override
+  public void limitPollSize(long maxBytes) {
+    maxPollBytes = maxBytes;
   }
 
   @Override

@@ -85,10 +85,8 @@ final class KafkaSinkPublisher implements SinkPublisher {
     lastPublishedId =
         progress.readLastPublishedId(
             producer, topic.describeTopic().partitions().getFirst().replicas().size());
-    try {
-      lastPublishedId = progressCopy.synchronizeId(producer, lastPublishedId);
-    } catch (KafkaException e) {
-      throw topic.convertFailure("copy the progress of", e);
+    if (lastPublishedId < 0) {
+      lastPublishedId = progressCopy.readId();
     }
     isInitialized = true;
   }
@@ -125,6 +123,9 @@ final class KafkaSinkPublisher implements SinkPublisher {
 
       batch.forEachWholeRecord(
           record -> {
+            if (nextIndex[0] == 0) {
+              progressCopy.sendId(producer, checkpointId);
+            }
             long index = nextIndex[0]++;
             isolateLargeRecords(RefusalFinder.getSizeBytes(record));
             checkSend(
@@ -137,10 +138,14 @@ final class KafkaSinkPublisher implements SinkPublisher {
                     }));
           });
       checkSend(producer.send(progress.createRecord(checkpointId)));
-      progressCopy.sendId(producer, checkpointId);
+
       producer.commitTransaction();
       return null;
     } catch (KafkaException e) {
+      if (nextIndex[0] == 0 && progressCopy.disableIfUnauthorized(e)) {
+        producer.abortTransaction();
+        return commitBatch(checkpointId, batch);
+      }
       if (firstRefused.get() == null) {
         throw e;
       }

@@ -34,25 +34,17 @@ final class ProgressCopy {
   }
 
   /**
-   * Returns the last published ID, or -1, and makes sure that the copy has it.
-   *
-   * @param storedId the result of {@link SinkProgress#readLastPublishedId} for {@code producer}
+   * Stops keeping the copy if {@code failure} of {@link #sendId} is a lack of permission, and
+   * returns whether it has.
    */
-  long synchronizeId(Producer<byte[], byte[]> producer, long storedId) throws IOException {
-    long checkpointId = storedId >= 0 ? storedId : readId();
-    producer.beginTransaction();
-    try {
-      sendId(producer, checkpointId);
-      producer.commitTransaction();
-    } catch (KafkaException e) {
-      if (!(e instanceof AuthorizationException
-          || e.getCause() instanceof AuthorizationException)) {
-        throw e;
-      }
-      producer.abortTransaction();
-      disableCopy();
+  boolean disableIfUnauthorized(KafkaException failure) {
+    if (!isAuthorized
+        || !(failure instanceof AuthorizationException
+            || failure.getCause() instanceof AuthorizationException)) {
+      return false;
     }
-    return checkpointId;
+    disableCopy();
+    return true;
   }
 
   /** Adds {@code checkpointId} to the open transaction. The offset is the next ID. */
@@ -66,7 +58,8 @@ final class ProgressCopy {
     }
   }
 
-  private long readId() throws IOException {
+  /** Returns the ID of the last checkpoint with published records, or -1. */
+  long readId() throws IOException {
     try {
       return Math.max(0, topic.fetchGroupOffset(groupId, partition)) - 1;
     } catch (IOException e) {

@@ -122,6 +122,15 @@ class JsonLinesSourceTest {
   }
 
   @Test
+  void endsAPollWithTheLineThatReachesItsSizeLimit() throws IOException {
+    SourceReader reader = createReader(appendText("input.jsonl", "[1]\n[2]\n[3]\n"));
+    reader.limitPollSize(5);
+
+    assertThat(reader.poll(Duration.ZERO, new CollectingHandler())).isEqualTo(2);
+    assertThat(readToEnd(reader)).containsExactly("[3]");
+  }
+
+  @Test
   void reportsOversizedLineAndContinues() throws IOException {
     Path file =
         appendText(

@@ -98,7 +98,10 @@ public final class LeaderSession implements ControlServer.Listener {
     List<SplitDiscovery> discoveries =
         new TreeMap<>(context.getDeployment().sources())
             .entrySet().stream()
-                .map(source -> new SplitDiscovery(context, source.getKey(), source.getValue()))
+                .map(
+                    source ->
+                        new SplitDiscovery(
+                            context, source.getKey(), source.getValue(), checkpoints))
                 .toList();
     var handoffs = new HandoffController(context, membership, checkpoints, backups, health);
     var previews = new PreviewSender(context, membership);

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.source;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
+import io.keyflow.coordinator.checkpoint.CheckpointController;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
@@ -43,6 +44,7 @@ public final class SplitDiscovery implements LeaderComponent {
   private final LeaderContext context;
   private final String sourceName;
   private final Source source;
+  private final CheckpointController checkpoints;
   private final SourceEnumerator enumerator;
   private final BlockingCaller caller;
   private final CommandWriter writer;
@@ -55,8 +57,11 @@ public final class SplitDiscovery implements LeaderComponent {
   private Optional<SplitMatch> match = Optional.empty();
   private CheckpointId reportedCheckpointId = CheckpointId.NONE;
   private long nextDiscoveryNanos;
+  private boolean hasRequestedCheckpoint;
 
-  public SplitDiscovery(LeaderContext context, String sourceName, Source source) {
+  public SplitDiscovery(
+      LeaderContext context, String sourceName, Source source, CheckpointController checkpoints) {
+    this.checkpoints = checkpoints;
     this.context = context;
     this.sourceName = sourceName;
     this.source = source;
@@ -100,6 +105,7 @@ public final class SplitDiscovery implements LeaderComponent {
           () -> discoverSplits(metadata, isStoreOwner),
           result -> {
             discovery = result;
+            hasRequestedCheckpoint = false;
             matchedInput = null;
             reportedCheckpointId = checkpointId;
             nextDiscoveryNanos =
@@ -202,6 +208,9 @@ public final class SplitDiscovery implements LeaderComponent {
               found.metadata().getReplicatedCheckpoint().getCheckpointId());
       if (!found.contentMatch().wasCompared(split.getId()) || comparedId > allocatedId) {
         confirmed.add(split);
+      } else if (!hasRequestedCheckpoint) {
+        hasRequestedCheckpoint = true; // An idle job has no frequent barriers.
+        var _ = checkpoints.requestCheckpoint();
       }
     }
     return confirmed;
