@@ -3,8 +3,10 @@ package io.keyflow.coordinator.raft;
 import io.keyflow.runtime.transport.ForeignPeerException;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -14,17 +16,22 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnknownFieldSet;
  * Binds Raft's requests to one cluster, independently of the members' addresses.
  *
  * <p>A member's cluster ID is the one in its log or, while the log has none, the one that its peers
- * reported at its start. Each request carries the sender's cluster ID and a random process ID. If
- * either side has no cluster ID, the receiver accepts only a process that it has itself reached at
- * a peer's address. Thread-safe.
+ * reported at its start. Each request carries the sender's cluster ID, and the random process IDs
+ * of the sender and the addressee.
+ *
+ * <p>A member exchanges requests with one process per peer: the latest that it has itself reached
+ * at that peer's address. It never returns to an earlier one. Thread-safe.
  */
 final class ClusterIdentity {
   /** A field of the request header that Ratis does not define. It has no hook for gRPC headers. */
   private static final int SENDER_FIELD_NUMBER = 7000;
 
+  private static final int MAX_REPLACED_PROCESS_COUNT = 10_000;
+
   private final long processId = new SecureRandom().nextLong();
   private final Supplier<String> loggedClusterId;
   private final Map<String, Long> processIdsByPeer = new HashMap<>();
+  private final SequencedSet<Long> replacedProcessIds = new LinkedHashSet<>();
   private volatile String adoptedClusterId = "";
 
   ClusterIdentity(Supplier<String> loggedClusterId) {
@@ -41,8 +48,28 @@ final class ClusterIdentity {
     return processId;
   }
 
-  synchronized void recordPeer(String peerName, MemberReport report) {
-    processIdsByPeer.put(peerName, report.processId());
+  /** Returns 0 before the peer's first report. */
+  synchronized long getPeerProcessId(String peerName) {
+    return processIdsByPeer.getOrDefault(peerName, 0L);
+  }
+
+  /**
+   * Takes the process of {@code report} for the peer, unless a later one is known.
+   *
+   * @param previousProcessId the peer's process ID from before the report was requested
+   * @return whether the report is from the peer's current process
+   */
+  synchronized boolean recordPeer(String peerName, long previousProcessId, MemberReport report) {
+    if (report.processId() != previousProcessId
+        && getPeerProcessId(peerName) == previousProcessId
+        && !replacedProcessIds.contains(report.processId())) {
+      processIdsByPeer.put(peerName, report.processId());
+      replacedProcessIds.add(previousProcessId);
+      if (replacedProcessIds.size() > MAX_REPLACED_PROCESS_COUNT) {
+        replacedProcessIds.removeFirst();
+      }
+    }
+    return getPeerProcessId(peerName) == report.processId();
   }
 
   /** Checks that this member and all peers know at most one cluster, and adopts its ID. */
@@ -64,6 +91,7 @@ final class ClusterIdentity {
     var sender =
         UnknownFieldSet.Field.newBuilder()
             .addFixed64(processId)
+            .addFixed64(getPeerProcessId(header.getReplyId().toStringUtf8()))
             .addLengthDelimited(ByteString.copyFromUtf8(getClusterId()))
             .build();
     return header.toBuilder()
@@ -79,9 +107,11 @@ final class ClusterIdentity {
     }
     String senderClusterId = sender.getLengthDelimitedList().getFirst().toStringUtf8();
     String clusterId = getClusterId();
-    return (clusterId.isEmpty() || senderClusterId.isEmpty())
-        ? processIdsByPeer.containsValue(sender.getFixed64List().getFirst())
-        : clusterId.equals(senderClusterId);
+    // Release 0.2.0 does not name the addressee.
+    List<Long> processIds = sender.getFixed64List();
+    return processIds.getFirst() == getPeerProcessId(header.getRequestorId().toStringUtf8())
+        && (processIds.size() == 1 || processIds.get(1) == processId)
+        && (clusterId.isEmpty() || senderClusterId.isEmpty() || clusterId.equals(senderClusterId));
   }
 
   private static void checkSameCluster(String peerId, String localId) throws ForeignPeerException {

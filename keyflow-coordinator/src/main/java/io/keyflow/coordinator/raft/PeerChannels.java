@@ -3,6 +3,7 @@ package io.keyflow.coordinator.raft;
 import io.keyflow.routing.Endpoint;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +19,7 @@ import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
 import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
+import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 
 /**
  * Channels to the other members' Raft ports, for Keyflow's own gRPC calls. A failed call discards
@@ -29,11 +31,16 @@ import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
  */
 final class PeerChannels implements AutoCloseable {
   private final RaftMemberConfig config;
+
+  /** Built once, because a renewal overwrites the files before it restarts the node. */
+  private final Optional<SslContext> tlsContext;
+
   private final Map<Integer, ManagedChannel> idleChannels = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
   PeerChannels(RaftMemberConfig config) {
     this.config = config;
+    this.tlsContext = config.createTlsConfig().map(GrpcUtil::buildSslContextForClient);
   }
 
   /** Runs a blocking call, and passes on its {@link StatusRuntimeException}. */
@@ -85,11 +92,7 @@ final class PeerChannels implements AutoCloseable {
     Endpoint endpoint = config.members().get(memberIndex);
     var builder =
         NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port()).proxyDetector(_ -> null);
-    config
-        .createTlsConfig()
-        .ifPresentOrElse(
-            tls -> builder.sslContext(GrpcUtil.buildSslContextForClient(tls)),
-            builder::usePlaintext);
+    tlsContext.ifPresentOrElse(builder::sslContext, builder::usePlaintext);
     return builder.build();
   }
 }

@@ -2,11 +2,15 @@ package io.keyflow.coordinator.raft;
 
 import io.keyflow.runtime.transport.ForeignPeerException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -15,6 +19,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Polls the other members for the {@link StartupGate} until it opens, and for their identity and
  * disk latency as long as the member runs.
+ *
+ * <p>A process is admitted only when both peers take it for their member. They have then stopped
+ * exchanging requests with its predecessor, so two processes never count as the same member.
  *
  * <p>Thread ownership: {@link #run} and each {@link #monitorPeer} have their own thread and end
  * when it is interrupted. Any thread may call {@link #getFailure}.
@@ -30,6 +37,7 @@ final class PeerPoller implements Runnable, AutoCloseable {
   private final ClusterIdentity identity;
   private final DiskLatency disks;
   private final PeerChannels channels;
+  private final Map<String, Long> lastIndexesByPeer = new ConcurrentHashMap<>();
   private volatile @Nullable String failure;
 
   PeerPoller(
@@ -67,13 +75,32 @@ final class PeerPoller implements Runnable, AutoCloseable {
     }
   }
 
-  /** Keeps the process ID and the disk latency of one peer current, until an interrupt. */
+  /** Returns the index of the last entry that {@code peerId} has reported, or -1. */
+  long getLastIndex(RaftPeerId peerId) {
+    return lastIndexesByPeer.getOrDefault(peerId.toString(), -1L);
+  }
+
+  /**
+   * Keeps the process ID, the last index and the disk latency of one peer current, until an
+   * interrupt.
+   *
+   * @throws IllegalStateException if another process has replaced this one, which must then stop
+   *     granting leases
+   */
   void monitorPeer(int index) {
     try {
       while (true) {
         Thread.sleep(DiskLatency.SAMPLE_INTERVAL);
         try {
-          var _ = fetchReport(index);
+          boolean wasAdmitted = !gate.isClosed();
+          MemberReport report = fetchReport(index);
+          if (wasAdmitted
+              && report.isAdmitted()
+              && !report.recognizesProcess(config.memberIndex(), identity.getProcessId())) {
+            throw new IllegalStateException(
+                "Another process has replaced this coordinator. "
+                    + describeMismatch(index, config.memberIndex()));
+          }
         } catch (StatusRuntimeException | ForeignPeerException _) {
           // The peer's previous report expires.
         }
@@ -89,36 +116,81 @@ final class PeerPoller implements Runnable, AutoCloseable {
   }
 
   private MemberReport fetchReport(int index) throws ForeignPeerException {
+    String peerName = RaftMemberConfig.getPeerId(index).toString();
+    long previousProcessId = identity.getPeerProcessId(peerName);
     MemberReport report =
         channels.callPeer(index, channel -> PositionService.fetchReport(channel, index));
     identity.checkPeer(report);
-    String peerName = RaftMemberConfig.getPeerId(index).toString();
-    identity.recordPeer(peerName, report);
+    if (!identity.recordPeer(peerName, previousProcessId, report)) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription("another process has replaced the one at that address; restart it")
+          .asRuntimeException();
+    }
+    lastIndexesByPeer.put(peerName, report.position().lastEntry().getIndex());
     disks.recordLatency(peerName, report.fsyncMillis());
     return report;
   }
 
   private void pollPeers() {
-    List<MemberReport> reports = new ArrayList<>();
+    Map<Integer, MemberReport> reports = new TreeMap<>();
     for (int index : config.listPeerIndexes()) {
       try {
-        reports.add(fetchReport(index));
+        reports.put(index, fetchReport(index));
       } catch (StatusRuntimeException | ForeignPeerException e) {
         failure =
             "A starting coordinator needs a reply from both others, and %s at %s gave none (%s)"
                 .formatted(
                     RaftMemberConfig.getPeerId(index),
                     config.members().get(index),
-                    Objects.requireNonNullElse(e.getCause(), e).getMessage());
+                    Throwables.getRootCause(e).getMessage());
         return;
       }
     }
     try {
-      identity.joinCluster(reports);
-      failure = null;
-      gate.applyPoll(localPosition.get(), reports.stream().map(MemberReport::position).toList());
+      identity.joinCluster(List.copyOf(reports.values()));
+      Optional<String> mismatch = findMismatch(reports);
+      failure =
+          mismatch
+              .map("A starting coordinator waits until all agree on the members. "::concat)
+              .orElse(null);
+      if (mismatch.isEmpty()) {
+        gate.applyPoll(
+            localPosition.get(), reports.values().stream().map(MemberReport::position).toList());
+      }
     } catch (ForeignPeerException e) {
       failure = "The other coordinators belong to different clusters. " + e.getMessage();
     }
+  }
+
+  /**
+   * Describes a process that a peer does not take for its member. In an existing cluster, the peers
+   * may differ about one that is not admitted, so that they can learn its address one at a time.
+   */
+  private Optional<String> findMismatch(Map<Integer, MemberReport> reports) {
+    Map<Integer, Long> processIdsByIndex = new TreeMap<>();
+    processIdsByIndex.put(config.memberIndex(), identity.getProcessId());
+    reports.forEach(
+        (index, report) -> {
+          if (report.isAdmitted() || identity.getClusterId().isEmpty()) {
+            processIdsByIndex.put(index, report.processId());
+          }
+        });
+    for (var report : reports.entrySet()) {
+      for (var process : processIdsByIndex.entrySet()) {
+        if (!report.getValue().recognizesProcess(process.getKey(), process.getValue())) {
+          return Optional.of(describeMismatch(report.getKey(), process.getKey()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private String describeMismatch(int peerIndex, int memberIndex) {
+    return "%s at %s does not take the process at %s for %s. Check that it reaches that address, and that cluster.coordinators is the same on every node."
+        .formatted(
+            RaftMemberConfig.getPeerId(peerIndex),
+            config.members().get(peerIndex),
+            config.members().get(memberIndex),
+            RaftMemberConfig.getPeerId(memberIndex));
   }
 }

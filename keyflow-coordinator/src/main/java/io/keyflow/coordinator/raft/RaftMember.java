@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.raft;
 
+import io.keyflow.routing.Endpoint;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -10,11 +11,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.logging.Level;
+import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachine;
@@ -29,6 +33,7 @@ final class RaftMember implements Closeable {
   private static final Duration REPLAY_POLL_INTERVAL = Duration.ofMillis(10);
 
   private final RaftMemberConfig config;
+  private final Consumer<Throwable> fatalErrorHandler;
   private final StartupGate gate = new StartupGate();
   private final ViewService viewService = new ViewService();
   private final StorageDirectory storage;
@@ -46,9 +51,11 @@ final class RaftMember implements Closeable {
   RaftMember(
       RaftMemberConfig config,
       Supplier<String> loggedClusterId,
-      Function<LogDirectory, StateMachine> stateMachineFactory)
+      Function<LogDirectory, StateMachine> stateMachineFactory,
+      Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     this.config = config;
+    this.fatalErrorHandler = fatalErrorHandler;
     this.identity = new ClusterIdentity(loggedClusterId);
     this.logDirectory = new LogDirectory(config.storageDirectory());
     GRPC_LOG.setLevel(Level.SEVERE);
@@ -94,6 +101,12 @@ final class RaftMember implements Closeable {
     return gate.allowsAnswers(division.getStateMachine().getLastAppliedTermIndex());
   }
 
+  /** Returns the index of the last entry that the leader has reported to this follower, or -1. */
+  long getLeaderLastIndex() {
+    RaftPeerId leaderId = division.getInfo().getLeaderId();
+    return leaderId == null ? -1 : poller.getLastIndex(leaderId);
+  }
+
   Optional<String> getPollFailure() {
     return poller.getFailure();
   }
@@ -113,7 +126,12 @@ final class RaftMember implements Closeable {
   }
 
   private void startThread(String name, Runnable task) {
-    threads.add(Thread.ofPlatform().daemon().name(name).start(task));
+    threads.add(
+        Thread.ofPlatform()
+            .daemon()
+            .name(name)
+            .uncaughtExceptionHandler((_, cause) -> fatalErrorHandler.accept(cause))
+            .start(task));
   }
 
   private void contactPeers() {
@@ -162,7 +180,7 @@ final class RaftMember implements Closeable {
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) ->
-            new RaftPortGuard()
+            new RaftPortGuard(config.members().stream().map(Endpoint::host).toList())
                 .configureServer(builder)
                 .addService(positionService)
                 .addService(viewService.createDefinition()));
@@ -198,10 +216,18 @@ final class RaftMember implements Closeable {
           MemberPosition.readPosition(server.getDivision(RaftMemberConfig.GROUP_ID)),
           identity.getProcessId(),
           diskProbe.getLatencyMillis(),
-          identity.getClusterId());
+          identity.getClusterId(),
+          !gate.isClosed(),
+          IntStream.range(0, config.members().size()).mapToObj(this::getProcessId).toList());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private long getProcessId(int memberIndex) {
+    return memberIndex == config.memberIndex()
+        ? identity.getProcessId()
+        : identity.getPeerProcessId(RaftMemberConfig.getPeerId(memberIndex).toString());
   }
 
   /** Ratis exits the JVM if it cannot bind its port. */

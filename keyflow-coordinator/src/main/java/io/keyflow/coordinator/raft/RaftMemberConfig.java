@@ -19,6 +19,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.security.TlsConf;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -82,11 +83,16 @@ public record RaftMemberConfig(
         .caFile()
         .map(
             caFile ->
-                new GrpcTlsConfig(
-                    security.privateKeyFile().orElseThrow().toFile(),
-                    security.certificateFile().orElseThrow().toFile(),
-                    caFile.toFile(),
-                    true));
+                GrpcTlsConfig.newBuilder()
+                    .setPrivateKey(
+                        new TlsConf.PrivateKeyConf(
+                            security.privateKeyFile().orElseThrow().toFile()))
+                    .setKeyCertificates(
+                        new TlsConf.CertificatesConf(
+                            security.certificateFile().orElseThrow().toFile()))
+                    .setTrustManager(new CoordinatorTrustManager(caFile))
+                    .setMutualTls(true)
+                    .build());
   }
 
   RaftProperties createProperties() {
@@ -105,6 +111,8 @@ public record RaftMemberConfig(
     RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
     RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);
     RaftServerConfigKeys.Log.setAsyncFlushEnabled(properties, false);
+    // Otherwise a follower queues entries outside its log, and votes without them.
+    RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, true);
     if (isReplicated()) {
       // Keeps the entries before a torn write, which a power loss can leave on every member. To the

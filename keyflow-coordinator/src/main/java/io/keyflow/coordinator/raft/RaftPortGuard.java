@@ -3,6 +3,8 @@ package io.keyflow.coordinator.raft;
 import io.keyflow.runtime.security.CertificateRoles;
 import io.keyflow.runtime.security.PendingConnections;
 import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSession;
 import org.apache.ratis.thirdparty.io.grpc.Attributes;
@@ -41,6 +43,11 @@ final class RaftPortGuard extends ServerTransportFilter implements ServerInterce
   private static final EventLoopGroup CONNECTION_LOOPS = createEventLoops("raft-server", 2);
 
   private final PendingConnections pending = new PendingConnections();
+  private final List<String> coordinatorHosts;
+
+  RaftPortGuard(List<String> coordinatorHosts) {
+    this.coordinatorHosts = coordinatorHosts;
+  }
 
   NettyServerBuilder configureServer(NettyServerBuilder builder) {
     return builder
@@ -53,7 +60,7 @@ final class RaftPortGuard extends ServerTransportFilter implements ServerInterce
 
   @Override
   public Attributes transportReady(Attributes attributes) {
-    if (isCoordinator(attributes)
+    if (findRefusal(attributes).isEmpty()
         && attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR) instanceof InetSocketAddress peer) {
       pending.removeConnection(peer);
     }
@@ -63,20 +70,28 @@ final class RaftPortGuard extends ServerTransportFilter implements ServerInterce
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
       ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
-    if (isCoordinator(call.getAttributes())) {
+    Optional<String> refusal = findRefusal(call.getAttributes());
+    if (refusal.isEmpty()) {
       return next.startCall(call, headers);
     }
-    call.close(
-        Status.PERMISSION_DENIED.withDescription(
-            "The caller has a worker's certificate, expected a coordinator's"),
-        new Metadata());
+    call.close(Status.PERMISSION_DENIED.withDescription(refusal.orElseThrow()), new Metadata());
     return new ServerCall.Listener<>() {};
   }
 
   /** Without TLS, nodes have no credentials and therefore no roles. */
-  private static boolean isCoordinator(Attributes attributes) {
+  private Optional<String> findRefusal(Attributes attributes) {
     SSLSession session = attributes.get(Grpc.TRANSPORT_ATTR_SSL_SESSION);
-    return session == null || CertificateRoles.isCoordinator(session);
+    if (session == null) {
+      return Optional.empty();
+    }
+    if (!CertificateRoles.isCoordinator(session)) {
+      return Optional.of("The caller has a worker's certificate, expected a coordinator's");
+    }
+    return CertificateRoles.coversAnyHost(session, coordinatorHosts)
+        ? Optional.empty()
+        : Optional.of(
+            "The caller's certificate names no host of cluster.coordinators, expected one of "
+                + coordinatorHosts);
   }
 
   private static EventLoopGroup createEventLoops(String name, int threadCount) {

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * The {@link ReplicatedLog} of one coordinator, on an embedded Ratis server.
  *
  * <p>Thread ownership: thread-safe. One monitor thread reports role changes, so they are ordered,
- * and makes the leader step down.
+ * and makes the leader step down. It never takes the lock of Ratis, which a stalled disk can hold.
  */
 public final class RatisLog implements ReplicatedLog, Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(RatisLog.class);
@@ -46,6 +46,11 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private static final int FSYNCS_PER_STEP_DOWN_TIMEOUT = 10;
 
   private static final int STEP_DOWN_TIMEOUTS_PER_APPEND = 4;
+
+  /** A term's first entry also waits for connections, and for a follower to catch up. */
+  private static final int STEP_DOWN_TIMEOUTS_PER_FIRST_ENTRY = 2;
+
+  private static final int STEP_DOWN_TIMEOUTS_PER_FOLLOWER_STALL = 10;
 
   private static final long ROLE_CHECK_INTERVAL_MILLIS = 100;
 
@@ -60,6 +65,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
           new ThreadPoolExecutor.DiscardPolicy());
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong lastCallId = new AtomicLong();
+  private final ProgressTimer newLeaderProgress = new ProgressTimer();
+  private final ProgressTimer followerProgress = new ProgressTimer();
   private final RaftMember member;
   private final RaftServer.Division division;
   private final RatisGroup group;
@@ -67,6 +74,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** The term last reported to the listener as acquired, or 0. Written by the monitor thread. */
   private volatile long leaderTerm;
+
+  /** Written by the monitor thread. */
+  private volatile boolean isFollowerStalled;
 
   /**
    * Loads the latest snapshot into {@code stateMachine} and joins the group, without waiting for
@@ -92,7 +102,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     initialState,
                     logDirectory,
                     () -> monitor.execute(this::reportRole),
-                    cause -> monitor.execute(() -> fatalErrorHandler.accept(cause))));
+                    this::reportFatalError),
+            this::reportFatalError);
     this.division = member.getDivision();
     // Ratis refuses writes during a transfer, so a longer timeout would delay a recovery.
     this.group =
@@ -109,18 +120,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   /** Reports the current role and every later change to {@code newListener}. Call it once. */
   public void setLeadershipListener(LeadershipListener newListener) {
     listener = newListener;
-    var _ =
-        monitor.scheduleWithFixedDelay(
-            member::sampleLocalDisk, 0, ROLE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    var _ =
-        monitor.scheduleWithFixedDelay(
-            this::reportRole, 0, ROLE_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-    var _ =
-        monitor.scheduleWithFixedDelay(
-            group::openChannels,
-            CHANNEL_CHECK_INTERVAL_MILLIS,
-            CHANNEL_CHECK_INTERVAL_MILLIS,
-            TimeUnit.MILLISECONDS);
+    scheduleCheck(member::sampleLocalDisk, 0, ROLE_CHECK_INTERVAL_MILLIS);
+    scheduleCheck(this::reportRole, 0, ROLE_CHECK_INTERVAL_MILLIS);
+    scheduleCheck(
+        group::openChannels, CHANNEL_CHECK_INTERVAL_MILLIS, CHANNEL_CHECK_INTERVAL_MILLIS);
+    if (config.isReplicated()) {
+      scheduleCheck(this::stepDownIfNeverReady, 0, ROLE_CHECK_INTERVAL_MILLIS);
+      scheduleCheck(this::checkFollowerProgress, 0, ROLE_CHECK_INTERVAL_MILLIS);
+    }
   }
 
   @Override
@@ -164,7 +171,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     // A sole member has no peer's position to compare with. It is ready once its log is applied.
     DivisionInfo info = division.getInfo();
     return (config.isReplicated() ? info.getLeaderId() != null : info.isLeaderReady())
-        && member.hasAppliedStartupPosition();
+        && member.hasAppliedStartupPosition()
+        && !isFollowerStalled;
   }
 
   @Override
@@ -194,17 +202,62 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
   }
 
+  private void reportFatalError(Throwable cause) {
+    monitor.execute(() -> fatalErrorHandler.accept(cause));
+  }
+
+  private void scheduleCheck(Runnable check, long delayMillis, long intervalMillis) {
+    Runnable guardedCheck =
+        () -> {
+          try {
+            check.run();
+          } catch (Throwable cause) {
+            reportFatalError(cause);
+          }
+        };
+    var _ =
+        monitor.scheduleWithFixedDelay(
+            guardedCheck, delayMillis, intervalMillis, TimeUnit.MILLISECONDS);
+  }
+
+  /** A leader accepts no write that could time out before it has applied its term's first entry. */
+  private void stepDownIfNeverReady() {
+    DivisionInfo info = division.getInfo();
+    long stallMillis =
+        newLeaderProgress.measureStallMillis(
+            info.isLeader() && !info.isLeaderReady(), info.getLastAppliedIndex());
+    if (stallMillis >= STEP_DOWN_TIMEOUTS_PER_FIRST_ENTRY * getStepDownTimeoutMillis()) {
+      stepDown(info.getCurrentTerm(), stallMillis);
+    }
+  }
+
+  private void checkFollowerProgress() {
+    long appliedIndex = division.getInfo().getLastAppliedIndex();
+    long leaderIndex = member.getLeaderLastIndex();
+    long stallMillis =
+        followerProgress.measureStallMillis(appliedIndex < leaderIndex, appliedIndex);
+    boolean isStalled =
+        stallMillis >= STEP_DOWN_TIMEOUTS_PER_FOLLOWER_STALL * getStepDownTimeoutMillis();
+    if (isStalled && !isFollowerStalled) {
+      LOG.warn(
+          "This coordinator is not ready: it has applied no log entry after index {} for {} ms, and the leader is at index {}. If its disk works and this lasts, start it with an empty node.data-directory while the other two run.",
+          appliedIndex,
+          stallMillis,
+          leaderIndex);
+    }
+    isFollowerStalled = isStalled;
+  }
+
   private void reportRole() {
     LeadershipListener currentListener = listener;
     if (currentListener == null) {
       return;
     }
     DivisionInfo info = division.getInfo();
-    long currentLeaderTerm;
-    // Ratis changes the term and the role in two steps, under this lock.
-    synchronized (division) {
-      currentLeaderTerm = info.isAlive() && info.isLeaderReady() ? info.getCurrentTerm() : 0;
-    }
+    // Ratis ends a leadership before it raises the term, so an unchanged term is the leader's.
+    long term = info.getCurrentTerm();
+    long currentLeaderTerm =
+        info.isAlive() && info.isLeaderReady() && info.getCurrentTerm() == term ? term : 0;
     if (currentLeaderTerm != leaderTerm) {
       if (leaderTerm != 0) {
         currentListener.onLeadershipLost();
@@ -242,6 +295,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
               TimeUnit.MILLISECONDS);
       return;
     }
+    stepDown(term, elapsedMillis);
+  }
+
+  private void stepDown(long term, long elapsedMillis) {
     LOG.warn(
         "A log write has not committed within {} ms; stepping down in term {}",
         elapsedMillis,

@@ -60,10 +60,15 @@ final class RatisStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, raftStorage);
     // Ratis creates it only with a new log, and a restored backup may lack empty directories.
-    DurableFiles.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
+    Path snapshotDirectory =
+        DurableFiles.createDirectories(raftStorage.getStorageDir().getStateMachineDir().toPath());
+    SnapshotFile.repairDigests(snapshotDirectory);
     storage.init(raftStorage);
     logDirectory.forceParents();
     reinitialize();
+    SingleFileSnapshotInfo snapshot = storage.getLatestSnapshot();
+    LogRecovery.alignWithSnapshot(
+        raftStorage, snapshot == null ? TermIndex.INITIAL_VALUE : snapshot.getTermIndex());
   }
 
   /** Called before Ratis installs the leader's snapshot. */
@@ -127,8 +132,10 @@ final class RatisStateMachine extends BaseStateMachine {
     File file = storage.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex());
     SnapshotFile.writeSnapshot(file.toPath(), delegate.createSnapshot());
     var fileInfo = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    Path snapshotDirectory = requireNonNull(file.toPath().getParent());
+    SnapshotFile.repairDigests(snapshotDirectory);
     // Ratis prefers an older snapshot to one without a digest file, and purges the log next.
-    DurableFiles.forcePath(requireNonNull(file.toPath().getParent()));
+    DurableFiles.forcePath(snapshotDirectory);
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(fileInfo, lastApplied));
     return lastApplied.getIndex();
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.util.concurrent.Callable;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
@@ -27,15 +28,24 @@ record RequestFilter(StartupGate gate, ClusterIdentity identity, LogDirectory lo
     Object mapRequest(Object request) throws IOException;
   }
 
+  @FunctionalInterface
+  private interface RequestDeliverer {
+    @Nullable Object deliverRequest(@Nullable Object request, Callable<@Nullable Object> delivery)
+        throws Exception;
+  }
+
   RaftServer filterInbound(RaftServer server) {
-    return createProxy(RaftServer.class, server, this::checkSender);
+    return createProxy(
+        RaftServer.class, server, this::checkSender, new RequestSequencer()::deliverRequest);
   }
 
   RaftServerRpc filterOutbound(RaftServerRpc transport) {
-    return createProxy(RaftServerRpc.class, transport, this::addSender);
+    return createProxy(
+        RaftServerRpc.class, transport, this::addSender, (_, delivery) -> delivery.call());
   }
 
-  private <T> T createProxy(Class<T> type, T target, RequestMapper mapper) {
+  private <T> T createProxy(
+      Class<T> type, T target, RequestMapper mapper, RequestDeliverer deliverer) {
     InvocationHandler handler =
         (_, method, arguments) -> {
           Object request = arguments == null ? null : arguments[0];
@@ -46,7 +56,8 @@ record RequestFilter(StartupGate gate, ClusterIdentity identity, LogDirectory lo
             throw new IOException("The start-up gate rejected " + method.getName());
           }
           try {
-            Object result = method.invoke(target, arguments);
+            Object result =
+                deliverer.deliverRequest(request, () -> method.invoke(target, arguments));
             // Precedes a voter's reply, and a candidate's use of one together with its own vote.
             if (request instanceof RequestVoteRequestProto vote && !vote.getPreVote()) {
               logDirectory.forceIfChanged();

@@ -5,9 +5,14 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.checkpoint.FileFraming;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
 import io.keyflow.runtime.DurableFiles;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.apache.ratis.io.MD5Hash;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.MD5FileUtil;
 import org.jspecify.annotations.Nullable;
 
 /** The versioned, checksummed file of a log snapshot. See docs/formats/coordinator.md. */
@@ -39,6 +44,31 @@ final class SnapshotFile {
       stateMachine.restoreSnapshot(payload.readBytes(payload.getRemaining()));
     } catch (IOException e) {
       throw new UnsupportedFormatException(file, e.getMessage());
+    }
+  }
+
+  /**
+   * Rewrites each missing or damaged digest file, of which one would hide every snapshot from
+   * Ratis. {@link #loadSnapshot} verifies a snapshot by its own checksum.
+   */
+  static void repairDigests(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      for (File file : files.map(Path::toFile).toList()) {
+        if (SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getName()).matches()) {
+          MD5Hash digest = MD5FileUtil.computeMd5ForFile(file);
+          if (!hasStoredDigest(file, digest)) {
+            MD5FileUtil.saveMD5File(file, digest);
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean hasStoredDigest(File file, MD5Hash digest) {
+    try {
+      return digest.equals(MD5FileUtil.readStoredMd5ForFile(file));
+    } catch (IOException _) {
+      return false;
     }
   }
 }

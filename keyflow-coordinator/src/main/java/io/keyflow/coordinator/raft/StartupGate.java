@@ -26,6 +26,10 @@ final class StartupGate {
 
   private State state = State.CLOSED;
   private long minimumTerm;
+
+  /** Excludes the local term: Ratis must reply with that one, so that the leader learns it. */
+  private long minimumLeaderTerm;
+
   private TermIndex minimumLastEntry = TermIndex.INITIAL_VALUE;
 
   /** Applies one round of polls, started after this process, in which every peer replied. */
@@ -34,7 +38,8 @@ final class StartupGate {
       return;
     }
     if (state == State.CLOSED) {
-      minimumTerm = peers.stream().mapToLong(MemberPosition::term).reduce(local.term(), Math::max);
+      minimumLeaderTerm = peers.stream().mapToLong(MemberPosition::term).max().orElse(local.term());
+      minimumTerm = Math.max(minimumLeaderTerm, local.term());
       state = State.RESTRICTED;
     }
     // Replaced and not maximized, because a new leader can truncate an uncommitted entry.
@@ -52,6 +57,10 @@ final class StartupGate {
     }
   }
 
+  synchronized boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
   synchronized boolean isOpen() {
     return state == State.OPEN;
   }
@@ -59,13 +68,13 @@ final class StartupGate {
   /** Returns whether the applied state includes every entry committed before this start. */
   synchronized boolean allowsAnswers(TermIndex lastAppliedEntry) {
     return state == State.OPEN
-        && lastAppliedEntry.getTerm() >= minimumTerm
+        && lastAppliedEntry.getTerm() >= minimumLeaderTerm
         && lastAppliedEntry.compareTo(minimumLastEntry) >= 0;
   }
 
   /** Returns whether to accept AppendEntries or InstallSnapshot. */
   synchronized boolean allowsReplication(long leaderTerm) {
-    return state != State.CLOSED && leaderTerm >= minimumTerm;
+    return state != State.CLOSED && leaderTerm >= minimumLeaderTerm;
   }
 
   /**

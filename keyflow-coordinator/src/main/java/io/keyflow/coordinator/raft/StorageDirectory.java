@@ -8,6 +8,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,15 +39,14 @@ final class StorageDirectory implements Closeable {
    * @throws IOException if the cause is not corruption, or there is no other copy
    */
   void replaceIfCorrupt(Exception loadFailure, boolean replicated) throws IOException {
-    Throwable rootCause = loadFailure;
-    while (rootCause.getCause() != null) {
-      rootCause = rootCause.getCause();
-    }
+    Throwable rootCause = Throwables.getRootCause(loadFailure);
     if (rootCause instanceof SnapshotFile.UnsupportedFormatException unsupported) {
       throw unsupported;
     }
     String message = "Cannot load the Raft log in %s: %s".formatted(directory, rootCause);
-    if (rootCause instanceof FileSystemException || rootCause instanceof Error) {
+    // Ratis reports a directory without write permission as a missing one.
+    if (isSystemFailure(loadFailure)
+        || !Files.isWritable(directory.resolve(RaftMemberConfig.GROUP_ID.getUuid().toString()))) {
       throw new IOException(message, loadFailure);
     }
     if (!replicated) {
@@ -59,6 +59,18 @@ final class StorageDirectory implements Closeable {
     Path renamed = Files.move(directory, resolveSibling(".corrupt-" + System.currentTimeMillis()));
     DurableFiles.forceParent(renamed);
     LOG.warn("{}. It is now {}, and this coordinator rejoins with an empty log.", message, renamed);
+  }
+
+  /**
+   * Returns whether the JVM or a system call has failed, which says nothing about the files'
+   * content. Java has no exception type for most error numbers, such as that of a full disk.
+   */
+  static boolean isSystemFailure(Exception failure) {
+    Throwable rootCause = Throwables.getRootCause(failure);
+    StackTraceElement[] frames = rootCause.getStackTrace();
+    return rootCause instanceof FileSystemException
+        || rootCause instanceof Error
+        || (rootCause instanceof IOException && frames.length > 0 && frames[0].isNativeMethod());
   }
 
   @Override

@@ -19,7 +19,7 @@ class PeerChannelsTest {
   private final PeerChannels channels =
       new PeerChannels(
           new RaftMemberConfig(
-              RatisLogTest.findFreeEndpoints(3),
+              RaftGroupFixture.findFreeEndpoints(3),
               0,
               "127.0.0.1",
               Path.of("unused"),

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.routing.Endpoint;
-import io.keyflow.runtime.config.SecurityConfig;
-import io.keyflow.runtime.config.Settings;
 import io.keyflow.testsupport.runtime.SilentConnections;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -16,53 +14,25 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Properties;
-import java.util.Random;
-import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.thirdparty.io.grpc.netty.NettyServerBuilder;
 import org.apache.ratis.util.FileUtils;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Tag("long")
-class RatisLogTest {
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
-
-  /** Many election timeouts: without the gate, a leader is elected within this time. */
-  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(3);
-
-  private static final int SNAPSHOT_ENTRY_COUNT = 32;
-
+class RatisLogTest extends RaftGroupFixture {
   enum DiskFault {
     OLD,
     EMPTY,
     CORRUPT_LOG,
     CORRUPT_SNAPSHOT
-  }
-
-  @TempDir Path directory;
-  private final List<TestMember> members = new ArrayList<>();
-  private final Set<String> committedValues = new HashSet<>();
-
-  @AfterEach
-  void stopMembers() throws IOException {
-    for (TestMember member : members) {
-      member.stopMember();
-    }
   }
 
   @Test
@@ -354,7 +324,8 @@ class RatisLogTest {
             () -> "",
             logDirectory ->
                 new RatisStateMachine(
-                    new TestMember(config), new byte[0], logDirectory, () -> {}, _ -> {}))) {
+                    new TestMember(config), new byte[0], logDirectory, () -> {}, _ -> {}),
+            _ -> {})) {
       assertThat(member.getDivision().properties().maxRpcTimeoutMs()).isEqualTo(300);
 
       await()
@@ -409,139 +380,6 @@ class RatisLogTest {
 
       assertThatThrownBy(new TestMember(createConfig(List.of(endpoint), 0))::startMember)
           .hasMessageContaining("Cannot listen for Raft on " + endpoint);
-    }
-  }
-
-  private void startGroup(int memberCount) throws IOException {
-    List<Endpoint> endpoints = findFreeEndpoints(memberCount);
-    for (int index = 0; index < memberCount; index++) {
-      members.add(new TestMember(createConfig(endpoints, index)));
-      members.getLast().startMember();
-    }
-  }
-
-  /**
-   * Replaces {@link #members}, without stopping them, by a cluster whose log has {@code clusterId}.
-   */
-  private List<TestMember> startNamedCluster(String clusterId, List<Endpoint> endpoints)
-      throws IOException {
-    members.clear();
-    committedValues.clear();
-    for (int index = 0; index < endpoints.size(); index++) {
-      members.add(new TestMember(createConfig(endpoints, index, clusterId)));
-      members.getLast().startMember();
-    }
-    await().atMost(TIMEOUT).until(() -> tryAppendOnLeader(clusterId));
-    committedValues.add(clusterId);
-    awaitAllCommittedValues();
-    return List.copyOf(members);
-  }
-
-  private RaftMemberConfig createConfig(List<Endpoint> endpoints, int index) {
-    return createConfig(endpoints, index, "raft-");
-  }
-
-  private RaftMemberConfig createConfig(
-      List<Endpoint> endpoints, int index, String directoryPrefix) {
-    return new RaftMemberConfig(
-        endpoints,
-        index,
-        "127.0.0.1",
-        directory.resolve(directoryPrefix + index),
-        Settings.bind(SecurityConfig.class, Map.of()),
-        SNAPSHOT_ENTRY_COUNT);
-  }
-
-  /** The values are long, so that log segments fill and are purged. */
-  private void appendValues(int valueCount) {
-    for (int index = 0; index < valueCount; index++) {
-      String value = committedValues.size() + ".".repeat(500);
-      await()
-          .pollInterval(Duration.ofMillis(1))
-          .atMost(TIMEOUT)
-          .until(() -> tryAppendOnLeader(value));
-      committedValues.add(value);
-    }
-  }
-
-  private boolean tryAppendOnLeader(String value) {
-    return members.stream().anyMatch(member -> member.tryAppend(value));
-  }
-
-  private void assertNoLeaderIsElected() {
-    Callable<Boolean> hasLeader =
-        () -> members.stream().anyMatch(member -> member.getLeaderTerm() > 0);
-    await()
-        .during(OBSERVATION_PERIOD)
-        .atMost(TIMEOUT)
-        .failFast(hasLeader)
-        .until(() -> !hasLeader.call());
-  }
-
-  private TestMember awaitLeader() {
-    return await()
-        .atMost(TIMEOUT)
-        .until(
-            () -> members.stream().filter(member -> member.tryAppend("")).findFirst(),
-            Optional::isPresent)
-        .orElseThrow();
-  }
-
-  /** Keeps writing, as a coordinator does, because an idle leader does not repair a follower. */
-  private void awaitAllCommittedValues() {
-    await()
-        .atMost(TIMEOUT)
-        .untilAsserted(
-            () -> {
-              assertThat(tryAppendOnLeader("")).as("a leader commits").isTrue();
-              for (TestMember member : members) {
-                assertThat(member.getLog().isCaughtUp()).as("caught up").isTrue();
-                assertThat(member.getValues()).isEqualTo(committedValues);
-              }
-            });
-  }
-
-  private static void corruptFiles(TestMember member, String namePattern) throws IOException {
-    for (Path file : findFiles(member, namePattern)) {
-      byte[] content = Files.readAllBytes(file);
-      content[content.length / 2] ^= 1;
-      Files.write(file, content);
-    }
-  }
-
-  private static List<Path> findFiles(TestMember member, String namePattern) throws IOException {
-    try (Stream<Path> paths = Files.walk(member.getDirectory())) {
-      List<Path> files =
-          paths.filter(path -> path.getFileName().toString().matches(namePattern)).toList();
-      assertThat(files).as("files named " + namePattern).isNotEmpty();
-      return files;
-    }
-  }
-
-  private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
-      }
-    }
-  }
-
-  /** Stays below the ephemeral range, where a connection could take a stopped member's port. */
-  static List<Endpoint> findFreeEndpoints(int count) {
-    return new Random()
-        .ints(2_000, 7_000)
-        .distinct()
-        .filter(RatisLogTest::isPortFree)
-        .limit(count)
-        .mapToObj(port -> new Endpoint("127.0.0.1", port))
-        .toList();
-  }
-
-  private static boolean isPortFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
     }
   }
 }

@@ -15,12 +15,20 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /** N1, for requests that pass the start-up gate. */
 class RequestFilterTest {
   private static final MemberPosition EMPTY_LOG = new MemberPosition(0, TermIndex.INITIAL_VALUE);
+  private static final String SENDER = "coordinator-1";
+  private static final String RECEIVER = "coordinator-0";
+  private static final RaftRpcRequestProto HEADER =
+      RaftRpcRequestProto.newBuilder()
+          .setRequestorId(ByteString.copyFromUtf8(SENDER))
+          .setReplyId(ByteString.copyFromUtf8(RECEIVER))
+          .build();
 
   private final ClusterIdentity production = new ClusterIdentity(() -> "production");
   private final ClusterIdentity staging = new ClusterIdentity(() -> "staging");
@@ -29,9 +37,35 @@ class RequestFilterTest {
 
   @Test
   void deliversOnlyTheRequestsOfItsOwnCluster() throws IOException {
+    exchangeReports(staging, production);
     assertRefused(staging, production);
     assertRefused(emptyMember, production);
-    assertDelivered(new ClusterIdentity(() -> "production"), production);
+    var peer = new ClusterIdentity(() -> "production");
+    exchangeReports(peer, production);
+    assertDelivered(peer, production);
+  }
+
+  @Test
+  void refusesAReplacedProcessEvenIfItsAddressLeadsToItAgain() throws IOException {
+    var replaced = new ClusterIdentity(() -> "production");
+    var replacement = new ClusterIdentity(() -> "production");
+    exchangeReports(replaced, production);
+    exchangeReports(replacement, production);
+
+    exchangeReports(replaced, production);
+
+    assertRefused(replaced, production);
+    assertDelivered(replacement, production);
+  }
+
+  @Test
+  void replacedProcessRefusesRequestsThatReachItOverAnOldConnection() {
+    var replaced = new ClusterIdentity(() -> "production");
+    exchangeReports(production, replaced);
+
+    exchangeReports(production, new ClusterIdentity(() -> "production"));
+
+    assertRefused(production, replaced);
   }
 
   @Test
@@ -42,7 +76,9 @@ class RequestFilterTest {
 
     emptyMember.joinCluster(List.of(createReport(production)));
 
+    exchangeReports(staging, emptyMember);
     assertRefused(staging, emptyMember);
+    exchangeReports(production, emptyMember);
     assertDelivered(production, emptyMember);
   }
 
@@ -51,7 +87,7 @@ class RequestFilterTest {
     var peer = new ClusterIdentity(() -> "");
     assertRefused(peer, emptyMember);
 
-    emptyMember.recordPeer("coordinator-1", createReport(peer));
+    exchangeReports(peer, emptyMember);
 
     assertRefused(staging, emptyMember);
     assertDelivered(peer, emptyMember);
@@ -59,14 +95,14 @@ class RequestFilterTest {
 
   private void assertDelivered(ClusterIdentity sender, ClusterIdentity receiver)
       throws IOException {
-    var header = sender.addSender(RaftRpcRequestProto.getDefaultInstance());
+    var header = sender.addSender(HEADER);
     createServer(receiver)
         .appendEntries(AppendEntriesRequestProto.newBuilder().setServerRequest(header).build());
     assertThat(deliveredCalls).containsExactly("appendEntries");
   }
 
   private void assertRefused(ClusterIdentity sender, ClusterIdentity receiver) {
-    var header = sender.addSender(RaftRpcRequestProto.getDefaultInstance());
+    var header = sender.addSender(HEADER);
     RaftServer server = createServer(receiver);
     List<ThrowingCallable> calls =
         List.of(
@@ -101,7 +137,13 @@ class RequestFilterTest {
         .filterInbound((RaftServer) server);
   }
 
+  private static void exchangeReports(ClusterIdentity sender, ClusterIdentity receiver) {
+    sender.recordPeer(RECEIVER, sender.getPeerProcessId(RECEIVER), createReport(receiver));
+    receiver.recordPeer(SENDER, receiver.getPeerProcessId(SENDER), createReport(sender));
+  }
+
   private static MemberReport createReport(ClusterIdentity identity) {
-    return new MemberReport(EMPTY_LOG, identity.getProcessId(), 0, identity.getClusterId());
+    return new MemberReport(
+        EMPTY_LOG, identity.getProcessId(), 0, identity.getClusterId(), true, List.of());
   }
 }

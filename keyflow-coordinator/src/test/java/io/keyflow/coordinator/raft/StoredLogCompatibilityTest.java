@@ -75,7 +75,7 @@ class StoredLogCompatibilityTest {
   private RatisLog openLog(MetadataStateMachine stateMachine) throws IOException {
     var config =
         new RaftMemberConfig(
-            RatisLogTest.findFreeEndpoints(1),
+            RaftGroupFixture.findFreeEndpoints(1),
             0,
             "127.0.0.1",
             directory.resolve("raft"),

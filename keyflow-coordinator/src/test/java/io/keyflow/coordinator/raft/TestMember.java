@@ -62,6 +62,11 @@ final class TestMember implements ReplicatedStateMachine, LeadershipListener {
     return applyPermit;
   }
 
+  /** Returns the errors that would have stopped the process. A test removes those it expects. */
+  List<Throwable> getFatalErrors() {
+    return fatalErrors;
+  }
+
   long getLeaderTerm() {
     return log == null ? 0 : leaderTerm;
   }

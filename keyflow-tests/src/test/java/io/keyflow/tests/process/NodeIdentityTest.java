@@ -27,8 +27,10 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -134,16 +136,75 @@ class NodeIdentityTest {
     }
   }
 
+  @Test
+  void raftClientRefusesAServerWithAWorkersCertificate() throws IOException {
+    List<String> hosts = List.of(COORDINATOR_HOST, WORKER_HOST, COORDINATOR_HOST);
+    try (var coordinator = startRaftMember(hosts, 0, issueFiles(COORDINATOR_HOST));
+        var _ = startRaftMember(hosts, 1, issueFiles(WORKER_HOST))) {
+      awaitPollFailure(coordinator, "The server has a worker's certificate");
+    }
+  }
+
+  @Test
+  void raftClientRefusesACertificateOfAnotherHost() throws IOException {
+    List<String> hosts = List.of(COORDINATOR_HOST, "127.0.0.3", COORDINATOR_HOST);
+    SecurityConfig security = issueFiles(COORDINATOR_HOST);
+    try (var coordinator = startRaftMember(hosts, 0, security);
+        var _ = startRaftMember(hosts, 1, security)) {
+      awaitPollFailure(coordinator, "No subject alternative names matching IP address 127.0.0.3");
+    }
+  }
+
+  @Test
+  void raftPortRefusesAnUnmarkedCertificateOfAnotherHost() throws IOException {
+    String host = "127.0.0.3";
+    String otherHost = "127.0.0.4";
+    SecurityConfig security = issueFiles(host, host);
+    SecurityConfig otherSecurity = issueFiles(otherHost, otherHost);
+    try (var _ = startRaftMember(List.of(host, host, host), 0, security);
+        var caller = startRaftMember(List.of(host, otherHost, host), 1, otherSecurity)) {
+      awaitPollFailure(caller, "names no host of cluster.coordinators");
+    }
+  }
+
+  @Test
+  void raftMemberJoinsWhileItsKeyFileIsBeingOverwritten() throws IOException {
+    SecurityConfig security = issueFiles(COORDINATOR_HOST);
+    Path keyFile = security.privateKeyFile().orElseThrow();
+    byte[] key = Files.readAllBytes(keyFile);
+    try (var member = startRaftMember(0, security)) {
+      Files.write(keyFile, new byte[0]);
+      await().during(Duration.ofSeconds(1)).atMost(TIMEOUT).until(() -> !member.isCaughtUp());
+      Files.write(keyFile, key);
+
+      try (var _ = startRaftMember(1, security);
+          var _ = startRaftMember(2, security)) {
+        await().atMost(TIMEOUT).until(member::isCaughtUp);
+      }
+    }
+  }
+
+  private static void awaitPollFailure(RatisLog member, String cause) {
+    await()
+        .atMost(TIMEOUT)
+        .untilAsserted(() -> assertThat(member.describeMissingLeader()).contains(cause));
+  }
+
   private RatisLog startRaftMember(int index, SecurityConfig security) throws IOException {
+    return startRaftMember(Collections.nCopies(3, COORDINATOR_HOST), index, security);
+  }
+
+  private RatisLog startRaftMember(List<String> hosts, int index, SecurityConfig security)
+      throws IOException {
     List<Endpoint> members =
-        IntStream.range(port, port + 3)
-            .mapToObj(raftPort -> new Endpoint(COORDINATOR_HOST, raftPort))
+        IntStream.range(0, hosts.size())
+            .mapToObj(memberIndex -> new Endpoint(hosts.get(memberIndex), port + memberIndex))
             .toList();
     return new RatisLog(
         new RaftMemberConfig(
             members,
             index,
-            COORDINATOR_HOST,
+            hosts.get(index),
             directory.resolve("raft-" + index),
             security,
             RaftMemberConfig.DEFAULT_SNAPSHOT_ENTRY_COUNT),
@@ -167,11 +228,16 @@ class NodeIdentityTest {
   }
 
   private SecurityConfig issueFiles(String host) {
+    return issueFiles(host, COORDINATOR_HOST);
+  }
+
+  private SecurityConfig issueFiles(String host, String coordinatorHost) {
     assertThat(
             KeyflowCommand.createCommandLine()
                 .execute(
                     "init",
                     "--dir=" + directory,
+                    "--coordinators=" + coordinatorHost + ":7000",
                     "--workers=" + WORKER_HOST,
                     "--checkpoint-uri=" + directory.resolve("store")))
         .isZero();

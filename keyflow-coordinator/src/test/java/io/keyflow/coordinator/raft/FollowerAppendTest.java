@@ -1,0 +1,177 @@
+package io.keyflow.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.ProtoUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Sends a leader's and a candidate's requests to a real follower, whose flushes can stall. */
+class FollowerAppendTest extends RaftGroupFixture {
+  private static final int LEADER_INDEX = 1;
+  private static final int CANDIDATE_INDEX = 2;
+  private static final MemberPosition EMPTY_LOG = new MemberPosition(0, TermIndex.INITIAL_VALUE);
+
+  private final CompletableFuture<Boolean> flushPermit = new CompletableFuture<>();
+  private final ClusterIdentity identity = new ClusterIdentity(() -> "cluster-a");
+  private RaftMember member;
+  private RaftServer follower;
+
+  @BeforeEach
+  void startFollower() throws IOException {
+    RaftMemberConfig config = createConfig(findFreeEndpoints(3), 0);
+    var logDirectory = new LogDirectory(config.storageDirectory());
+    var stateMachine =
+        new RatisStateMachine(new TestMember(config), new byte[0], logDirectory, () -> {}, _ -> {});
+    var stallingStateMachine =
+        new BaseStateMachine() {
+          @Override
+          public CompletableFuture<Void> flush(long logIndex) {
+            flushPermit.join();
+            return stateMachine.flush(logIndex);
+          }
+        };
+    member = new RaftMember(config, () -> "", _ -> stallingStateMachine, _ -> {});
+    var report = new MemberReport(EMPTY_LOG, identity.getProcessId(), 0, "", true, List.of());
+    for (int index = 0; index < 3; index++) {
+      identity.recordPeer(RaftMemberConfig.getPeerId(index).toString(), 0, report);
+    }
+    var gate = new StartupGate();
+    gate.applyPoll(EMPTY_LOG, List.of());
+    follower =
+        new RequestFilter(gate, identity, logDirectory)
+            .filterInbound(member.getDivision().getRaftServer());
+  }
+
+  @AfterEach
+  void stopFollower() throws IOException {
+    flushPermit.complete(true);
+    member.close();
+  }
+
+  @Test
+  void voteCountsEntriesThatWaitForAStalledFlush() throws IOException {
+    var _ = appendEntries(0, 0);
+    var lastReply = appendEntries(1, 1);
+    await().atMost(TIMEOUT).until(() -> member.getDivision().getRaftLog().getNextIndex() > 0);
+
+    boolean isGranted = follower.requestVote(createVoteRequest()).getServerReply().getSuccess();
+
+    flushPermit.complete(true);
+    assertThat(lastReply.join().getMatchIndex()).isEqualTo(1);
+    assertThat(isGranted).as("a vote for a candidate without an acknowledged entry").isFalse();
+  }
+
+  @Test
+  void acknowledgesARepeatedEntryOnlyAfterItsFlush() throws IOException {
+    var _ = appendEntries(0, 0);
+
+    var repeatedReply = appendEntries(0, 0);
+
+    assertThat(repeatedReply).failsWithin(Duration.ofMillis(500));
+    flushPermit.complete(true);
+    assertThat(repeatedReply.join().getMatchIndex()).isZero();
+  }
+
+  @Test
+  void voteWaitsUntilRatisHasAddedAnAcceptedAppendToItsLog() throws Exception {
+    var sequencer = new RequestSequencer();
+    var vote = new FutureTask<>(() -> sequencer.deliverRequest(createVoteRequest(), () -> "reply"));
+
+    Object hasVotedDuringAppend =
+        sequencer.deliverRequest(
+            AppendEntriesRequestProto.getDefaultInstance(),
+            () -> {
+              Thread voter = Thread.ofPlatform().start(vote);
+              return voter.join(Duration.ofMillis(500));
+            });
+
+    assertThat(hasVotedDuringAppend).isEqualTo(false);
+    assertThat(vote.get()).isEqualTo("reply");
+  }
+
+  @Test
+  void forcesTheDirectoryForEachSegmentThatOneAppendFills() throws IOException {
+    flushPermit.complete(true);
+    Path recordingFile = directory.resolve("forces.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      appendEntries(0, 49).join();
+      recording.dump(recordingFile);
+    }
+
+    List<String> forcedPaths =
+        RecordingFile.readAllEvents(recordingFile).stream()
+            .map(event -> String.valueOf(event.getString("path")))
+            .filter(path -> path.startsWith(directory.toString()))
+            .toList();
+    long segmentCount =
+        forcedPaths.stream().filter(path -> path.contains("log_inprogress")).distinct().count();
+    assertThat(segmentCount).isGreaterThan(5);
+    assertThat(forcedPaths.stream().filter(path -> path.endsWith("/current")).count())
+        .isEqualTo(segmentCount);
+  }
+
+  private CompletableFuture<AppendEntriesReplyProto> appendEntries(long firstIndex, long lastIndex)
+      throws IOException {
+    var request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(createHeader(LEADER_INDEX))
+            .setLeaderTerm(1)
+            .setLeaderCommit(-1);
+    if (firstIndex > 0) {
+      request.setPreviousLog(TermIndex.valueOf(1, firstIndex - 1).toProto());
+    }
+    for (long index = firstIndex; index <= lastIndex; index++) {
+      request.addEntries(
+          LogEntryProto.newBuilder()
+              .setTerm(1)
+              .setIndex(index)
+              .setStateMachineLogEntry(
+                  StateMachineLogEntryProto.newBuilder()
+                      .setClientId(ClientId.randomId().toByteString())
+                      .setLogData(ByteString.copyFrom(new byte[1000]))));
+    }
+    return follower.appendEntriesAsync(request.build());
+  }
+
+  /** The candidate has only the first entry. */
+  private RequestVoteRequestProto createVoteRequest() {
+    return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(createHeader(CANDIDATE_INDEX))
+        .setCandidateTerm(2)
+        .setCandidateLastEntry(TermIndex.valueOf(1, 0).toProto())
+        .build();
+  }
+
+  private RaftRpcRequestProto createHeader(int senderIndex) {
+    return identity.addSender(
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(RaftMemberConfig.getPeerId(senderIndex).toByteString())
+            .setReplyId(RaftMemberConfig.getPeerId(0).toByteString())
+            .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftMemberConfig.GROUP_ID))
+            .build());
+  }
+}
