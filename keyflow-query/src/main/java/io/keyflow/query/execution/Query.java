@@ -14,6 +14,8 @@ public final class Query {
   /** Stands for a query without a reading of its client's clock. */
   static final long NO_READING = Long.MIN_VALUE;
 
+  private static final int MAX_REUSED_KEY_BYTES = 1024;
+
   private int viewIndex;
   private byte[] key = new byte[0];
   private int keyLength;
@@ -42,6 +44,14 @@ public final class Query {
     keyLength = length;
     keyGroup = KeyGroups.getKeyGroup(key, 0, length);
     keyError = hasUtf8Key() ? null : "The key is not valid UTF-8.";
+  }
+
+  /** Drops a key array that is too large for reuse. The query then needs a new target. */
+  void releaseLongKey() {
+    if (key.length > MAX_REUSED_KEY_BYTES) {
+      key = new byte[0];
+      keyLength = 0;
+    }
   }
 
   /** Selects a later page of a paged view, until the next target. */
