@@ -79,6 +79,7 @@ final class WorkerQueue {
     List<KeyRead> removed = new ArrayList<>();
     inFlight.removeIf(request -> condition.test(request.read) && removed.add(request.read));
     waiting.removeIf(read -> condition.test(read) && removed.add(read));
+    sendWaitingReads();
     return removed;
   }
 

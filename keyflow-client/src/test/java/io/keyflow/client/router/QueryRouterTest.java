@@ -64,6 +64,35 @@ class QueryRouterTest {
   }
 
   @Test
+  void sendsAReadThatWaitsBehindAnExpiredBatch() {
+    first.silent = true;
+    Result batch =
+        submitQuery(router, 250, Collections.nCopies(2_000, FIRST_KEY).toArray(String[]::new));
+    Result result = submitQuery(router, 10_000, FIRST_KEY);
+    first.silent = false;
+
+    cluster.advanceMillis(1_000);
+
+    assertThat(batch.failure).contains("has not replied");
+    assertThat(result.attempts).containsExactly(5L);
+  }
+
+  @Test
+  void sendsAReadThatWaitsBehindMovedReads() {
+    cluster.startAttempt("cluster", 6, true, first);
+    cluster.advanceMillis(1_000);
+    first.silent = true;
+    submitQuery(router, 10_000, Collections.nCopies(2_000, THIRD_KEY).toArray(String[]::new));
+    Result result = submitQuery(router, 10_000, FIRST_KEY);
+    first.silent = false;
+
+    cluster.startAttempt("cluster", 7, true, first, second, third);
+    cluster.advanceMillis(2_000);
+
+    assertThat(result.attempts).containsExactly(7L);
+  }
+
+  @Test
   void reroutesReadInFlightWhenAnotherAnswerRevealsNewAttempt() {
     third.silent = true;
     Result result = submitQuery(router, 60_000, THIRD_KEY);
