@@ -4,6 +4,9 @@ import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.JsonNames;
 import java.lang.annotation.Annotation;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
@@ -11,6 +14,7 @@ import tools.jackson.databind.BeanDescription;
 import tools.jackson.databind.DeserializationConfig;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.KeyDeserializer;
 import tools.jackson.databind.PropertyNamingStrategy;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.CoercionAction;
@@ -18,13 +22,18 @@ import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.cfg.DateTimeFeature;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.MapperConfig;
+import tools.jackson.databind.cfg.MutableCoercionConfig;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
+import tools.jackson.databind.ext.jdk8.OptionalDoubleDeserializer;
+import tools.jackson.databind.ext.jdk8.OptionalIntDeserializer;
+import tools.jackson.databind.ext.jdk8.OptionalLongDeserializer;
 import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
+import tools.jackson.databind.type.ArrayType;
 import tools.jackson.databind.type.CollectionType;
 import tools.jackson.databind.type.LogicalType;
 
@@ -47,6 +56,10 @@ final class CodecRules {
             .addDeserializer(JsonNumber.class, new ScalarDeserializer.OfJsonNumber())
             .addDeserializer(Omittable.class, new OmittableDeserializer(null))
             .setDeserializerModifier(new Modifier());
+    // Jackson passes these types to no modifier.
+    addScalar(module, OptionalInt.class, new OptionalIntDeserializer());
+    addScalar(module, OptionalLong.class, new OptionalLongDeserializer());
+    addScalar(module, OptionalDouble.class, new OptionalDoubleDeserializer());
     return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(constraints).build())
         .propertyNamingStrategy(new PropertyNames())
         .annotationIntrospector(new CodecAnnotations())
@@ -57,12 +70,26 @@ final class CodecRules {
         .disable(EnumFeature.READ_ENUMS_USING_TO_STRING)
         .enable(EnumFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
         .enable(EnumFeature.READ_UNKNOWN_ENUM_VALUES_USING_DEFAULT_VALUE)
+        .withCoercionConfig(LogicalType.Boolean, CodecRules::refuseIntegers)
+        .withCoercionConfig(char.class, CodecRules::refuseIntegers)
+        .withCoercionConfig(Character.class, CodecRules::refuseIntegers)
         .withCoercionConfig(
-            LogicalType.Boolean,
-            config -> config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail))
+            Number.class,
+            config -> config.setCoercion(CoercionInputShape.String, CoercionAction.Fail))
         .withCoercionConfigDefaults(
             config -> config.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
         .build();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> void addScalar(
+      SimpleModule module, Class<T> type, ValueDeserializer<T> deserializer) {
+    module.addDeserializer(
+        type, (ValueDeserializer<T>) ScalarDeserializer.wrapIfScalar(type, deserializer));
+  }
+
+  private static void refuseIntegers(MutableCoercionConfig config) {
+    config.setCoercion(CoercionInputShape.Integer, CoercionAction.Fail);
   }
 
   /** The annotations of Jackson 2's databind package are not among them. */
@@ -109,6 +136,26 @@ final class CodecRules {
         }
       }
       return ScalarDeserializer.wrapIfScalar(description.getBeanClass(), deserializer);
+    }
+
+    @Override
+    public ValueDeserializer<?> modifyArrayDeserializer(
+        DeserializationConfig config,
+        ArrayType type,
+        BeanDescription.Supplier description,
+        ValueDeserializer<?> deserializer) {
+      Class<?> elementType = type.getContentType().getRawClass();
+      return elementType.isPrimitive()
+          ? new PrimitiveArrayDeserializer(elementType, deserializer)
+          : deserializer;
+    }
+
+    @Override
+    public KeyDeserializer modifyKeyDeserializer(
+        DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
+      return ScalarDeserializer.hasCodec(type.getRawClass()) && !type.hasRawClass(Boolean.class)
+          ? new ScalarKeyDeserializer(type.getRawClass())
+          : deserializer;
     }
 
     @Override

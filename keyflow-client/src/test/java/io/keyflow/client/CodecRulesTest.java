@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codecs;
@@ -31,8 +32,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -142,6 +146,13 @@ class CodecRulesTest {
 
   record WithoutCodec(@JsonProperty("d") LocalDate date, float ratio, String absent) {}
 
+  record Formatted(
+      @JsonFormat(pattern = "dd.MM.yyyy") LocalDate date,
+      @JsonFormat(shape = JsonFormat.Shape.STRING) long id) {}
+
+  record OptionalNumbers(
+      OptionalInt present, OptionalInt absent, OptionalInt empty, OptionalDouble ratio) {}
+
   static final class Bean {
     public String lastUSPSFacility;
 
@@ -218,6 +229,30 @@ class CodecRulesTest {
           java.util.UUID    | "AAAAAAAAAAAAAAAAAAAAAA=="
           java.time.Instant | 1799370000000
           java.time.Instant | "2016-12-31T23:59:60Z"
+          int               | "01234"
+          long              | "1234"
+          short             | "01234"
+          double            | "1.50"
+          float             | 16777217
+          char              | 65
+          java.lang.Number  | "01234"
+          java.lang.Integer | "null"
+          java.lang.Boolean | "null"
+          int[]             | ["01234"]
+          byte[]            | [200]
+          float[]           | [16777217]
+          double[]          | [1e400]
+          java.math.BigDecimal     | "01234"
+          java.util.OptionalInt    | "01234"
+          java.util.OptionalDouble | 9007199254740993
+          java.util.Date           | "2027-01-08T23:30:00.000001Z"
+          java.time.OffsetDateTime | 1799370000000
+          java.time.ZonedDateTime  | 1799370000000
+          java.time.Duration       | 90000
+          java.time.LocalDate      | 90000
+          java.time.LocalDate      | "2027-01-08T23:30:00Z"
+          java.time.LocalDateTime  | "2027-01-08T23:30:00Z"
+          java.time.LocalTime      | "2027-01-08T23:30:00"
           java.util.Set     | [[1],[1]]
           io.keyflow.client.CodecRulesTest$Status | 1
           """)
@@ -229,6 +264,22 @@ class CodecRulesTest {
   @ValueSource(classes = {WithSerializedName.class, WithConflict.class, WithStrategyConflict.class})
   void refusesANamingAnnotationThatItWouldIgnore(Class<?> type) {
     assertThatThrownBy(() -> readValue(type, "{}")).hasMessageContaining("contradicts");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"01234", "+1234", "1234.0", "-0"})
+  void refusesAMapKeyThatTheTypeWouldChange(String key) {
+    Type type = new TypeReference<Map<Integer, Boolean>>() {}.getType();
+
+    assertThatThrownBy(() -> readValue(type, "{\"%s\":true}".formatted(key)))
+        .isInstanceOf(KeyflowException.class)
+        .hasMessageContaining(key);
+  }
+
+  @Test
+  void convertsAValueAsJsonFormatAsks() {
+    assertThat(readValue(Formatted.class, "{\"date\":\"08.01.2027\",\"id\":\"12\"}"))
+        .isEqualTo(new Formatted(LocalDate.of(2027, 1, 8), 12));
   }
 
   @Test
@@ -247,6 +298,16 @@ class CodecRulesTest {
     assertThat(readValue(new TypeReference<List<Status>>() {}.getType(), "[\"status DELIVERED\"]"))
         .isEqualTo(List.of(Status.DELIVERED));
     assertThat(readValue(long.class, "2.0")).isEqualTo(2L);
+    assertThat(readValue(OptionalNumbers.class, "{\"present\":1,\"empty\":null,\"ratio\":\"NaN\"}"))
+        .isEqualTo(
+            new OptionalNumbers(
+                OptionalInt.of(1),
+                OptionalInt.empty(),
+                OptionalInt.empty(),
+                OptionalDouble.of(Double.NaN)));
+    assertThat(readValue(float[].class, "[0.1,\"NaN\"]")).isEqualTo(new float[] {0.1f, Float.NaN});
+    assertThat(readValue(byte[].class, "\"AQI=\"")).isEqualTo(new byte[] {1, 2});
+    assertThat(readValue(AtomicLong.class, "1799370000000")).hasToString("1799370000000");
   }
 
   private static Object readValue(Type type, String json) {
