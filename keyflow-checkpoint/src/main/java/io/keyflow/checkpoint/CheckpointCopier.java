@@ -43,11 +43,12 @@ public final class CheckpointCopier {
     this.progressListener = progressListener;
   }
 
-  /** Reads every state block and verifies its checksum. */
+  /** Reads every state block, and a savepoint's rejected records, and verifies their checksums. */
   public void verifyObjects() throws IOException {
     for (CheckpointObject object : manifest.getObjectsList()) {
       streamBlocks(object, (_, _, _) -> {});
     }
+Savepoints.openRejectedRecords(source, manifest).readOutput(OutputRecords.REJECTED_SINK, (_, _) -> {});
   }
 
   /**

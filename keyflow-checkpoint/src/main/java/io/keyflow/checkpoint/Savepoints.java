@@ -33,4 +33,9 @@ public final class Savepoints {
       return false;
     }
   }
+
+/** Returns a reader whose only output is the rejected records of {@code savepoint}. */
+public static CheckpointReader openRejectedRecords(CheckpointStore store, Manifest savepoint) {
+return new CheckpointReader(store, Manifest.newBuilder().addObjects(savepoint.getRejectedRecords()).build());
+}
 }

@@ -32,7 +32,7 @@ class CheckpointFormatTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/format-1/", "/format-2/", "/format-3/", "/manifest-3/"})
+  @ValueSource(strings = {"/format-1/", "/format-2/", "/format-3/", "/manifest-3/", "/manifest-4/"})
   void readsTheStoredSampleOfEachFormatVersion(String directory) throws IOException {
     for (String name : SampleCheckpoint.NAMES) {
       try (InputStream input = requireNonNull(getClass().getResourceAsStream(directory + name))) {
@@ -80,7 +80,7 @@ class CheckpointFormatTest {
     store.writeObject(SampleCheckpoint.MANIFEST_NAME, manifest);
 
     assertThatThrownBy(() -> SampleCheckpoint.readContent(store))
-        .hasMessageContaining("the format version is 9, expected 1 to 3");
+        .hasMessageContaining("the format version is 9, expected 1 to 4");
   }
 
   @Test
@@ -89,8 +89,8 @@ class CheckpointFormatTest {
 
     manifests.writeManifest("copy", Manifest.newBuilder().setFormatVersion(1).build());
 
-    assertThat(store.readObject("copy")[Integer.BYTES]).isEqualTo((byte) 3);
-    assertThat(manifests.readManifest("copy").getFormatVersion()).isEqualTo(3);
+    assertThat(store.readObject("copy")[Integer.BYTES]).isEqualTo((byte) 4);
+    assertThat(manifests.readManifest("copy").getFormatVersion()).isEqualTo(4);
   }
 
   @Test

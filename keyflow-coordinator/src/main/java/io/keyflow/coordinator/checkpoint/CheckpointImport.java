@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.checkpoint;
 
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -155,9 +156,11 @@ public final class CheckpointImport {
             .setRejectedRecordCount(imported.getRejectedRecordCount())
             .build();
     new ManifestStore(deployment.store()).writeManifest(Manifests.getName(manifest), manifest);
+OwnerCheck.checkOwner(deployment.store(), metadata);
     CompleteCheckpoint.Builder completion =
         Manifests.createCompletion(manifest, Manifests.getName(manifest), 0);
     completion.getCheckpointBuilder().setAttempt(header.getAttempt());
+importer.getRecordRemoval().ifPresent(completion::setRemoveRecords);
     return completion.setImportedJob(deployment.describeJob()).setMinAttempt(minAttempt).build();
   }
 

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.checkpoint;
 
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -29,7 +31,8 @@ final class ManifestWriter {
   }
 
   void writeManifest(Upload upload, Consumer<Manifest> onWritten, Consumer<Exception> onFailure) {
-    CompletedCheckpoint base = MetadataQueries.getDurableCheckpoint(context.getMetadata());
+    ClusterMetadata metadata = context.getMetadata();
+CompletedCheckpoint base = MetadataQueries.getDurableCheckpoint(metadata);
     Manifest cached = lastWrittenManifest;
     Manifest header = upload.getHeader();
     List<CheckpointAcknowledgement> acknowledgements = upload.getObjects().listReceived();
@@ -45,6 +48,7 @@ final class ManifestWriter {
           UploadCheck.verifyUploads(
               context.getDeployment().store(), manifest, base.getManifestName());
           manifestStore.writeManifest(Manifests.getName(manifest), manifest);
+OwnerCheck.checkOwner(context.getDeployment().store(), metadata);
           return manifest;
         },
         manifest -> {

@@ -35,6 +35,7 @@ public final class LeaderContext {
   private final ControlLoop loop;
   private ClusterMetadata metadata = ClusterMetadata.getDefaultInstance();
   private StoreAccess storeAccess = StoreAccess.UNVERIFIED;
+private boolean isReplaced;
 
   public LeaderContext(
       long term,
@@ -92,7 +93,12 @@ public final class LeaderContext {
     this.storeAccess = storeAccess;
   }
 
-  public AttemptId getAttemptNumber() {
+  /** Returns whether a successor has taken the store over, so that the job must stop (C8). */
+public boolean isReplaced() { return isReplaced; }
+
+public void setReplaced(boolean isReplaced) { this.isReplaced = isReplaced; }
+
+public AttemptId getAttemptNumber() {
     return new AttemptId(metadata.getAttempt().getNumber());
   }
 

@@ -62,7 +62,7 @@ final class OutputTransitions {
     }
   }
 
-  private static void removeRecords(RemoveRecords command, OutputState.Builder output) {
+  static void removeRecords(RemoveRecords command, OutputState.Builder output) {
     if (command.getBaseVersion() == output.getCatalogVersion()) {
       output
           .setCatalogVersion(command.getCatalogVersion())

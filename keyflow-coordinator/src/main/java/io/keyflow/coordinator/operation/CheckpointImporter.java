@@ -1,5 +1,8 @@
 package io.keyflow.coordinator.operation;
 
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.util.Optional;
+import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.manifest.Manifest;
 import java.io.IOException;
 
@@ -13,4 +16,12 @@ public interface CheckpointImporter {
    * it omits starts at the source's start offset.
    */
   Manifest importObjects(String clusterId, long attempt, long checkpointId) throws IOException;
+
+/**
+ * Returns whether the checks that have preceded the import still hold for the leader of {@code term}. Runs on the control thread, before the job is stopped.
+ */
+default boolean isStillValid(long term, ClusterMetadata metadata) { return true; }
+
+/** Returns the removal of the rejected records that {@link #importObjects} has moved. */
+default Optional<RemoveRecords> getRecordRemoval() { return Optional.empty(); }
 }

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.output;
 
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.metadata.OutputQueries;
@@ -127,7 +128,10 @@ final class SinkPublication {
     long checkpointId = checkpoint.getCheckpointId();
     callWriter(
         checkpoint,
-        () -> writer.publishOutput(manifest, readOmittedRecords(state, checkpointId)),
+        () -> {
+OwnerCheck.checkOwner(context.store(), context.operations().getMetadata());
+return writer.publishOutput(manifest, readOmittedRecords(state, checkpointId));
+},
         outcome ->
             outcome.ifPresentOrElse(
                 refusal -> handleRefusal(checkpoint, manifest, refusal),
@@ -164,7 +168,7 @@ final class SinkPublication {
         () -> {
           SortedMap<Long, String> omitted = readOmittedRecords(state, checkpointId);
           omitted.putAll(refusal.causesByIndex());
-          return objects.writeRefusals(manifest.getClusterId(), checkpointId, omitted);
+          return objects.writeRefusals(manifest.getClusterId(), checkpointId, sinkName, omitted);
         },
         name ->
             commitCommand(

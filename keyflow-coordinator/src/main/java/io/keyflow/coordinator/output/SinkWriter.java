@@ -36,7 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
  *
  * <p>Thread ownership: every method blocks. Calls never overlap.
  */
-public final class SinkWriter implements AutoCloseable {
+final class SinkWriter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SinkWriter.class);
   private static final int MAX_PREVIEW_COUNT = 1000;
 
@@ -56,23 +56,6 @@ public final class SinkWriter implements AutoCloseable {
     this.store = store;
     this.resolver = resolver;
     this.sinkName = sinkName;
-  }
-
-  /** Publishes all output of a checkpoint without a log. After an exception, it may be repeated. */
-  public static void publishCheckpoint(CheckpointStore store, SinkBindings sinks, Manifest manifest)
-      throws IOException {
-    var resolver = new SinkResolver(store, sinks);
-    for (String sinkName :
-        OutputQueries.countOutput(manifest).keySet().stream()
-            .flatMap(OutputQueries::listReceivers)
-            .toList()) {
-      try (var writer = new SinkWriter(store, resolver, sinkName)) {
-        writer.openPublisher(manifest);
-        writer.publishBatch(manifest, Set.of());
-      } catch (IOException | RuntimeException e) {
-        throw new IOException("sink '%s' failed: %s".formatted(sinkName, e), e);
-      }
-    }
   }
 
   /** Makes sure that a publisher for {@code manifest} is open. Returns whether it is a new one. */
@@ -144,14 +127,13 @@ public final class SinkWriter implements AutoCloseable {
         .readOutput(
             requireNonNull(current).destination().outputName(),
             (SinkBatch.WholeRecordConsumer)
-                record ->
-                    consumer.acceptRecord(
-                        nextIndex[0]++,
-                        isDeadLetterSink
-                            ? TopicRecord.<byte[], byte[]>of(
-                                record.key(),
-                                RecordJson.limitDeadLetterSize(requireNonNull(record.value())))
-                            : record));
+                record -> {
+if (!isDeadLetterSink) {
+consumer.acceptRecord(nextIndex[0]++, record);
+} else if (!RecordJson.isKeptRecord(requireNonNull(record.value()))) {
+consumer.acceptRecord(nextIndex[0]++, TopicRecord.<byte[], byte[]>of(record.key(), RecordJson.limitDeadLetterSize(record.value())));
+}
+});
   }
 
   /** Converts indexes in a batch without the ascending {@code omittedIndexes} to those in all. */

@@ -51,7 +51,7 @@ public final class ControlObjects {
 
   /** Returns the object's name. {@code causesByIndex} is by index in the sink's output. */
   public String writeRefusals(
-      String clusterId, long checkpointId, SortedMap<Long, String> causesByIndex)
+      String clusterId, long checkpointId, String sink, SortedMap<Long, String> causesByIndex)
       throws IOException {
     Map<String, RefusedRecords.Group.Builder> groups = new LinkedHashMap<>();
     causesByIndex.forEach(
@@ -59,7 +59,7 @@ public final class ControlObjects {
             groups
                 .computeIfAbsent(cause, _ -> RefusedRecords.Group.newBuilder().setCause(cause))
                 .addRecordIndexes(index));
-    RefusedRecords.Builder refusals = RefusedRecords.newBuilder();
+    RefusedRecords.Builder refusals = RefusedRecords.newBuilder().setSink(sink);
     groups.values().forEach(refusals::addGroups);
     return writeMessage(createName(clusterId, checkpointId, "refusals"), refusals.build());
   }
@@ -72,7 +72,26 @@ public final class ControlObjects {
     return causesByIndex;
   }
 
-  String writeCatalog(String clusterId, long version, RejectedCatalog catalog) throws IOException {
+  /** Returns the records that any publisher of a cluster whose log is lost can have omitted. */
+public SortedMap<Long, String> readAllRefusals(String clusterId, long checkpointId, String sink) throws IOException {
+SortedMap<Long, String> causesByIndex = new TreeMap<>();
+for (CheckpointStore.ObjectInfo object : store.listAllObjects(getPrefix(clusterId) + String.format(Locale.ROOT, "%012d-", checkpointId))) {
+if (object.name().endsWith(".refusals") && readMessage(object.name(), RefusedRecords.parser()).getSink().equals(sink)) {
+causesByIndex.putAll(readRefusals(object.name()));
+}}
+return causesByIndex;
+}
+
+/** Returns, by sink, a checkpoint up to which a cluster whose log is lost had published. */
+public Map<String, Long> readCoveredCheckpointIds(String clusterId) throws IOException {
+Map<String, Long> idsBySink = new TreeMap<>();
+for (RejectedCatalog catalog : readAllCatalogs(clusterId)) {
+catalog.getCoveredCheckpointIdsMap().forEach((sink, id) -> idsBySink.merge(sink, id, Math::max));
+}
+return idsBySink;
+}
+
+String writeCatalog(String clusterId, long version, RejectedCatalog catalog) throws IOException {
     return writeMessage(createName(clusterId, version, "catalog"), catalog);
   }
 

@@ -33,7 +33,7 @@ import java.util.stream.LongStream;
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
 public final class PredecessorRecords {
-  private static final String UNAPPLIED_CAUSE =
+  static final String UNAPPLIED_CAUSE =
       "The restored checkpoint does not reflect the replay of this record";
 
   private final CheckpointStore store;

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.rejected;
 
+import java.util.Arrays;
+import io.keyflow.checkpoint.RejectedRecordJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -44,7 +46,10 @@ public final class RecordJson {
                   StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
               .build());
 
-  private RecordJson() {}
+  private static final String FORMER_CHECKPOINT_IDS = "former_checkpoint_ids";
+private static final byte[] KEPT_PREFIX = "{\"kept_by_restore\":".getBytes(UTF_8);
+
+private RecordJson() {}
 
   /** Returns a record for any line, so that a damaged one can be listed and deleted. */
   public static ObjectNode parseRecord(byte[] line, int length) {
@@ -83,14 +88,31 @@ public final class RecordJson {
         : JSON.writeValueAsBytes(shortenRecord(parseRecord(line, line.length)));
   }
 
-  /** Parses the reader's line, and adds the fields that a listing shows. */
+  /** Returns whether a restore has kept the record, which a dead-letter sink therefore already has. */
+public static boolean isKeptRecord(byte[] line) {
+return line.length > KEPT_PREFIX.length && Arrays.equals(line, 0, KEPT_PREFIX.length, KEPT_PREFIX, 0, KEPT_PREFIX.length);
+}
+
+/** Returns the line under which a restore or a savepoint keeps {@code record}. */
+static byte[] formatKeptRecord(ObjectNode record, List<Long> formerCheckpointIds) {
+ObjectNode kept = JSON.createObjectNode().put("kept_by_restore", true);
+kept.setAll(record);
+kept.remove(List.of("id", "kind", "replayable", FORMER_CHECKPOINT_IDS));
+if (!formerCheckpointIds.isEmpty()) {
+formerCheckpointIds.forEach(kept.putArray(FORMER_CHECKPOINT_IDS)::add);
+}
+return JSON.writeValueAsBytes(kept);
+}
+
+/** Parses the reader's line, and adds the fields that a listing shows. */
   static ObjectNode describeRecord(RejectedFile file, LineReader lines, ReplayPosition position) {
     ObjectNode record =
         JSON.createObjectNode()
             .put("id", file.getIdPrefix() + (lines.getLineIndex() + 1))
             .put("kind", file.getKind());
     record.setAll(parseRecord(lines.getLine().getArray(), lines.getLine().getPosition()));
-    return record.put(
+    if (record.has("sink")) { record.put("kind", RecordSelection.OUTPUT); }
+return record.put(
         "replayable", isComplete(record) && !Replays.isSuperseded(position, file.checkpointId()));
   }
 
@@ -112,7 +134,8 @@ public final class RecordJson {
     } else if (record.has("stage") && lateEvent.lookingAt()) {
       replay.setTimestampMillis(Long.parseLong(requireNonNull(lateEvent.group(1))));
     }
-    findBytes(record, "key").ifPresent(replay::setKey);
+    record.path(FORMER_CHECKPOINT_IDS).forEach(id -> replay.addFormerCheckpointIds(id.asLong()));
+findBytes(record, "key").ifPresent(replay::setKey);
     findBytes(record, "value").ifPresent(replay::setValue);
     for (JsonNode header : record.path("headers")) {
       ReplayRecord.Header.Builder copy = replay.addHeadersBuilder();
@@ -125,7 +148,7 @@ public final class RecordJson {
   /** A result that a stage could not send has no key. */
   private static boolean isComplete(JsonNode record) {
     if (record.has("timer")
-        || record.has("truncated")
+        || record.has("truncated") || record.has("headers_truncated")
         || LONG_LINE_CAUSE.matcher(record.path("cause").asString("")).matches()) {
       return false;
     }

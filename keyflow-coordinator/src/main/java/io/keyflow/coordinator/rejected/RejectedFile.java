@@ -76,8 +76,10 @@ public record RejectedFile(String name, long checkpointId, String sink, long siz
   /** Returns false if the file's name shows that it has no record of {@code selection}. */
   boolean mayMatch(RecordSelection selection) {
     String idPrefix = getIdPrefix();
-    return selection.includesKind(getKind())
-        && (selection.sink() == null || selection.sink().equals(sink))
+    // The rejected records of an imported checkpoint can include output of any sink.
+boolean mayMatchKind = sink.equals(OutputRecords.REJECTED_SINK) ? selection.includesKind(RecordSelection.REJECTED) || selection.includesKind(RecordSelection.OUTPUT)
+: selection.includesKind(RecordSelection.OUTPUT) && (selection.sink() == null || selection.sink().equals(sink));
+return mayMatchKind
         && (selection.ids().isEmpty()
             || selection.ids().stream().anyMatch(id -> id.startsWith(idPrefix)));
   }

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.rejected;
 
+import io.keyflow.coordinator.store.OwnerCheck;
+import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -37,7 +39,11 @@ public final class RejectedRecordEditor {
   public Removal prepareRemoval(
       ClusterMetadata metadata, RecordSelection selection, boolean isReplay, LongConsumer progress)
       throws IOException {
-    long baseVersion = metadata.getOutput().getCatalogVersion();
+return prepareRemoval(metadata, file -> file.mayMatch(selection), selection::matches, isReplay, progress);
+}
+
+Removal prepareRemoval(ClusterMetadata metadata, Predicate<RejectedFile> mayMatch, Predicate<JsonNode> selection, boolean isReplay, LongConsumer progress) throws IOException {
+long baseVersion = metadata.getOutput().getCatalogVersion();
     long version = Math.max(baseVersion + 1, metadata.getInput().getReplay().getSequence());
     String clusterId = metadata.getClusterId();
     RemainingFiles remaining = RemainingFiles.readFiles(store, objects, metadata);
@@ -50,7 +56,7 @@ public final class RejectedRecordEditor {
       for (RejectedFile file : remaining.files()) {
         catalog.putCoveredCheckpointIds(
             file.sink(), RejectedFile.getLastCheckpointId(metadata, file.sink()));
-        if (file.mayMatch(selection)) {
+        if (mayMatch.test(file)) {
           scan.removeRecords(file, remaining.copyRemovedIndexes(file))
               .ifPresent(lines -> catalog.putFiles(file.name(), lines));
           progress.accept(file.sizeBytes());
@@ -75,6 +81,7 @@ public final class RejectedRecordEditor {
 
   /** Frees the space of removed records. It is safe with outdated metadata, and may be repeated. */
   public void sweepStore(ClusterMetadata metadata) throws IOException {
+OwnerCheck.checkOwner(store, metadata);
     RemainingFiles remaining = RemainingFiles.readFiles(store, objects, metadata);
     for (RejectedFile file : remaining.removedFiles()) {
       store.deleteObject(file.name());
@@ -101,13 +108,13 @@ public final class RejectedRecordEditor {
   }
 
   private final class Scan {
-    private final RecordSelection selection;
+    private final Predicate<JsonNode> selection;
     private final ReplayPosition position;
     private final @Nullable ReplayWriter replay;
     private long recordCount;
     private long skippedCount;
 
-    Scan(RecordSelection selection, ReplayPosition position, @Nullable ReplayWriter replay) {
+    Scan(Predicate<JsonNode> selection, ReplayPosition position, @Nullable ReplayWriter replay) {
       this.selection = selection;
       this.position = position;
       this.replay = replay;
@@ -138,7 +145,7 @@ public final class RejectedRecordEditor {
     }
 
     private boolean takeRecord(JsonNode record, RejectedFile file) throws IOException {
-      if (!selection.matches(record)) {
+      if (!selection.test(record)) {
         return false;
       }
       if (replay != null) {

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.rejected;
 
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Replays;
@@ -149,6 +150,7 @@ public final class RejectedRecordService {
   public Result setAsideRecords(RecordSelection selection, OperationProgress progress)
       throws IOException {
     progress.startPhase("setting records aside");
+operations.claimStore(false).join();
     FailureTracker failures = trackFailures(selection);
     HeldRecords.Outcome outcome = HeldRecords.Outcome.NONE;
     for (HeldRecords held : heldRecords) {
@@ -226,9 +228,11 @@ public final class RejectedRecordService {
   private Removal removeRecords(
       RecordSelection selection, boolean isReplay, OperationProgress progress) throws IOException {
     progress.startPhase("selecting records");
+operations.claimStore(false).join();
     Removal removal =
         editor.prepareRemoval(operations.getMetadata(), selection, isReplay, progress::addBytes);
-    if (!removal.commitRemoval(operations).join()) {
+    OwnerCheck.checkOwner(store, operations.getMetadata());
+if (!removal.commitRemoval(operations).join()) {
       throw new IOException(
           "Another replay or deletion came first, and this one changed nothing. Repeat the command.");
     }

@@ -55,7 +55,7 @@ public final class InitialRestore implements LeaderService {
     } else if (environment.getClock().getElapsedNanos() >= nextStartNanos) {
       nextStartNanos = Long.MAX_VALUE;
       environment.callBlocking(
-          () -> restoreIfNew(metadata.getClusterId()),
+          () -> restoreIfNew(metadata),
           controlExecutor,
           _ -> {},
           this::scheduleRetry);
@@ -73,13 +73,14 @@ public final class InitialRestore implements LeaderService {
   }
 
   /** Coordinators that have lost their log must not return to an outdated savepoint (C7). */
-  private RestoreProcedure.Result restoreIfNew(String clusterId) throws IOException {
+  private RestoreProcedure.Result restoreIfNew(ClusterMetadata metadata) throws IOException {
+String clusterId = metadata.getClusterId();
     for (CheckpointStore.ObjectInfo object : store.listAllObjects(ObjectNames.ROOT_PREFIX)) {
       if (!object.name().startsWith(ObjectNames.getClusterPrefix(clusterId))) {
         throw new IOException("checkpoint.uri already contains " + object.name());
       }
     }
-    return restores.restoreState(
+    return restores.restoreState(metadata, 
         new RestoreRequest(uri, null, false, false, false, null), new OperationProgress());
   }
 

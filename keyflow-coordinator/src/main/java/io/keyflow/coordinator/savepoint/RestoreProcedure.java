@@ -1,5 +1,16 @@
 package io.keyflow.coordinator.savepoint;
 
+import java.util.ArrayList;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.runtime.Failures;
+import io.keyflow.coordinator.rejected.KeptRecords;
+import io.keyflow.coordinator.operation.MetadataWaiter;
+import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.coordinator.rejected.RejectedRecordEditor;
+import io.keyflow.coordinator.output.RemainingOutput;
+import io.keyflow.protocol.rejected.RemoveRecords;
+import io.keyflow.coordinator.rejected.StoredRecords;
+import java.util.function.Supplier;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.ManifestStore;
@@ -43,8 +54,7 @@ public final class RestoreProcedure {
    *
    * @param skippedInput every position that was moved, with the input that is lost
    * @param rereadInput the offsets that the replaced state reflected and the restored one does not
-   * @param keptRecordCount the held records of dropped splits, and the rejected records of a
-   *     cluster whose log is lost, that are now rejected records of this cluster
+   * @param keptRecordCount the held records of dropped splits, and the rejected records of a savepoint, of skipped input and of a cluster whose log is lost, that the restore has stored
    */
   public record Result(
       long checkpointId,
@@ -63,7 +73,20 @@ public final class RestoreProcedure {
     InputRepair importObjects(String clusterId, long attempt, long checkpointId) throws IOException;
   }
 
-  private final CoordinatorOperations operations;
+  /**
+ * What one restore has found at its start.
+ *
+ * @param activity present if {@code predecessorId} is
+ * @param previous the positions that the restore replaces
+ */
+private record Start(RestoreRequest request, ClusterMetadata metadata, Optional<String> predecessorId, Optional<TakeoverCheck.Activity> activity, InputPosition previous) {
+/** Returns the cluster that is replaced without its log. */
+Optional<String> findLostCluster() {
+return predecessorId.filter(_ -> metadata.getCheckpointsCount() == 0);
+}
+}
+
+private final CoordinatorOperations operations;
   private final JobDeployment deployment;
   private final TakeoverCheck takeoverCheck;
   private final Function<String, CheckpointStore> storeFactory;
@@ -76,11 +99,15 @@ public final class RestoreProcedure {
       Duration checkpointInterval,
       Function<String, CheckpointStore> storeFactory,
       NodeEnvironment environment) {
-    this.operations = operations;
+this(operations, deployment, checkpointInterval, storeFactory, environment, RestoreProcedure::sleep);
+}
+
+RestoreProcedure(CoordinatorOperations operations, JobDeployment deployment, Duration checkpointInterval, Function<String, CheckpointStore> storeFactory, NodeEnvironment environment, TakeoverCheck.Sleeper sleeper) {
+this.operations = operations;
     this.deployment = deployment;
     this.takeoverCheck =
         new TakeoverCheck(
-            deployment.store(), deployment.location(), checkpointInterval, RestoreProcedure::sleep);
+            deployment.store(), deployment.location(), checkpointInterval, sleeper);
     this.storeFactory = storeFactory;
     this.environment = environment;
     this.manifests = new ManifestStore(deployment.store());
@@ -89,17 +116,22 @@ public final class RestoreProcedure {
   /** Blocks until the restored state is the latest completed checkpoint. */
   public Result restoreState(RestoreRequest request, OperationProgress progress)
       throws IOException {
-    ClusterMetadata metadata = operations.getMetadata();
-    Optional<String> predecessorId = takeoverCheck.selectPredecessor(metadata, request.takeOver());
+return restoreState(operations.getMetadata(), request, progress);
+}
+
+/** Changes nothing if an election or a first checkpoint has followed {@code metadata}. */
+Result restoreState(ClusterMetadata metadata, RestoreRequest request, OperationProgress progress) throws IOException {
+Optional<TakeoverCheck.Activity> activity = Optional.empty();
+Optional<String> predecessorId = takeoverCheck.selectPredecessor(metadata, request.takeOver());
     if (predecessorId.isPresent()) {
       progress.startPhase("checking that cluster " + predecessorId.get() + " has stopped");
-      takeoverCheck.checkStopped(metadata.getClusterId(), predecessorId.get());
+      activity = Optional.of(takeoverCheck.checkStopped(metadata.getClusterId(), predecessorId.get()));
     }
     InputPosition previous =
         metadata.getCheckpointsCount() == 0 && predecessorId.isPresent()
             ? readLastInput(predecessorId.get())
             : metadata.getInput();
-    Result result = selectAndRestore(request, predecessorId, previous, progress);
+    Result result = selectAndRestore(new Start(request, metadata, predecessorId, activity, previous), progress);
     if (request.uri() != null || request.checkpointId() != null) {
       result =
           result.withRereadInput(
@@ -124,7 +156,10 @@ public final class RestoreProcedure {
                 result.rereadInput(),
                 "discarded_unpublished_output",
                 request.discardUnpublishedOutput()));
-    return result;
+if (result.keptRecordCount() > 0) {
+MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, result.checkpointId());
+}
+return result;
   }
 
   /** Returns how far a cluster without a log had read, or no positions if the store cannot tell. */
@@ -138,42 +173,30 @@ public final class RestoreProcedure {
     }
   }
 
-  private Result selectAndRestore(
-      RestoreRequest request,
-      Optional<String> predecessorId,
-      InputPosition previous,
-      OperationProgress progress)
-      throws IOException {
-    // Each kind of restore claims the store after its checks, so that a refusal changes nothing.
-    Runnable claimStore = () -> operations.claimStore(predecessorId.isPresent()).join();
-    if (request.empty()) {
-      return restoreEmptyState(previous, claimStore);
-    }
-    if (request.uri() != null) {
-      return restoreSavepoint(request.uri(), request, claimStore, progress);
-    }
-    if (operations.getMetadata().getCheckpointsCount() == 0) {
-      String prefix =
-          predecessorId.map(ObjectNames::getClusterPrefix).orElse(ObjectNames.ROOT_PREFIX);
-      return restoreWithoutLog(
-          manifests.findManifestName(prefix, request.checkpointId()),
-          request,
-          claimStore,
-          progress);
-    }
-    return request.checkpointId() == null
-        ? restoreLatestCheckpoint(request, claimStore)
-        : restoreRetainedCheckpoint(request.checkpointId(), request, claimStore, progress);
-  }
+  /** Each kind of restore claims the store after its checks, so that a refusal changes nothing. */
+private Result selectAndRestore(Start start, OperationProgress progress) throws IOException {
+RestoreRequest request = start.request();
+if (request.empty()) { return restoreEmptyState(start, progress); }
+if (request.uri() != null) { return restoreSavepoint(request.uri(), start, progress); }
+if (start.metadata().getCheckpointsCount() == 0) {
+String prefix = start.predecessorId().map(ObjectNames::getClusterPrefix).orElse(ObjectNames.ROOT_PREFIX);
+return restoreWithoutLog(manifests.findManifestName(prefix, request.checkpointId()), start, progress);
+}
+return request.checkpointId() == null ? restoreLatestCheckpoint(start) : restoreRetainedCheckpoint(request.checkpointId(), start, progress);
+}
 
-  private Result restoreEmptyState(InputPosition previous, Runnable claimStore) throws IOException {
-    List<SplitPosition> starts = InputMigration.discoverSplits(deployment.sources());
-    claimStore.run();
-    Manifest empty = Manifest.newBuilder().setJob(deployment.describeJob()).build();
-    long checkpointId =
-        importRepair(1, (_, _, _) -> new InputRepair(empty, List.of(), List.of())).checkpointId();
-    List<String> skippedInput =
-        starts.stream()
+private void claimStore(Start start) throws IOException {
+if (start.predecessorId().isPresent()) {
+takeoverCheck.fenceOwner(start.metadata().getClusterId(), start.predecessorId().get(), start.activity().orElseThrow());
+}
+operations.claimStore(start.predecessorId().isPresent()).join();
+}
+
+private Result restoreEmptyState(Start restore, OperationProgress progress) throws IOException {
+List<SplitPosition> starts = InputMigration.discoverSplits(deployment.sources());
+claimStore(restore);
+publishAllOutput(restore, progress);
+List<String> skippedInput = starts.stream()
             .filter(start -> start.getNextOffset() > 0)
             .map(
                 start ->
@@ -183,16 +206,13 @@ public final class RestoreProcedure {
                             start.getId().getSplit(),
                             start.getNextOffset() - 1))
             .toList();
-    return new Result(
-        checkpointId,
-        0,
-        skippedInput,
-        RereadInput.listRanges(previous, InputPosition.newBuilder().addAllSplits(starts).build()),
-        0);
-  }
+    Manifest empty = Manifest.newBuilder().setJob(deployment.describeJob()).build();
+return importRepair(1, new RecordImporter(restore, deployment.store(), empty.getInput(), (_, _, _) -> new InputRepair(empty, skippedInput, List.of())))
+.withRereadInput(RereadInput.listRanges(restore.previous(), InputPosition.newBuilder().addAllSplits(starts).build()));
+}
 
   private Result restoreSavepoint(
-      String uri, RestoreRequest request, Runnable claimStore, OperationProgress progress)
+      String uri, Start start, OperationProgress progress)
       throws IOException {
     try (CheckpointStore source = storeFactory.apply(uri)) {
       if (!Savepoints.isSavepoint(source)) {
@@ -202,9 +222,10 @@ public final class RestoreProcedure {
       }
       Manifest manifest = new ManifestStore(source).readManifest(Savepoints.MANIFEST_NAME);
       checkState(source, manifest, progress);
-      InputRepair repair = checkInput(manifest, request);
-      claimStore.run();
-      return importCopy(source, repair, progress);
+      InputRepair repair = checkInput(manifest, start);
+claimStore(start);
+if (!repair.skippedInput().isEmpty() || !start.predecessorId().equals(Optional.of(manifest.getClusterId()))) { publishAllOutput(start, progress); }
+return importCopy(start, source, manifest.getInput(), repair, progress);
     }
   }
 
@@ -213,28 +234,27 @@ public final class RestoreProcedure {
    * have committed, but it is consistent, durable and at least as recent as any that did.
    */
   private Result restoreWithoutLog(
-      String manifestName, RestoreRequest request, Runnable claimStore, OperationProgress progress)
+      String manifestName, Start start, OperationProgress progress)
       throws IOException {
     Manifest manifest = manifests.readManifest(manifestName);
     checkState(deployment.store(), manifest, progress);
-    InputRepair repair = checkInput(manifest, request);
-    claimStore.run();
-    if (!request.discardUnpublishedOutput()) {
-      progress.startPhase("publishing output");
-      publishRemainingOutput(manifest);
-    }
-    return importCopy(deployment.store(), repair, progress);
+    InputRepair repair = checkInput(manifest, start);
+claimStore(start);
+if (repair.skippedInput().isEmpty() || start.predecessorId().isEmpty()) {
+publishRemainingOutput(manifestName, start, progress);
+} else { publishAllOutput(start, progress); }
+return importCopy(start, deployment.store(), manifest.getInput(), repair, progress);
   }
 
   private Result restoreRetainedCheckpoint(
-      long checkpointId, RestoreRequest request, Runnable claimStore, OperationProgress progress)
+      long checkpointId, Start start, OperationProgress progress)
       throws IOException {
     try (PinnedCheckpoint pin = operations.pinCheckpoint(checkpointId).join()) {
       Manifest manifest = manifests.readManifest(pin.checkpoint().getManifestName());
       checkState(deployment.store(), manifest, progress);
-      InputRepair repair = checkInput(manifest, request);
-      claimStore.run();
-      return importRepair(1, (_, _, _) -> repair);
+      InputRepair repair = checkInput(manifest, start);
+claimStore(start);
+return importRepair(1, new RecordImporter(start, deployment.store(), manifest.getInput(), (_, _, _) -> repair));
     }
   }
 
@@ -243,12 +263,11 @@ public final class RestoreProcedure {
    * and returning to an earlier one would repeat output, so the latest is read again after the job
    * has stopped.
    */
-  private Result restoreLatestCheckpoint(RestoreRequest request, Runnable claimStore)
-      throws IOException {
-    checkInput(readLatestManifest(), request);
-    claimStore.run();
-    return importRepair(1, (_, _, _) -> checkInput(readLatestManifest(), request));
-  }
+  private Result restoreLatestCheckpoint(Start start) throws IOException {
+checkInput(readLatestManifest(), start);
+claimStore(start);
+return importRepair(1, new RecordImporter(start, deployment.store(), start.previous(), (_, _, _) -> checkInput(readLatestManifest(), start)));
+}
 
   private void checkState(CheckpointStore source, Manifest manifest, OperationProgress progress)
       throws IOException {
@@ -260,7 +279,8 @@ public final class RestoreProcedure {
     new CheckpointCopier(source, manifest, progress::addBytes).verifyObjects();
   }
 
-  private InputRepair checkInput(Manifest manifest, RestoreRequest request) throws IOException {
+  private InputRepair checkInput(Manifest manifest, Start start) throws IOException {
+RestoreRequest request = start.request();
     InputRepair repair = InputMigration.planInput(manifest, deployment.sources());
     if (OutputQueries.hasExpiredReplays(operations.getMetadata(), manifest)
         && !request.skipMissingInput()) {
@@ -280,8 +300,8 @@ public final class RestoreProcedure {
     return repair;
   }
 
-  private Result importCopy(
-      CheckpointStore source, InputRepair repair, OperationProgress progress) {
+  private Result importCopy(Start start, 
+      CheckpointStore source, InputPosition originalInput, InputRepair repair, OperationProgress progress) {
     progress.startPhase("copying state");
     var copier = new CheckpointCopier(source, repair.manifest(), progress::addBytes);
     RepairImporter importer =
@@ -298,62 +318,33 @@ public final class RestoreProcedure {
             ? manifest.getCheckpointId() + 1
             : CounterFloors.exceedSavepoint(manifest, environment.getClock().getWallMillis())
                 .checkpointId();
-    return importRepair(minimumId, importer);
+    return importRepair(minimumId, new RecordImporter(start, source, originalInput, importer));
   }
 
-  /** Imports a checkpoint together with the records that would otherwise be lost with it. */
-  private Result importRepair(long minimumId, RepairImporter importer) {
-    CheckpointStore store = deployment.store();
-    var result = new CompletableFuture<Result>();
-    CheckpointImporter recordImporter =
-        (clusterId, attempt, checkpointId) -> {
-          InputRepair repair = importer.importObjects(clusterId, attempt, checkpointId);
-          Manifest.Builder manifest = repair.manifest().toBuilder();
-          long keptCount = OrphanedRecords.countRecords(repair.droppedSplits());
-          if (keptCount > 0) {
-            String name =
-                ObjectNames.getObjectName(
-                    clusterId, checkpointId, attempt, manifest.getObjectsCount());
-            manifest
-                .addObjects(
-                    OrphanedRecords.writeRecords(repair.droppedSplits(), store, name, checkpointId))
-                .setRejectedRecordCount(manifest.getRejectedRecordCount() + keptCount);
-          }
-          if (operations.getMetadata().getCheckpointsCount() == 0
-              && !manifest.getClusterId().equals(clusterId)) {
-            keptCount +=
-                new PredecessorRecords(store, environment.getRandom(), repair.manifest(), clusterId)
-                    .copyRecords();
-          }
-          result.complete(
-              new Result(
-                  checkpointId,
-                  manifest.getCheckpointId(),
-                  repair.skippedInput(),
-                  List.of(),
-                  keptCount));
-          return manifest.build();
-        };
-    var _ = operations.importCheckpoint(minimumId, recordImporter).join();
-    return result.join();
-  }
+  private Result importRepair(long minimumId, RecordImporter importer) {
+var _ = operations.importCheckpoint(minimumId, importer).join();
+return importer.result.join();
+}
 
-  /** Publishes under the former cluster ID, by which sinks recognize what they already have. */
-  private void publishRemainingOutput(Manifest manifest) throws IOException {
+/** Publishes all that a cluster without a log has saved, which the restored state may not repeat. */
+private void publishAllOutput(Start start, OperationProgress progress) throws IOException {
+Optional<String> prefix = start.findLostCluster().map(ObjectNames::getClusterPrefix);
+if (prefix.isPresent() && deployment.store().listAllObjects(prefix.get()).stream().anyMatch(object -> ObjectNames.parseManifestId(object.name()).isPresent())) {
+publishRemainingOutput(manifests.findManifestName(prefix.get(), null), start, progress);
+}
+}
 
-    for (String name : manifest.getUnpublishedManifestNamesList()) {
-      Manifest earlier;
-      try {
-        earlier = manifests.readManifest(name);
-      } catch (NoSuchFileException _) {
-        continue; // Retention deletes a checkpoint only after its output is published.
-      }
-      SinkWriter.publishCheckpoint(deployment.store(), deployment.sinks(), earlier);
-    }
-    SinkWriter.publishCheckpoint(deployment.store(), deployment.sinks(), manifest);
-  }
+private void publishRemainingOutput(String manifestName, Start start, OperationProgress progress) throws IOException {
+if (start.request().discardUnpublishedOutput()) { return; }
+progress.startPhase("publishing output");
+try {
+new RemainingOutput(deployment.store(), deployment.sinks(), environment.getRandom()).publishOutput(manifests.readManifest(manifestName));
+} catch (IOException e) {
+throw new IOException("Cannot publish the remaining output of %s: %s. Repeat the command once that is repaired, or drop the output with --discard-unpublished-output.".formatted(manifestName, Failures.describeFailure(e)), e);
+}
+}
 
-  /** Includes the splits that were added since the durable checkpoint, at their start offsets. */
+/** Includes the splits that were added since the durable checkpoint, at their start offsets. */
   private Manifest readLatestManifest() throws IOException {
     ClusterMetadata metadata = operations.getMetadata();
     Manifest manifest =
@@ -371,4 +362,76 @@ public final class RestoreProcedure {
       throw new IOException("The restore was interrupted", e);
     }
   }
+
+/** Imports a checkpoint together with the records that would otherwise be lost with it. */
+private final class RecordImporter implements CheckpointImporter {
+private final Start start;
+private final CheckpointStore source;
+private final InputPosition originalInput;
+private final RepairImporter importer;
+private final CheckpointStore store = deployment.store();
+private final CompletableFuture<Result> result = new CompletableFuture<>();
+private Optional<RemoveRecords> removal = Optional.empty();
+
+/** {@code originalInput} has the positions of the state in {@code source}, before any repair. */
+RecordImporter(Start start, CheckpointStore source, InputPosition originalInput, RepairImporter importer) {
+this.start = start; this.source = source; this.originalInput = originalInput; this.importer = importer;
+}
+
+/** A pin ends with its term, and a first restore must not replace a running job. */
+@Override
+public boolean isStillValid(long term, ClusterMetadata metadata) {
+return term == start.metadata().getTerm() && (metadata.getCheckpointsCount() == 0 || start.metadata().getCheckpointsCount() > 0);
+}
+
+@Override
+public Optional<RemoveRecords> getRecordRemoval() { return removal; }
+
+@Override
+public Manifest importObjects(String clusterId, long attempt, long checkpointId) throws IOException {
+InputRepair repair = importer.importObjects(clusterId, attempt, checkpointId);
+Manifest.Builder manifest = repair.manifest().toBuilder();
+Supplier<String> nextName = () -> ObjectNames.getObjectName(clusterId, checkpointId, attempt, manifest.getObjectsCount());
+long keptCount = OrphanedRecords.countRecords(repair.droppedSplits());
+if (keptCount > 0) {
+manifest.addObjects(OrphanedRecords.writeRecords(repair.droppedSplits(), store, nextName.get(), checkpointId)).setRejectedRecordCount(manifest.getRejectedRecordCount() + keptCount);
+}
+boolean isOwn = manifest.getClusterId().equals(start.findLostCluster().orElse(clusterId));
+if (start.metadata().getCheckpointsCount() == 0 && !manifest.getClusterId().equals(clusterId)) {
+Manifest continued = isOwn ? repair.manifest() : Manifest.getDefaultInstance();
+keptCount += new PredecessorRecords(store, environment.getRandom(), continued, clusterId).copyRecords();
+}
+CheckpointObject kept = keepRecords(repair, isOwn, nextName.get(), checkpointId);
+if (kept.getOutputsCount() > 0) {
+manifest.addObjects(kept);
+keptCount += kept.getOutputs(0).getRecordCount();
+}
+result.complete(new Result(checkpointId, manifest.getCheckpointId(), repair.skippedInput(), List.of(), keptCount));
+return manifest.build();
+}
+
+private CheckpointObject keepRecords(InputRepair repair, boolean isOwn, String objectName, long checkpointId) throws IOException {
+Manifest restored = repair.manifest();
+long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
+if (isOwn && restored.getCheckpointId() == durableId && start.findLostCluster().isEmpty()) {
+return CheckpointObject.getDefaultInstance();
+}
+if (!start.request().discardUnpublishedOutput() && !MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, durableId) && !repair.skippedInput().isEmpty()) {
+throw new IOException("the rejected records up to checkpoint %d are not stored yet. `keyflow status` shows the cause, and --discard-unpublished-output drops them".formatted(durableId));
+}
+ClusterMetadata metadata = operations.getMetadata();
+StoredRecords stored = start.findLostCluster().isPresent()
+? StoredRecords.openWithoutLog(store, environment.getRandom(), start.findLostCluster().get())
+: StoredRecords.openWithLog(store, environment.getRandom(), metadata);
+List<SplitPosition> starts = new ArrayList<>(restored.getInput().getSplitsList());
+starts.addAll(InputMigration.discoverSplits(deployment.sources()));
+// Another cluster's savepoint of release 0.2.0 does not tell which records its state lacks.
+boolean areRecordsKnown = isOwn || restored.hasRejectedRecords() || start.request().empty();
+var skipped = new SkippedInput(start.previous(), areRecordsKnown ? originalInput : InputPosition.getDefaultInstance(), starts, !areRecordsKnown || !repair.skippedInput().isEmpty());
+var records = new KeptRecords(stored, source, restored, isOwn, skipped::includesOrigin);
+CheckpointObject object = records.writeRecords(store, objectName, checkpointId);
+removal = records.prepareRemoval(new RejectedRecordEditor(store, environment), metadata);
+return object;
+}
+}
 }

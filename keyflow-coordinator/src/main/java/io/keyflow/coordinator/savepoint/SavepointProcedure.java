@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.savepoint;
 
+import io.keyflow.coordinator.rejected.StoredRecords;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.ManifestStore;
@@ -64,13 +65,15 @@ public final class SavepointProcedure {
                 .copyObjects(target, index -> Savepoints.getObjectName(original, index));
         progress.startPhase("publishing output");
         waitUntilPublished(copy.getCheckpointId());
-        new ManifestStore(target).writeManifest(Savepoints.MANIFEST_NAME, copy);
+        progress.startPhase("copying rejected records");
+CheckpointObject records = StoredRecords.openWithLog(store, environment.getRandom(), operations.getMetadata()).copyToSavepoint(copy, target, Savepoints.getObjectName(copy, copy.getObjectsCount()));
+new ManifestStore(target).writeManifest(Savepoints.MANIFEST_NAME, copy.toBuilder().setRejectedRecords(records).build());
         environment
             .getEventLog()
             .recordEvent(
                 "savepoint_written",
                 Map.of("checkpoint_id", copy.getCheckpointId(), "uri", request.uri()));
-        long sizeBytes =
+        long sizeBytes = records.getSizeBytes() +
             copy.getObjectsList().stream().mapToLong(CheckpointObject::getSizeBytes).sum();
         return new Result(request.uri(), copy.getCheckpointId(), sizeBytes, request.stop());
       }

@@ -143,7 +143,10 @@ public final class OperatorCommands implements LeaderComponent {
       throw new OperationException(
           OperationException.Reason.REJECTED, "Another restore is in progress");
     }
-    currentImport = new CheckpointImport(context, minimumCheckpointId, importer);
+    if (!importer.isStillValid(context.getTerm(), context.getMetadata())) {
+throw new OperationException(OperationException.Reason.REJECTED, "The restore changed nothing, because an election or another restore came first. Check `keyflow status` before you repeat it.");
+}
+currentImport = new CheckpointImport(context, minimumCheckpointId, importer);
     return currentImport.getResult();
   }
 

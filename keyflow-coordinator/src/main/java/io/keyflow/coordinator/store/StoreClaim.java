@@ -37,6 +37,7 @@ final class StoreClaim {
   private long recordAttempt;
   private Optional<IOException> writeFailure = Optional.empty();
   private boolean isUnconfirmed;
+private boolean isReplaced;
 
   StoreClaim(CheckpointStore store, ClusterLocation location, long term, long leaderId) {
     this.store = store;
@@ -58,23 +59,30 @@ final class StoreClaim {
     return conflict;
   }
 
-  /** Returns why the latest renewal could not write, although it has kept the claim. */
+  /** Returns whether the latest renewal has found a successor's record instead of this cluster's. */
+boolean isReplaced() { return isReplaced; }
+
+/** Returns why the latest renewal could not write, although it has kept the claim. */
   Optional<IOException> getWriteFailure() {
     return writeFailure;
   }
 
-  private Optional<WaitReason> writeClaim(ClusterMetadata metadata, boolean isTakeover)
+  /** Returns whether the log was written in another location. Thread-safe, and does not block. */
+boolean isRelocated(ClusterMetadata metadata) {
+return metadata.getCheckpointsCount() > 0 && metadata.hasLocation() && !StoreOwners.isSameLocation(metadata.getLocation(), location);
+}
+
+private Optional<WaitReason> writeClaim(ClusterMetadata metadata, boolean isTakeover)
       throws IOException {
     String clusterId = metadata.getClusterId();
-    if (!isTakeover
-        && metadata.getCheckpointsCount() > 0
-        && metadata.hasLocation()
-        && !StoreOwners.isSameLocation(metadata.getLocation(), location)) {
+isReplaced = false;
+if (!isTakeover && isRelocated(metadata)) {
       return Optional.of(describeRelocation(metadata));
     }
     Map<String, List<String>> otherRecords = new TreeMap<>(owners.listRecords());
     List<String> ownRecords = requireNonNullElse(otherRecords.remove(clusterId), List.of());
     if (!isTakeover && !otherRecords.isEmpty()) {
+isReplaced = ownRecords.isEmpty();
       return withdrawClaim(metadata, otherRecords.keySet().iterator().next());
     }
     boolean isRecorded = false;
@@ -84,7 +92,11 @@ final class StoreClaim {
         continue;
       }
       Optional<StoreOwner> stored = owners.readRecord(name);
-      if (stored.isPresent() && isAhead(stored.get(), metadata)) {
+      if (!isTakeover && metadata.getCheckpointsCount() > 0 && stored.isPresent() && !StoreOwners.isSameLocation(stored.get().getLocation(), location)) {
+isReplaced = ownRecords.size() == 1;
+return Optional.of(describeSuccessor(clusterId, stored.get().getLocation()));
+}
+if (stored.isPresent() && isAhead(stored.get(), metadata)) {
         return Optional.of(
             describeOldLog(
                 "a leader of term %d in attempt %d"
@@ -101,13 +113,12 @@ final class StoreClaim {
     for (List<String> names : otherRecords.values()) {
       owners.deleteObjects(names);
     }
-    isUnconfirmed |= !isRecorded && !isHeld;
+    isUnconfirmed |= !isRecorded;
     try {
       updateRecord(metadata, ownRecords);
     } catch (IOException e) {
       // A full store must not stop its owner, which has to publish output and delete objects.
-      if (!isRecorded) {
-        throw e;
+      if (!isRecorded || isTakeover) { throw e;
       }
       writeFailure = Optional.of(e);
     }
@@ -166,6 +177,8 @@ final class StoreClaim {
                     .setAttempt(attempt)
                     .build());
         recordAttempt = attempt;
+// A takeover can have deleted the previous record since the listing.
+isUnconfirmed = true;
       }
     } finally {
       owners.deleteObjects(challenges);
@@ -194,7 +207,12 @@ final class StoreClaim {
                 .formatted(metadata.getClusterId(), location.getStore(), finding));
   }
 
-  private WaitReason describeOldLog(String finding) {
+  private WaitReason describeSuccessor(String clusterId, ClusterLocation successor) {
+return new WaitReason(WaitReason.Code.STORE_NOT_OWNED,
+"Cluster %s has moved to %s. Stop this copy. If the other one will not run again, run `keyflow restore --take-over %1$s` instead.".formatted(clusterId, StoreOwners.describeLocation(successor)));
+}
+
+private WaitReason describeOldLog(String finding) {
     return new WaitReason(
         WaitReason.Code.STORE_NOT_OWNED,
         ("checkpoint.uri %s has seen %s, which the coordinators' log lacks: the log is old, or a copy of this cluster runs."

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.store;
 
+import io.keyflow.coordinator.checkpoint.CounterFloors;
+import io.keyflow.runtime.Failures;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
@@ -58,8 +60,7 @@ public final class StoreOwnership implements LeaderComponent {
 
   /** See {@link io.keyflow.coordinator.operation.CoordinatorOperations#claimStore}. */
   public CompletableFuture<Void> claimStore(boolean isTakeover) {
-    if (request != null) {
-      throw new OperationException(
+    if (request != null && !request.result().isDone()) { throw new OperationException(
           OperationException.Reason.REJECTED, "Another restore is in progress");
     }
     request = new Request(isTakeover, new CompletableFuture<>());
@@ -83,7 +84,7 @@ public final class StoreOwnership implements LeaderComponent {
     lastStepNanos = context.getNowNanos();
     ClusterMetadata metadata = context.getMetadata();
     if (isClaimed && !metadata.getLocation().equals(location)) {
-      writer.proposeCommand(MetadataCommand.newBuilder().setLocation(location));
+      writer.proposeCommand(createLocationCommand(metadata));
     } else if (!metadata.getClusterId().isEmpty()
         && (request != null || context.getLoop().hasReached(nextRenewalNanos))) {
       startRenewal(metadata);
@@ -91,7 +92,16 @@ public final class StoreOwnership implements LeaderComponent {
     context.setStoreAccess(computeAccess(metadata));
   }
 
-  private StoreAccess computeAccess(ClusterMetadata metadata) {
+  /** A log that has moved can be an older copy, whose original has used further numbers (C1). */
+private MetadataCommand.Builder createLocationCommand(ClusterMetadata metadata) {
+MetadataCommand.Builder command = MetadataCommand.newBuilder();
+if (!claim.isRelocated(metadata)) { return command.setLocation(location); }
+CounterFloors floors = CounterFloors.exceedLog(metadata, context.getWallMillis());
+command.getRelocateClusterBuilder().setLocation(location).setMinCheckpointId(floors.checkpointId()).setMinAttempt(floors.attempt());
+return command;
+}
+
+private StoreAccess computeAccess(ClusterMetadata metadata) {
     if (!isClaimed || !metadata.getLocation().equals(location)) {
       return conflict.isPresent() ? StoreAccess.CONFLICT : StoreAccess.UNVERIFIED;
     }
@@ -118,10 +128,11 @@ public final class StoreOwnership implements LeaderComponent {
   }
 
   private void startRenewal(ClusterMetadata metadata) {
-    Request served = request;
+    if (request != null && request.result().isDone()) { request = null; }
+Request served = request;
     int startPauseCount = pauseCount;
     caller.startCall(
-        () -> claim.renewClaim(metadata, served != null && served.isTakeover()),
+        () -> renewClaim(metadata, served),
         result -> {
           if (startPauseCount == pauseCount) {
             finishRenewal(result, served);
@@ -129,8 +140,22 @@ public final class StoreOwnership implements LeaderComponent {
         });
   }
 
-  private void finishRenewal(Optional<WaitReason> result, @Nullable Request served) {
+  /** Blocks. A request is not retried, because the check that has approved it would be outdated. */
+private Optional<WaitReason> renewClaim(ClusterMetadata metadata, @Nullable Request served) throws IOException {
+try {
+return claim.renewClaim(metadata, served != null && served.isTakeover());
+} catch (IOException | RuntimeException e) {
+if (served != null) {
+var failure = new OperationException(OperationException.Reason.REJECTED, "Cannot check the owner of checkpoint.uri: " + Failures.describeFailure(e));
+context.getLoop().execute(() -> served.result().completeExceptionally(failure));
+}
+throw e;
+}
+}
+
+private void finishRenewal(Optional<WaitReason> result, @Nullable Request served) {
     conflict = result;
+context.setReplaced(claim.isReplaced());
     writeFailure = claim.getWriteFailure();
     isClaimed = result.isEmpty();
     RandomGenerator random = context.getEnvironment().getRandom();

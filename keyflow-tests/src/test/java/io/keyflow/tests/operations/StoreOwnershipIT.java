@@ -64,7 +64,10 @@ class StoreOwnershipIT {
       traffic.awaitExactState(second);
       traffic.awaitExactOutput();
       assertThat(queryAttempt(second)).isGreaterThan(firstAttempt);
-      assertThat(first.awaitStatus(_ -> true).path("attempt").asLong()).isEqualTo(firstAttempt);
+      // The replaced cluster's only further attempt is the one that stops its job.
+assertThat(first.awaitStatus(_ -> true)).satisfies(
+status -> assertThat(status.path("attempt").asLong()).isEqualTo(firstAttempt + 1),
+status -> assertThat(status.path("workers").findValues("key_group_count")).isNotEmpty().allMatch(count -> count.asInt() == 0));
     }
   }
 
