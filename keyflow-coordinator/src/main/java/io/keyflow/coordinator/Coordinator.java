@@ -185,7 +185,8 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
 
   @Override
   public CompletableFuture<PinnedCheckpoint> suspendJob() {
-    return callLeader(leader -> leader.getCommands().suspendJob());
+    var result = new CompletableFuture<PinnedCheckpoint>();
+return callLeader(leader -> leader.getCommands().suspendJob(result::isCancelled), result);
   }
 
   @Override
@@ -268,7 +269,10 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
 
   private <T> CompletableFuture<T> callLeader(
       Function<LeaderSession, CompletableFuture<T>> operation) {
-    CompletableFuture<T> result = new CompletableFuture<>();
+    return callLeader(operation, new CompletableFuture<>());
+}
+
+private <T> CompletableFuture<T> callLeader(Function<LeaderSession, CompletableFuture<T>> operation, CompletableFuture<T> result) {
     scheduler.execute(
         () -> {
           if (session == null) {

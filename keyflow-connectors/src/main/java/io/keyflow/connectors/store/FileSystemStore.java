@@ -1,5 +1,6 @@
 package io.keyflow.connectors.store;
 
+import io.keyflow.api.connector.CheckpointStore.ObjectInfo;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.CheckpointStore;
@@ -16,6 +17,8 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.function.LongSupplier;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,13 +40,23 @@ public final class FileSystemStore implements CheckpointStore {
   private static final String UPLOAD_DIRECTORY_NAME = ".uploads";
   private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
 
-  private final Path rootDirectory;
+  /** An upload's size and modification time, and when this process first saw them. */
+private record UploadState(long sizeBytes, FileTime modificationTime, long observationNanos) {}
+
+private final Path rootDirectory;
   private final Path uploadDirectory;
   private final AtomicLong writtenBytes = new AtomicLong();
-  private volatile boolean isWriter;
+  private final LongSupplier nanoClock;
+private volatile Map<Path, UploadState> statesByUpload = Map.of();
+private volatile boolean isWriter;
 
   /** The directory is created by the first write. */
   public FileSystemStore(Path rootDirectory) {
+this(rootDirectory, System::nanoTime);
+}
+
+FileSystemStore(Path rootDirectory, LongSupplier nanoClock) {
+this.nanoClock = nanoClock;
     this.rootDirectory = rootDirectory.toAbsolutePath().normalize();
     this.uploadDirectory = this.rootDirectory.resolve(UPLOAD_DIRECTORY_NAME);
   }
@@ -124,17 +137,24 @@ public final class FileSystemStore implements CheckpointStore {
     return path;
   }
 
-  /** Deleting an upload that is still in progress is safe: its commit fails. */
+  /** Deleting an upload that is still in progress is safe: its commit fails. The age is measured with the monotonic clock, because wall clocks of nodes and file servers can differ. */
   private void deleteAbandonedUploads() throws IOException {
     if (!isWriter || !Files.isWritable(uploadDirectory)) {
       return;
     }
-    Instant oldestAllowed = Instant.now().minus(ABANDONED_UPLOAD_AGE);
-    for (var upload : listFiles(uploadDirectory).entrySet()) {
-      if (upload.getValue().lastModifiedTime().toInstant().isBefore(oldestAllowed)) {
-        Files.deleteIfExists(upload.getKey());
-      }
-    }
+    long nowNanos = nanoClock.getAsLong();
+Map<Path, UploadState> states = new HashMap<>();
+for (var upload : listFiles(uploadDirectory).entrySet()) {
+BasicFileAttributes attributes = upload.getValue();
+UploadState state = statesByUpload.get(upload.getKey());
+if (state == null || state.sizeBytes() != attributes.size() || !state.modificationTime().equals(attributes.lastModifiedTime())) {
+state = new UploadState(attributes.size(), attributes.lastModifiedTime(), nowNanos);
+} else if (nowNanos - state.observationNanos() > ABANDONED_UPLOAD_AGE.toNanos()) {
+Files.deleteIfExists(upload.getKey());
+}
+states.put(upload.getKey(), state);
+}
+statesByUpload = states;
   }
 
   /** Lists recursively, and omits files and directories that are deleted concurrently. */

@@ -1,5 +1,8 @@
 package io.keyflow.connectors.store;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -53,14 +56,23 @@ class FileSystemStoreTest extends CheckpointStoreContract {
 
   @Test
   void listingDeletesOnlyAbandonedUploads() throws IOException {
-    var writer = getStore();
-    try (ObjectUpload activeUpload = writer.createObject("active")) {
-      Path abandoned = Files.createFile(rootDirectory.resolve(".uploads/abandoned"));
-      Files.setLastModifiedTime(abandoned, FileTime.from(Instant.EPOCH));
+    var nowNanos = new AtomicLong();
+var writer = new FileSystemStore(rootDirectory, nowNanos::get);
+try (ObjectUpload activeUpload = writer.createObject("active")) {
+Path active;
+try (Stream<Path> uploads = Files.list(rootDirectory.resolve(".uploads"))) { active = uploads.findFirst().orElseThrow(); }
+Path abandoned = Files.createFile(rootDirectory.resolve(".uploads/abandoned"));
 
-      assertThat(writer.listAllObjects("")).isEmpty();
-      assertThat(abandoned).doesNotExist();
-      activeUpload.commit();
+for (int minute = 0; minute <= 11; minute++) {
+assertThat(abandoned).exists();
+// The file server's clock is decades behind.
+Files.setLastModifiedTime(active, FileTime.from(minute, TimeUnit.MINUTES));
+nowNanos.set(TimeUnit.MINUTES.toNanos(minute));
+assertThat(writer.listAllObjects("")).isEmpty();
+}
+
+assertThat(abandoned).doesNotExist();
+activeUpload.commit();
     }
     assertThat(listNames("")).containsExactly("active");
   }

@@ -1,5 +1,8 @@
 package io.keyflow.coordinator.checkpoint;
 
+import java.util.ArrayList;
+import io.keyflow.coordinator.metadata.OutputQueries;
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -41,11 +44,20 @@ public final class CheckpointRetention implements LeaderComponent {
   private final Map<Long, CompletedCheckpoint> checkpointsByPinId = new LinkedHashMap<>();
   private long lastPinId;
   private List<CompletedCheckpoint> sweptCheckpoints = List.of();
+private long observedUploadId;
+
+/** No upload up to this ID can complete any more. */
+private long endedUploadId;
+private long sweptUploadId;
+private ClusterMetadata examinedMetadata = ClusterMetadata.getDefaultInstance();
+private List<CompletedCheckpoint> expiredCheckpoints = List.of();
 
   public CheckpointRetention(LeaderContext context) {
     this.context = context;
     this.finder = new UnreferencedObjectFinder(context.getDeployment().store());
     this.writer = new CommandWriter(context);
+this.observedUploadId = context.getMetadata().getLastUploadCheckpointId();
+this.endedUploadId = observedUploadId - 1;
     this.listingCaller = new BlockingCaller(context);
     this.deletionCallers =
         Stream.generate(() -> new BlockingCaller(context)).limit(MAX_CONCURRENT_DELETIONS).toList();
@@ -86,30 +98,25 @@ public final class CheckpointRetention implements LeaderComponent {
     }
     ClusterMetadata metadata = context.getMetadata();
     List<CompletedCheckpoint> checkpoints = metadata.getCheckpointsList();
-    List<Long> expiredIds =
-        checkpoints.stream()
-            .limit(
-                Math.max(0, checkpoints.size() - context.getConfig().checkpoint().retainedCount()))
-            .filter(
-                checkpoint ->
-                    !MetadataQueries.hasUnpublishedOutput(metadata, checkpoint)
-                        && !checkpointsByPinId.containsValue(checkpoint))
-            .map(CompletedCheckpoint::getCheckpointId)
-            .toList();
+    if (observedUploadId != metadata.getPendingCheckpointId()) { endedUploadId = observedUploadId; }
+observedUploadId = metadata.getLastUploadCheckpointId();
+long endedId = Math.max(endedUploadId, MetadataQueries.getDurableCheckpointId(metadata).value());
+List<Long> expiredIds = listExpiredCheckpoints(metadata).stream().filter(checkpoint -> !checkpointsByPinId.containsValue(checkpoint)).map(CompletedCheckpoint::getCheckpointId).toList();
     if (!expiredIds.isEmpty()) {
       writer.proposeCommand(
           MetadataCommand.newBuilder()
               .setDiscardCheckpoints(
                   DiscardCheckpoints.newBuilder().addAllCheckpointIds(expiredIds)));
-    } else if (!checkpoints.equals(sweptCheckpoints)
+    } else if ((!checkpoints.equals(sweptCheckpoints) || endedId > sweptUploadId)
         && deletionCallers.stream().allMatch(BlockingCaller::isIdle)) {
       // A checkpoint can be pinned while the command that discards it is in flight.
       List<CompletedCheckpoint> retained =
           Stream.concat(checkpoints.stream(), checkpointsByPinId.values().stream()).toList();
       listingCaller.startCall(
-          () -> finder.findUnreferencedObjects(metadata.getClusterId(), retained),
+          () -> findDeletableObjects(metadata, retained, endedId),
           names -> {
             sweptCheckpoints = checkpoints;
+sweptUploadId = endedId;
             startDeletions(names);
           });
     }
@@ -128,7 +135,26 @@ public final class CheckpointRetention implements LeaderComponent {
                         "Cannot delete old checkpoints: " + failure)));
   }
 
-  private void startDeletions(List<String> names) {
+  private List<CompletedCheckpoint> listExpiredCheckpoints(ClusterMetadata metadata) {
+if (!OutputQueries.hasSameOutput(examinedMetadata, metadata)) {
+expiredCheckpoints = metadata.getCheckpointsList().stream()
+.limit(Math.max(0, metadata.getCheckpointsCount() - context.getConfig().checkpoint().retainedCount()))
+.filter(checkpoint -> !MetadataQueries.hasUnpublishedOutput(metadata, checkpoint)).toList();
+}
+examinedMetadata = metadata;
+return expiredCheckpoints;
+}
+
+/** Blocks. Aborted uploads cannot wait for the next checkpoint, which can need their space. */
+private List<String> findDeletableObjects(ClusterMetadata metadata, List<CompletedCheckpoint> retained, long endedId) throws IOException {
+OwnerCheck.checkOwner(context.getDeployment().store(), metadata);
+List<String> names = new ArrayList<>(finder.findUnreferencedObjects(metadata.getClusterId(), retained));
+long durableId = MetadataQueries.getDurableCheckpointId(metadata).value();
+if (endedId > durableId) { names.addAll(finder.discardAbortedCheckpoints(metadata.getClusterId(), durableId, endedId)); }
+return names;
+}
+
+private void startDeletions(List<String> names) {
     CheckpointStore store = context.getDeployment().store();
     Queue<String> remainingNames = new ConcurrentLinkedQueue<>(names);
     for (BlockingCaller caller : deletionCallers) {

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.checkpoint;
 
+import java.util.regex.Pattern;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
@@ -21,7 +22,10 @@ import org.jspecify.annotations.Nullable;
  * before the first stage has ended. Confined to the control thread.
  */
 final class Upload {
-  private final Manifest header;
+  /** ENOSPC and EDQUOT, for which Java has no exception type, and the errors of S3 servers. */
+private static final Pattern FULL_STORE_ERROR = Pattern.compile("no space left|quota ?exceeded|Status Code: 507", Pattern.CASE_INSENSITIVE);
+
+private final Manifest header;
   private final long startNanos;
   private final CompletableFuture<CompletedCheckpoint> result;
   private final boolean isAdopted;
@@ -131,11 +135,12 @@ final class Upload {
 
   /**
    * Returns the only worker that has not acknowledged, provided that another has shown the store to
-   * be writable.
+   * be writable. That proves nothing if the store has no room for a larger object.
    */
   Optional<WorkerSession> findSoleFailingWorker() {
     if (objects.getMissingWorkers().size() + declines.size() != 1
-        || objects.listReceived().stream().noneMatch(CheckpointAcknowledgement::hasObject)) {
+        || declines.values().stream().anyMatch(FULL_STORE_ERROR.asPredicate())
+|| objects.listReceived().stream().noneMatch(CheckpointAcknowledgement::hasObject)) {
       return Optional.empty();
     }
     return Stream.concat(objects.getMissingWorkers().stream(), declines.keySet().stream())

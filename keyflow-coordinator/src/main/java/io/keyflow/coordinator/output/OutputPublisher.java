@@ -37,7 +37,9 @@ public final class OutputPublisher implements LeaderService {
   /** The record counts of the unpublished checkpoints at the previous step, by ID. */
   private Map<Long, Long> unpublishedCounts = Map.of();
 
-  private long nextCountNanos = Long.MIN_VALUE;
+  private ClusterMetadata examinedMetadata = ClusterMetadata.getDefaultInstance();
+private final Map<String, CompletedCheckpoint> nextBySink = new TreeMap<>();
+private long nextCountNanos = Long.MIN_VALUE;
   private @Nullable WaitReason countFailure;
 
   private OutputPublisher(SinkPublication.Context context) {
@@ -71,10 +73,12 @@ public final class OutputPublisher implements LeaderService {
   @Override
   public void advance(ClusterMetadata metadata) {
     sweeper.advance(metadata);
-    List<CompletedCheckpoint> unpublished = MetadataQueries.getUnpublishedCheckpoints(metadata);
+    // An outage of a sink retains thousands of checkpoints, too many for every step.
+if (!OutputQueries.hasSameOutput(examinedMetadata, metadata)) {
+List<CompletedCheckpoint> unpublished = MetadataQueries.getUnpublishedCheckpoints(metadata);
     recordPublishedCheckpoints(unpublished);
-    Map<String, CompletedCheckpoint> nextBySink = new TreeMap<>();
-    for (CompletedCheckpoint checkpoint : unpublished) {
+    nextBySink.clear();
+for (CompletedCheckpoint checkpoint : unpublished) {
       if (checkpoint.getRecordCountsBySinkCount() == 0) {
         countOutput(checkpoint);
         return;
@@ -82,7 +86,9 @@ public final class OutputPublisher implements LeaderService {
       OutputQueries.listWaitingSinks(metadata, checkpoint)
           .forEach(sink -> nextBySink.putIfAbsent(sink, checkpoint));
     }
-    countFailure = null;
+    }
+examinedMetadata = metadata;
+countFailure = null;
     nextBySink
         .keySet()
         .forEach(

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.rejected;
 
+import java.util.concurrent.TimeUnit;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -24,7 +25,8 @@ public final class StoreSweeper {
   /** Kafka's default retention, which limits the age of a useful savepoint in the same way. */
   private static final Duration REPLAY_RETENTION = Duration.ofDays(7);
 
-  private static final int MAX_RETAINED_REPLAY_COUNT = 1000;
+  private static final Duration RETENTION_TIME_STEP = Duration.ofMinutes(10);
+private static final int MAX_RETAINED_REPLAY_COUNT = 1000;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
   private record Version(
@@ -36,6 +38,7 @@ public final class StoreSweeper {
   private final Executor controlExecutor;
   private Version sweptVersion = new Version(0, 0, 0);
   private long requestedExpirySequence;
+private long countedUntilNanos;
   private long nextSweepNanos = Long.MIN_VALUE;
 
   public StoreSweeper(
@@ -47,10 +50,12 @@ public final class StoreSweeper {
     this.editor = new RejectedRecordEditor(store, environment);
     this.operations = operations;
     this.controlExecutor = controlExecutor;
+this.countedUntilNanos = environment.getClock().getElapsedNanos();
   }
 
   public void advance(ClusterMetadata metadata) {
-    expireOldestReplay(metadata);
+    advanceRetentionTime(metadata.getOutput());
+expireOldestReplay(metadata);
     OutputState output = metadata.getOutput();
     var version =
         new Version(
@@ -84,17 +89,29 @@ public final class StoreSweeper {
         });
   }
 
-  private void expireOldestReplay(ClusterMetadata metadata) {
+  /** No wall clock decides an expiry, because it can jump. */
+private void advanceRetentionTime(OutputState output) {
+long nowNanos = environment.getClock().getElapsedNanos();
+if (output.getReplaysCount() == 0) {
+countedUntilNanos = nowNanos;
+} else if (nowNanos - countedUntilNanos >= RETENTION_TIME_STEP.toNanos()) {
+long timeMillis = output.getRetentionTimeMillis() + TimeUnit.NANOSECONDS.toMillis(nowNanos - countedUntilNanos);
+countedUntilNanos = nowNanos;
+var _ = operations.updateOutput(OutputCommand.newBuilder().setRetentionTimeMillis(timeMillis).build(), next -> next.getOutput().getRetentionTimeMillis() >= timeMillis);
+}
+}
+
+private void expireOldestReplay(ClusterMetadata metadata) {
     List<Replay> replays = metadata.getOutput().getReplaysList();
     if (replays.isEmpty()) {
       return;
     }
     long sequence = replays.getFirst().getSequence();
     long ageMillis =
-        environment.getClock().getWallMillis() - replays.getFirst().getStartTimeMillis();
+        metadata.getOutput().getRetentionTimeMillis() - replays.getFirst().getRetentionStartMillis();
     if (sequence > requestedExpirySequence
         && sequence < metadata.getInput().getReplay().getSequence()
-        && (ageMillis > REPLAY_RETENTION.toMillis()
+        && (ageMillis > REPLAY_RETENTION.plus(RETENTION_TIME_STEP).toMillis()
             || replays.size() > MAX_RETAINED_REPLAY_COUNT)) {
       requestedExpirySequence = sequence;
       var _ =

@@ -23,6 +23,7 @@ import io.keyflow.protocol.rejected.OutputCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -119,7 +120,7 @@ public final class OperatorCommands implements LeaderComponent {
   /**
    * A job that cannot take a checkpoint stops at its latest one, from which its input is replayed.
    */
-  public CompletableFuture<PinnedCheckpoint> suspendJob() {
+  public CompletableFuture<PinnedCheckpoint> suspendJob(BooleanSupplier isCancelled) {
     if (context.getMetadata().getCheckpointsCount() == 0) {
       throw new OperationException(
           OperationException.Reason.REJECTED, "Cannot stop the job: it has not started");
@@ -129,7 +130,7 @@ public final class OperatorCommands implements LeaderComponent {
             ? checkpoints.requestCheckpoint()
             : CompletableFuture.allOf();
     return finalCheckpoint
-        .thenCompose(_ -> setSuspended(true))
+        .thenCompose(_ -> isCancelled.getAsBoolean() ? CompletableFuture.failedFuture(new CancellationException()) : setSuspended(true))
         .thenCompose(_ -> pinFinalCheckpoint());
   }
 
