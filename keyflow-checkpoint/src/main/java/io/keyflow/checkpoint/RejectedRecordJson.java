@@ -27,7 +27,7 @@ public final class RejectedRecordJson implements RecordAttributes.Visitor {
   public static final int PREFIX_BYTES = 1024;
 
   private static final int MAX_CAUSE_LENGTH = 4096;
-  private static final int MAX_HEADER_BYTES = 1 << 20;
+  private static final int MAX_HEADER_BYTES = 8 << 20;
 
   /** JSON escapes may add this much, or half the content's size, before Base64 is used instead. */
   private static final int FREE_ESCAPE_BYTES = 64 << 10;
@@ -144,7 +144,7 @@ public final class RejectedRecordJson implements RecordAttributes.Visitor {
     }
   }
 
-  private void addFlag(String name, boolean isSet) {
+  void addFlag(String name, boolean isSet) {
     if (isSet) {
       json.writeName(name);
       json.writeBoolean(true);

@@ -72,7 +72,8 @@ public final class Replays {
     if (!record.getSink().isEmpty()) {
       json.addText("sink", record.getSink());
     }
-    if (record.hasInputIndex()) {
+    json.addFlag("late", record.getLate());
+if (record.hasInputIndex()) {
       json.addNumber("input", record.getInputIndex());
     }
     if (record.hasTimestampMillis()) {

@@ -28,21 +28,24 @@ final class MonitoredWrite implements ExecutableHttpRequest {
 
   private final ExecutableHttpRequest delegate;
   private final AdaptiveWriteTimeout timeout;
-  private final long timeoutNanos;
+  private final OutageMonitor outageMonitor;
+private final long timeoutNanos;
   private final LongConsumer progressListener;
   private volatile long progressNanos = System.nanoTime();
   private volatile boolean isExpired;
+private volatile boolean isDropped;
   private volatile CompletableFuture<Boolean> timer = new CompletableFuture<>();
   private volatile boolean isFinished;
   private long maxStallNanos;
 
   /** {@code progressListener} receives the size of each chunk that passes to the socket. */
   MonitoredWrite(
-      SdkHttpClient client,
+      SdkHttpClient client, SdkHttpClient probeClient,
       HttpExecuteRequest request,
       AdaptiveWriteTimeout timeout,
       LongConsumer progressListener) {
     this.timeout = timeout;
+this.outageMonitor = new OutageMonitor(probeClient, request.httpRequest().getUri(), timeout.getProbeInterval());
     this.timeoutNanos = timeout.getTimeoutNanos();
     this.progressListener = progressListener;
     HttpExecuteRequest.Builder monitored =
@@ -57,13 +60,15 @@ final class MonitoredWrite implements ExecutableHttpRequest {
   @Override
   public HttpExecuteResponse call() throws IOException {
     checkProgress();
+if (timeout.hasLatestRequestExpired()) { Thread.ofVirtual().name("s3-outage-monitor").start(this::abortAfterOutage); }
     try {
       HttpExecuteResponse response = bufferBody(delegate.call());
       recordProgress();
       timeout.recordReply(maxStallNanos);
       return response;
     } catch (IOException | RuntimeException e) {
-      if (!isExpired) {
+      if (isDropped) { throw new SocketTimeoutException("An S3 write got no reply during an outage that has ended"); }
+if (!isExpired) {
         throw e;
       }
       timeout.recordExpiry(timeoutNanos);
@@ -96,7 +101,11 @@ final class MonitoredWrite implements ExecutableHttpRequest {
     }
   }
 
-  private void checkProgress() {
+  private void abortAfterOutage() {
+if (outageMonitor.awaitEndOfOutage(() -> !isFinished) && !isFinished) { isDropped = true; abort(); }
+}
+
+private void checkProgress() {
     if (isFinished) {
       return;
     }

@@ -41,7 +41,7 @@ record S3HttpClient(
     SdkHttpMethod method = request.httpRequest().method();
     boolean isWrite = method == SdkHttpMethod.PUT || method == SdkHttpMethod.POST;
     return isWrite
-        ? new MonitoredWrite(writeClient, request, writeTimeout, progressListener)
+        ? new MonitoredWrite(writeClient, readClient, request, writeTimeout, progressListener)
         : readClient.prepareRequest(request);
   }
 

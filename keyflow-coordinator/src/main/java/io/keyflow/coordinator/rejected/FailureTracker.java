@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.rejected;
 
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.Replays;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -28,7 +30,8 @@ final class FailureTracker {
 
   private final ClusterMetadata startMetadata;
   private final Set<String> splitNames = new HashSet<>();
-  private final Set<String> earlierIds = new HashSet<>();
+  private final Set<SplitId> readSplits = new HashSet<>();
+private final Set<String> earlierIds = new HashSet<>();
   private final Set<Long> selectedQueues = new HashSet<>();
   private final Set<Long> blockedQueues = new HashSet<>();
   private final LongStream.Builder failedOrigins = LongStream.builder();
@@ -42,6 +45,7 @@ final class FailureTracker {
         .getInput()
         .getSplitsList()
         .forEach(split -> splitNames.add(split.getId().getSplit()));
+startMetadata.getInput().getSplitsList().stream().map(SplitPosition::getId).filter(split -> startMetadata.getJob().getSourcesList().contains(split.getSource())).forEach(readSplits::add);
   }
 
   ClusterMetadata getStartMetadata() {
@@ -105,7 +109,7 @@ final class FailureTracker {
         replay.readIndex(),
         (_, entry, content) -> {
           for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
-            if (failures.removeDigest(identifyOrigin(record))
+            if (failures.removeDigest(identifyOrigin(record)) || (mayLoseOrigin(record) && failures.removeDigest(identifyOrigin(ReplayRecord.getDefaultInstance())))
                 || (!record.getStage().isEmpty()
                     && blockedQueues.contains(identifyQueue(record)))) {
               failedCount[0]++;
@@ -115,8 +119,9 @@ final class FailureTracker {
                       .setPartition(record.getPartition())
                       .setOffset(record.getOffset())
                       .build());
+if (mayLoseOrigin(record)) { sourceRecords.add(ReplayRecord.newBuilder().setOffset(record.getOffset()).build()); }
             }
-            if (sourceRecords.size() == RECORDS_PER_LOOKUP) {
+            if (sourceRecords.size() >= RECORDS_PER_LOOKUP) {
               failedCount[0] += queuedRecordCounter.applyAsLong(sourceRecords);
               sourceRecords.clear();
             }
@@ -126,7 +131,12 @@ final class FailureTracker {
         + (sourceRecords.isEmpty() ? 0 : queuedRecordCounter.applyAsLong(sourceRecords));
   }
 
-  /** Omits the source's name, which an upgrade can have changed. */
+  /** An event carries its origin only if the job reads that split. */
+private boolean mayLoseOrigin(ReplayRecord record) {
+return !record.getPartition().isEmpty() && !readSplits.contains(SplitId.newBuilder().setSource(record.getSource()).setSplit(record.getPartition()).build());
+}
+
+/** Omits the source's name, which an upgrade can have changed. */
   private long identifyOrigin(ReplayRecord record) {
     ReplayRecord.Builder identity = ReplayRecord.newBuilder();
     if (!record.getSink().isEmpty()) {

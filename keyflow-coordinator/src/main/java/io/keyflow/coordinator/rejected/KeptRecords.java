@@ -124,7 +124,7 @@ visitor.visitRecord(json, RecordJson.createReplayRecord(json, 0));
 
 /** Omits what can differ when the same input is rejected again. */
 private static long computeDigest(ReplayRecord record) {
-ReplayRecord.Builder identity = record.toBuilder().clearCheckpointId().clearFormerCheckpointIds();
+ReplayRecord.Builder identity = record.toBuilder().clearCheckpointId().clearFormerCheckpointIds().clearPartitionShared().clearLate();
 if (!record.getPartition().isEmpty()) { identity.clearTimestampMillis(); }
 return DigestMultiset.computeDigest(identity.build());
 }

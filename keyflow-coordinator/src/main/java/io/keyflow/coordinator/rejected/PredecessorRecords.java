@@ -116,7 +116,7 @@ public final class PredecessorRecords {
         (_, entry, content) -> {
           boolean isApplied = blockIndex[0]++ < appliedBlockCount;
           for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
-            long digest = DigestMultiset.computeDigest(record);
+            long digest = computeDigest(record);
             if (!earlier.removeDigest(digest)) {
               digests.add(digest);
               if (!isApplied && !isInputReadAgain(record.getCheckpointId())) {
@@ -176,9 +176,13 @@ public final class PredecessorRecords {
     }
   }
 
-  private long computeDigest(RejectedFile file, LineReader lines) {
-    return DigestMultiset.computeDigest(
-        RecordJson.createReplayRecord(
+  /** Omits the fields that are not content. */
+private static long computeDigest(ReplayRecord record) {
+return DigestMultiset.computeDigest(record.toBuilder().clearPartitionShared().clearLate().build());
+}
+
+private long computeDigest(RejectedFile file, LineReader lines) {
+    return computeDigest(RecordJson.createReplayRecord(
             RecordJson.describeRecord(file, lines, position), file.checkpointId()));
   }
 }

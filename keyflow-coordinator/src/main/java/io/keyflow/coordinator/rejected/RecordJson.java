@@ -36,7 +36,9 @@ public final class RecordJson {
   private static final Pattern LATE_EVENT_CAUSE =
       Pattern.compile("Late event: timestamp (-?[0-9]{1,18}) ");
 
-  private static final Pattern LONG_LINE_CAUSE =
+  private static final Pattern COUNTED_EVENT_CAUSE = Pattern.compile("Late event: |The event is not replayed, because sliding windows");
+
+private static final Pattern LONG_LINE_CAUSE =
       Pattern.compile("The line has [0-9]+ bytes, the limit is [0-9]+");
 
   private static final JsonMapper JSON =
@@ -125,7 +127,10 @@ return record.put(
             .setOffset(record.path("offset").asLong(0))
             .setStage(record.path("stage").asString(""))
             .setSink(record.path("sink").asString(""));
-    if (record.has("input")) {
+    if (record.has("stage")) {
+replay.setLate(record.has("late") || COUNTED_EVENT_CAUSE.matcher(record.path("cause").asString("")).lookingAt());
+}
+if (record.has("input")) {
       replay.setInputIndex(record.path("input").asInt());
     }
     Matcher lateEvent = LATE_EVENT_CAUSE.matcher(record.path("cause").asString(""));

@@ -1,5 +1,9 @@
 package io.keyflow.coordinator.rejected;
 
+import java.util.stream.Collectors;
+import io.keyflow.protocol.manifest.InputPosition;
+import java.util.Map;
+import io.keyflow.protocol.rejected.ReplayRecord;
 import io.keyflow.coordinator.store.OwnerCheck;
 import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
@@ -52,7 +56,7 @@ long baseVersion = metadata.getOutput().getCatalogVersion();
         isReplay
             ? new ReplayWriter(store, objects.createReplayName(clusterId, version), version)
             : null) {
-      var scan = new Scan(selection, metadata.getInput().getReplay(), replay);
+      var scan = new Scan(selection, metadata.getInput(), replay);
       for (RejectedFile file : remaining.files()) {
         catalog.putCoveredCheckpointIds(
             file.sink(), RejectedFile.getLastCheckpointId(metadata, file.sink()));
@@ -110,13 +114,15 @@ OwnerCheck.checkOwner(store, metadata);
   private final class Scan {
     private final Predicate<JsonNode> selection;
     private final ReplayPosition position;
+private final Map<String, Long> positionCountsBySplitName;
     private final @Nullable ReplayWriter replay;
     private long recordCount;
     private long skippedCount;
 
-    Scan(Predicate<JsonNode> selection, ReplayPosition position, @Nullable ReplayWriter replay) {
+    Scan(Predicate<JsonNode> selection, InputPosition input, @Nullable ReplayWriter replay) {
       this.selection = selection;
-      this.position = position;
+      this.position = input.getReplay();
+this.positionCountsBySplitName = input.getSplitsList().stream().collect(Collectors.groupingBy(split -> split.getId().getSplit(), Collectors.counting()));
       this.replay = replay;
     }
 
@@ -153,7 +159,9 @@ OwnerCheck.checkOwner(store, metadata);
           skippedCount++;
           return false;
         }
-        replay.writeRecord(RecordJson.createReplayRecord(record, file.checkpointId()));
+        ReplayRecord replayed = RecordJson.createReplayRecord(record, file.checkpointId());
+boolean isShared = positionCountsBySplitName.getOrDefault(replayed.getPartition(), 0L) > 1;
+replay.writeRecord(replayed.toBuilder().setPartitionShared(isShared).build());
       }
       recordCount++;
       return true;
