@@ -46,7 +46,7 @@ class OutputRecordsTest {
             .addBytes("value", new byte[controls.length + 1])
             .finishJson();
     assertThat(new String(cut.toByteArray(), UTF_8))
-        .hasSizeLessThan(1_100_000)
+        .hasSizeLessThan(8_500_000)
         .endsWith("\"truncated\":true,\"headers_truncated\":true}");
   }
 

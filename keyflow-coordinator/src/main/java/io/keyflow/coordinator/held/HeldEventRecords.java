@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.held;
 
+import io.keyflow.protocol.health.AccessReport.Outcome;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
@@ -70,8 +71,14 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
   }
 
   private Outcome resolveRecords(RecordSelection selection, Action action) throws IOException {
-    Map<String, Long> failureCountsById =
-        selection.includesKind(RecordSelection.HELD) ? listFailureCounts(selection) : Map.of();
+    if (!selection.includesKind(RecordSelection.HELD) || selection.sink() != null || !(selection.ids().isEmpty() || selection.ids().stream().anyMatch(id -> id.startsWith("held-")))) {
+return Outcome.NONE;
+}
+if (selection.ids().isEmpty() && selection.kind() == null && operations.getMetadata().getAttempt().getAssignment().getWorkersCount() == 0) {
+// The command has handled the stored records. Only workers know whether events are held too.
+return new Outcome(0, 0, 1);
+}
+Map<String, Long> failureCountsById = listFailureCounts(selection);
     HeldEventsRequest request =
         HeldEventsRequest.newBuilder()
             .setAction(action)

@@ -191,7 +191,29 @@ class RejectedRecordStoreTest {
         .containsExactly(0L, 2L, 3L);
   }
 
-  private static String createLine(long offset, String cause) {
+  @Test
+void replaysNoRecordWithoutItsHeadersAndMarksOnlyLateEvents() throws IOException {
+rejectRecords(1, createLine(0, "a").replace("}", ",\"headers_truncated\":true}"),
+"{\"cause\":\"Late event: timestamp 5 is not counted\",\"stage\":\"t\",\"key\":\"\",\"value\":\"1\"}",
+"{\"cause\":\"java.lang.IllegalStateException\",\"stage\":\"t\",\"key\":\"\",\"value\":\"1\"}");
+
+assertThat(removeRecords(RecordSelection.ALL, true).skippedCount()).isOne();
+
+assertThat(readReplays()).allMatch(ReplayRecord::hasLate).map(ReplayRecord::getLate).containsExactly(true, false);
+}
+
+@Test
+void marksARecordWhosePartitionHasThePositionsOfTwoSources() throws IOException {
+rejectRecords(1, createLine(0, "a"));
+ClusterMetadata.Builder metadata = leader.getMetadata().toBuilder();
+for (String source : List.of("s", "other")) { metadata.getInputBuilder().addSplitsBuilder().getIdBuilder().setSource(source).setSplit("p"); }
+
+assertThat(editor.prepareRemoval(metadata.build(), RecordSelection.ALL, true, _ -> {}).commitRemoval(leader.operations)).isCompletedWithValue(true);
+
+assertThat(readReplays()).singleElement().matches(ReplayRecord::getPartitionShared);
+}
+
+private static String createLine(long offset, String cause) {
     return "{\"source\":\"s\",\"partition\":\"p\",\"offset\":%d,\"cause\":\"%s\",\"value\":\"v\"}"
         .formatted(offset, cause);
   }

@@ -1,5 +1,7 @@
 package io.keyflow.tests.simulation;
 
+import io.keyflow.protocol.control.HeldEventsRequest;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import java.time.Duration;
@@ -86,5 +88,13 @@ assertThat(cluster.getEventCount("checkpoint_aborted")).isGreaterThan(2);
 assertThat(cluster.getStore().getObjectNames().stream()
 .flatMapToLong(name -> ObjectNames.parseCheckpointId(cluster.getMetadata().getClusterId(), name).stream()).filter(id -> id > durableId).distinct()).hasSizeLessThan(2);
 driver.verifyFinalState();
+}
+
+@Test
+void refusesARequestAboutHeldEventsWhileTheJobIsStopped() {
+startCluster(1);
+driver.callLeader(CoordinatorOperations::suspendJob).close();
+
+assertThatThrownBy(() -> driver.callLeader(leader -> leader.submitHeldEventsRequest(HeldEventsRequest.getDefaultInstance()))).hasMessageContaining("the job is stopped");
 }
 }
