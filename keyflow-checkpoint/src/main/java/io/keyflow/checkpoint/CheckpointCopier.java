@@ -48,7 +48,8 @@ public final class CheckpointCopier {
     for (CheckpointObject object : manifest.getObjectsList()) {
       streamBlocks(object, (_, _, _) -> {});
     }
-Savepoints.openRejectedRecords(source, manifest).readOutput(OutputRecords.REJECTED_SINK, (_, _) -> {});
+    Savepoints.openRejectedRecords(source, manifest)
+        .readOutput(OutputRecords.REJECTED_SINK, (_, _) -> {});
   }
 
   /**

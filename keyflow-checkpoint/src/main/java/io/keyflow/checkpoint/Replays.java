@@ -73,7 +73,7 @@ public final class Replays {
       json.addText("sink", record.getSink());
     }
     json.addFlag("late", record.getLate());
-if (record.hasInputIndex()) {
+    if (record.hasInputIndex()) {
       json.addNumber("input", record.getInputIndex());
     }
     if (record.hasTimestampMillis()) {

@@ -34,8 +34,9 @@ public final class Savepoints {
     }
   }
 
-/** Returns a reader whose only output is the rejected records of {@code savepoint}. */
-public static CheckpointReader openRejectedRecords(CheckpointStore store, Manifest savepoint) {
-return new CheckpointReader(store, Manifest.newBuilder().addObjects(savepoint.getRejectedRecords()).build());
-}
+  /** Returns a reader whose only output is the rejected records of {@code savepoint}. */
+  public static CheckpointReader openRejectedRecords(CheckpointStore store, Manifest savepoint) {
+    return new CheckpointReader(
+        store, Manifest.newBuilder().addObjects(savepoint.getRejectedRecords()).build());
+  }
 }

@@ -186,7 +186,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
   @Override
   public CompletableFuture<PinnedCheckpoint> suspendJob() {
     var result = new CompletableFuture<PinnedCheckpoint>();
-return callLeader(leader -> leader.getCommands().suspendJob(result::isCancelled), result);
+    return callLeader(leader -> leader.getCommands().suspendJob(result::isCancelled), result);
   }
 
   @Override
@@ -270,9 +270,10 @@ return callLeader(leader -> leader.getCommands().suspendJob(result::isCancelled)
   private <T> CompletableFuture<T> callLeader(
       Function<LeaderSession, CompletableFuture<T>> operation) {
     return callLeader(operation, new CompletableFuture<>());
-}
+  }
 
-private <T> CompletableFuture<T> callLeader(Function<LeaderSession, CompletableFuture<T>> operation, CompletableFuture<T> result) {
+  private <T> CompletableFuture<T> callLeader(
+      Function<LeaderSession, CompletableFuture<T>> operation, CompletableFuture<T> result) {
     scheduler.execute(
         () -> {
           if (session == null) {

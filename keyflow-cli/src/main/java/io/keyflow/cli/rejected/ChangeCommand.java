@@ -57,6 +57,9 @@ abstract class ChangeCommand implements Callable<Integer> {
   }
 
   static String formatPendingSetAside(JsonNode result) {
+    if (result.path("waiting_record_count").asLong() == 0) {
+      return "Any held events are unchanged, because the job is not running. Repeat the command once it runs.";
+    }
     return "Records to set aside: "
         + result.path("waiting_record_count").asLong()
         + ". Not all are stored yet; `keyflow status` shows the cause.";
@@ -85,7 +88,7 @@ abstract class ChangeCommand implements Callable<Integer> {
       return (isPending(result)
               ? "Records queued: "
                   + recordCount
-                  + ". The outcome is not known yet. The job continues by itself; see `keyflow status` and `keyflow rejected list`."
+                  + ". The outcome is not known yet. The job applies them by itself, but retries no held event while it is stopped; see `keyflow status` and `keyflow rejected list`."
               : "Records replayed: " + recordCount + ".")
           + formatCount(
               result,

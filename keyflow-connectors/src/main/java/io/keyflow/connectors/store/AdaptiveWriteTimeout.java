@@ -12,12 +12,12 @@ import java.util.concurrent.atomic.AtomicLong;
 final class AdaptiveWriteTimeout {
   private static final int MAX_GROWTH_FACTOR = 16;
   private static final int TIMEOUT_PER_STALL = 4;
-private static final int PROBES_PER_TIMEOUT = 10;
+  private static final int PROBES_PER_TIMEOUT = 10;
 
   private final long minNanos;
   private final long maxNanos;
   private final AtomicLong currentNanos;
-private volatile boolean hasLatestRequestExpired;
+  private volatile boolean hasLatestRequestExpired;
 
   AdaptiveWriteTimeout(Duration minTimeout) {
     minNanos = minTimeout.toNanos();
@@ -29,18 +29,22 @@ private volatile boolean hasLatestRequestExpired;
     return currentNanos.get();
   }
 
-  boolean hasLatestRequestExpired() { return hasLatestRequestExpired; }
+  boolean hasLatestRequestExpired() {
+    return hasLatestRequestExpired;
+  }
 
-Duration getProbeInterval() { return Duration.ofNanos(minNanos / PROBES_PER_TIMEOUT); }
+  Duration getProbeInterval() {
+    return Duration.ofNanos(minNanos / PROBES_PER_TIMEOUT);
+  }
 
-/** Returns a socket timeout that never expires first. */
+  /** Returns a socket timeout that never expires first. */
   Duration getUpperBound() {
     return Duration.ofNanos(2 * maxNanos);
   }
 
   /** Records a request that succeeded, and made no progress for at most {@code stallNanos}. */
   void recordReply(long stallNanos) {
-hasLatestRequestExpired = false;
+    hasLatestRequestExpired = false;
     currentNanos.updateAndGet(
         nanos ->
             Math.clamp(
@@ -49,7 +53,7 @@ hasLatestRequestExpired = false;
 
   /** Records a request that made no progress for {@code timeoutNanos}. */
   void recordExpiry(long timeoutNanos) {
-hasLatestRequestExpired = true;
+    hasLatestRequestExpired = true;
     currentNanos.accumulateAndGet(Math.min(2 * timeoutNanos, maxNanos), Math::max);
   }
 }

@@ -1,9 +1,9 @@
 package io.keyflow.connectors.store;
 
-import io.keyflow.api.connector.CheckpointStore.ObjectInfo;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.CheckpointStore.ObjectInfo;
 import io.keyflow.api.connector.ObjectUpload;
 import java.io.File;
 import java.io.IOException;
@@ -18,9 +18,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.util.function.LongSupplier;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,22 +40,22 @@ public final class FileSystemStore implements CheckpointStore {
   private static final Duration ABANDONED_UPLOAD_AGE = Duration.ofMinutes(10);
 
   /** An upload's size and modification time, and when this process first saw them. */
-private record UploadState(long sizeBytes, FileTime modificationTime, long observationNanos) {}
+  private record UploadState(long sizeBytes, FileTime modificationTime, long observationNanos) {}
 
-private final Path rootDirectory;
+  private final Path rootDirectory;
   private final Path uploadDirectory;
   private final AtomicLong writtenBytes = new AtomicLong();
   private final LongSupplier nanoClock;
-private volatile Map<Path, UploadState> statesByUpload = Map.of();
-private volatile boolean isWriter;
+  private volatile Map<Path, UploadState> statesByUpload = Map.of();
+  private volatile boolean isWriter;
 
   /** The directory is created by the first write. */
   public FileSystemStore(Path rootDirectory) {
-this(rootDirectory, System::nanoTime);
-}
+    this(rootDirectory, System::nanoTime);
+  }
 
-FileSystemStore(Path rootDirectory, LongSupplier nanoClock) {
-this.nanoClock = nanoClock;
+  FileSystemStore(Path rootDirectory, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.rootDirectory = rootDirectory.toAbsolutePath().normalize();
     this.uploadDirectory = this.rootDirectory.resolve(UPLOAD_DIRECTORY_NAME);
   }
@@ -137,24 +136,29 @@ this.nanoClock = nanoClock;
     return path;
   }
 
-  /** Deleting an upload that is still in progress is safe: its commit fails. The age is measured with the monotonic clock, because wall clocks of nodes and file servers can differ. */
+  /**
+   * Deleting an upload that is still in progress is safe: its commit fails. The age is measured
+   * with the monotonic clock, because wall clocks of nodes and file servers can differ.
+   */
   private void deleteAbandonedUploads() throws IOException {
     if (!isWriter || !Files.isWritable(uploadDirectory)) {
       return;
     }
     long nowNanos = nanoClock.getAsLong();
-Map<Path, UploadState> states = new HashMap<>();
-for (var upload : listFiles(uploadDirectory).entrySet()) {
-BasicFileAttributes attributes = upload.getValue();
-UploadState state = statesByUpload.get(upload.getKey());
-if (state == null || state.sizeBytes() != attributes.size() || !state.modificationTime().equals(attributes.lastModifiedTime())) {
-state = new UploadState(attributes.size(), attributes.lastModifiedTime(), nowNanos);
-} else if (nowNanos - state.observationNanos() > ABANDONED_UPLOAD_AGE.toNanos()) {
-Files.deleteIfExists(upload.getKey());
-}
-states.put(upload.getKey(), state);
-}
-statesByUpload = states;
+    Map<Path, UploadState> states = new HashMap<>();
+    for (var upload : listFiles(uploadDirectory).entrySet()) {
+      BasicFileAttributes attributes = upload.getValue();
+      UploadState state = statesByUpload.get(upload.getKey());
+      if (state == null
+          || state.sizeBytes() != attributes.size()
+          || !state.modificationTime().equals(attributes.lastModifiedTime())) {
+        state = new UploadState(attributes.size(), attributes.lastModifiedTime(), nowNanos);
+      } else if (nowNanos - state.observationNanos() > ABANDONED_UPLOAD_AGE.toNanos()) {
+        Files.deleteIfExists(upload.getKey());
+      }
+      states.put(upload.getKey(), state);
+    }
+    statesByUpload = states;
   }
 
   /** Lists recursively, and omits files and directories that are deleted concurrently. */

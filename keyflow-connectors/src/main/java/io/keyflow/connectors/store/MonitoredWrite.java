@@ -29,23 +29,25 @@ final class MonitoredWrite implements ExecutableHttpRequest {
   private final ExecutableHttpRequest delegate;
   private final AdaptiveWriteTimeout timeout;
   private final OutageMonitor outageMonitor;
-private final long timeoutNanos;
+  private final long timeoutNanos;
   private final LongConsumer progressListener;
   private volatile long progressNanos = System.nanoTime();
   private volatile boolean isExpired;
-private volatile boolean isDropped;
+  private volatile boolean isDropped;
   private volatile CompletableFuture<Boolean> timer = new CompletableFuture<>();
   private volatile boolean isFinished;
   private long maxStallNanos;
 
   /** {@code progressListener} receives the size of each chunk that passes to the socket. */
   MonitoredWrite(
-      SdkHttpClient client, SdkHttpClient probeClient,
+      SdkHttpClient client,
+      SdkHttpClient probeClient,
       HttpExecuteRequest request,
       AdaptiveWriteTimeout timeout,
       LongConsumer progressListener) {
     this.timeout = timeout;
-this.outageMonitor = new OutageMonitor(probeClient, request.httpRequest().getUri(), timeout.getProbeInterval());
+    this.outageMonitor =
+        new OutageMonitor(probeClient, request.httpRequest().getUri(), timeout.getProbeInterval());
     this.timeoutNanos = timeout.getTimeoutNanos();
     this.progressListener = progressListener;
     HttpExecuteRequest.Builder monitored =
@@ -60,15 +62,20 @@ this.outageMonitor = new OutageMonitor(probeClient, request.httpRequest().getUri
   @Override
   public HttpExecuteResponse call() throws IOException {
     checkProgress();
-if (timeout.hasLatestRequestExpired()) { Thread.ofVirtual().name("s3-outage-monitor").start(this::abortAfterOutage); }
+    if (timeout.hasLatestRequestExpired()) {
+      Thread.ofVirtual().name("s3-outage-monitor").start(this::abortAfterOutage);
+    }
     try {
       HttpExecuteResponse response = bufferBody(delegate.call());
       recordProgress();
       timeout.recordReply(maxStallNanos);
       return response;
     } catch (IOException | RuntimeException e) {
-      if (isDropped) { throw new SocketTimeoutException("An S3 write got no reply during an outage that has ended"); }
-if (!isExpired) {
+      if (isDropped) {
+        throw new SocketTimeoutException(
+            "An S3 write got no reply during an outage that has ended");
+      }
+      if (!isExpired) {
         throw e;
       }
       timeout.recordExpiry(timeoutNanos);
@@ -102,10 +109,13 @@ if (!isExpired) {
   }
 
   private void abortAfterOutage() {
-if (outageMonitor.awaitEndOfOutage(() -> !isFinished) && !isFinished) { isDropped = true; abort(); }
-}
+    if (outageMonitor.awaitEndOfOutage(() -> !isFinished) && !isFinished) {
+      isDropped = true;
+      abort();
+    }
+  }
 
-private void checkProgress() {
+  private void checkProgress() {
     if (isFinished) {
       return;
     }

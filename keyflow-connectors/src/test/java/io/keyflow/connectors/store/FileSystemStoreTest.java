@@ -1,8 +1,5 @@
 package io.keyflow.connectors.store;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,10 +10,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
@@ -57,22 +56,24 @@ class FileSystemStoreTest extends CheckpointStoreContract {
   @Test
   void listingDeletesOnlyAbandonedUploads() throws IOException {
     var nowNanos = new AtomicLong();
-var writer = new FileSystemStore(rootDirectory, nowNanos::get);
-try (ObjectUpload activeUpload = writer.createObject("active")) {
-Path active;
-try (Stream<Path> uploads = Files.list(rootDirectory.resolve(".uploads"))) { active = uploads.findFirst().orElseThrow(); }
-Path abandoned = Files.createFile(rootDirectory.resolve(".uploads/abandoned"));
+    var writer = new FileSystemStore(rootDirectory, nowNanos::get);
+    try (ObjectUpload activeUpload = writer.createObject("active")) {
+      Path active;
+      try (Stream<Path> uploads = Files.list(rootDirectory.resolve(".uploads"))) {
+        active = uploads.findFirst().orElseThrow();
+      }
+      Path abandoned = Files.createFile(rootDirectory.resolve(".uploads/abandoned"));
 
-for (int minute = 0; minute <= 11; minute++) {
-assertThat(abandoned).exists();
-// The file server's clock is decades behind.
-Files.setLastModifiedTime(active, FileTime.from(minute, TimeUnit.MINUTES));
-nowNanos.set(TimeUnit.MINUTES.toNanos(minute));
-assertThat(writer.listAllObjects("")).isEmpty();
-}
+      for (int minute = 0; minute <= 11; minute++) {
+        assertThat(abandoned).exists();
+        // The file server's clock is decades behind.
+        Files.setLastModifiedTime(active, FileTime.from(minute, TimeUnit.MINUTES));
+        nowNanos.set(TimeUnit.MINUTES.toNanos(minute));
+        assertThat(writer.listAllObjects("")).isEmpty();
+      }
 
-assertThat(abandoned).doesNotExist();
-activeUpload.commit();
+      assertThat(abandoned).doesNotExist();
+      activeUpload.commit();
     }
     assertThat(listNames("")).containsExactly("active");
   }

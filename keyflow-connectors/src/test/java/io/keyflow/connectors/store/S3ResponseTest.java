@@ -1,6 +1,5 @@
 package io.keyflow.connectors.store;
 
-import org.junit.jupiter.api.Tag;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
@@ -24,6 +23,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -286,21 +286,28 @@ class S3ResponseTest {
         .containsOnly("aws:kms key-1");
   }
 
-/** The fourth attempt has a timeout of 16 s. The server answers only the requests after it. */
-@Test
-@Tag("long")
-void repeatsADroppedWriteWhenAProbeShowsTheEndOfAnOutage() throws IOException {
-var writeCount = new AtomicInteger();
-var lateProbeCount = new AtomicInteger();
-server.createContext("/", exchange -> {
-if (exchange.getRequestMethod().equals("PUT")) {
-if (writeCount.incrementAndGet() > 4) { sendBody(exchange, ""); }
-} else if (writeCount.get() == 4 && lateProbeCount.incrementAndGet() > 2) {
-exchange.sendResponseHeaders(403, -1);
-}});
+  /** The fourth attempt has a timeout of 16 s. The server answers only the requests after it. */
+  @Test
+  @Tag("long")
+  void repeatsADroppedWriteWhenAProbeShowsTheEndOfAnOutage() throws IOException {
+    var writeCount = new AtomicInteger();
+    var lateProbeCount = new AtomicInteger();
+    server.createContext(
+        "/",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            if (writeCount.incrementAndGet() > 4) {
+              sendBody(exchange, "");
+            }
+          } else if (writeCount.get() == 4 && lateProbeCount.incrementAndGet() > 2) {
+            exchange.sendResponseHeaders(403, -1);
+          }
+        });
 
-try (CheckpointStore returningStore = createStore(1)) { returningStore.writeObject("object", new byte[1]); }
+    try (CheckpointStore returningStore = createStore(1)) {
+      returningStore.writeObject("object", new byte[1]);
+    }
 
-assertThat(lateProbeCount).as("probes, of about 70 until the timeout").hasValueBetween(3, 50);
-}
+    assertThat(lateProbeCount).as("probes, of about 70 until the timeout").hasValueBetween(3, 50);
+  }
 }

@@ -116,13 +116,19 @@ public final class AttemptController implements LeaderComponent {
   }
 
   private Decision decideNextStep() {
-    if (context.getMetadata().getSuspended() || isImporting.getAsBoolean() || context.isReplaced()) {
+    if (context.getMetadata().getSuspended()
+        || isImporting.getAsBoolean()
+        || context.isReplaced()) {
       return membership.getMembers().isEmpty()
           ? Decision.NONE
           : new Decision.Start(
               Assignment.getDefaultInstance(),
               context.getMetadata().getJob(),
-              new AttemptCause(context.isReplaced() ? "another cluster has taken the store over" : "stopped by an operator", context.getNowNanos()));
+              new AttemptCause(
+                  context.isReplaced()
+                      ? "another cluster has taken the store over"
+                      : "stopped by an operator",
+                  context.getNowNanos()));
     }
     List<SplitMove> moves =
         discoveries.stream().flatMap(discovery -> discovery.getMoves().stream()).toList();

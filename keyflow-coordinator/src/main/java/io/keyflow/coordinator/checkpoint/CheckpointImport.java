@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.checkpoint;
 
-import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -9,6 +8,7 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CheckpointImporter;
 import io.keyflow.coordinator.operation.OperationException;
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.coordinator.store.StoredCheckpoints;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.AllocateCheckpoint;
@@ -156,11 +156,11 @@ public final class CheckpointImport {
             .setRejectedRecordCount(imported.getRejectedRecordCount())
             .build();
     new ManifestStore(deployment.store()).writeManifest(Manifests.getName(manifest), manifest);
-OwnerCheck.checkOwner(deployment.store(), metadata);
+    OwnerCheck.checkOwner(deployment.store(), metadata);
     CompleteCheckpoint.Builder completion =
         Manifests.createCompletion(manifest, Manifests.getName(manifest), 0);
     completion.getCheckpointBuilder().setAttempt(header.getAttempt());
-importer.getRecordRemoval().ifPresent(completion::setRemoveRecords);
+    importer.getRecordRemoval().ifPresent(completion::setRemoveRecords);
     return completion.setImportedJob(deployment.describeJob()).setMinAttempt(minAttempt).build();
   }
 

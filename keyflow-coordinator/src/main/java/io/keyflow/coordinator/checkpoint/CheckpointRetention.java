@@ -1,8 +1,5 @@
 package io.keyflow.coordinator.checkpoint;
 
-import java.util.ArrayList;
-import io.keyflow.coordinator.metadata.OutputQueries;
-import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -10,15 +7,18 @@ import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.OperationException;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.DiscardCheckpoints;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,20 +44,21 @@ public final class CheckpointRetention implements LeaderComponent {
   private final Map<Long, CompletedCheckpoint> checkpointsByPinId = new LinkedHashMap<>();
   private long lastPinId;
   private List<CompletedCheckpoint> sweptCheckpoints = List.of();
-private long observedUploadId;
+  private long observedUploadId;
 
-/** No upload up to this ID can complete any more. */
-private long endedUploadId;
-private long sweptUploadId;
-private ClusterMetadata examinedMetadata = ClusterMetadata.getDefaultInstance();
-private List<CompletedCheckpoint> expiredCheckpoints = List.of();
+  /** No upload up to this ID can complete any more. */
+  private long endedUploadId;
+
+  private long sweptUploadId;
+  private ClusterMetadata examinedMetadata = ClusterMetadata.getDefaultInstance();
+  private List<CompletedCheckpoint> expiredCheckpoints = List.of();
 
   public CheckpointRetention(LeaderContext context) {
     this.context = context;
     this.finder = new UnreferencedObjectFinder(context.getDeployment().store());
     this.writer = new CommandWriter(context);
-this.observedUploadId = context.getMetadata().getLastUploadCheckpointId();
-this.endedUploadId = observedUploadId - 1;
+    this.observedUploadId = context.getMetadata().getLastUploadCheckpointId();
+    this.endedUploadId = observedUploadId - 1;
     this.listingCaller = new BlockingCaller(context);
     this.deletionCallers =
         Stream.generate(() -> new BlockingCaller(context)).limit(MAX_CONCURRENT_DELETIONS).toList();
@@ -98,10 +99,17 @@ this.endedUploadId = observedUploadId - 1;
     }
     ClusterMetadata metadata = context.getMetadata();
     List<CompletedCheckpoint> checkpoints = metadata.getCheckpointsList();
-    if (observedUploadId != metadata.getPendingCheckpointId()) { endedUploadId = observedUploadId; }
-observedUploadId = metadata.getLastUploadCheckpointId();
-long endedId = Math.max(endedUploadId, MetadataQueries.getDurableCheckpointId(metadata).value());
-List<Long> expiredIds = listExpiredCheckpoints(metadata).stream().filter(checkpoint -> !checkpointsByPinId.containsValue(checkpoint)).map(CompletedCheckpoint::getCheckpointId).toList();
+    if (observedUploadId != metadata.getPendingCheckpointId()) {
+      endedUploadId = observedUploadId;
+    }
+    observedUploadId = metadata.getLastUploadCheckpointId();
+    long endedId =
+        Math.max(endedUploadId, MetadataQueries.getDurableCheckpointId(metadata).value());
+    List<Long> expiredIds =
+        listExpiredCheckpoints(metadata).stream()
+            .filter(checkpoint -> !checkpointsByPinId.containsValue(checkpoint))
+            .map(CompletedCheckpoint::getCheckpointId)
+            .toList();
     if (!expiredIds.isEmpty()) {
       writer.proposeCommand(
           MetadataCommand.newBuilder()
@@ -116,7 +124,7 @@ List<Long> expiredIds = listExpiredCheckpoints(metadata).stream().filter(checkpo
           () -> findDeletableObjects(metadata, retained, endedId),
           names -> {
             sweptCheckpoints = checkpoints;
-sweptUploadId = endedId;
+            sweptUploadId = endedId;
             startDeletions(names);
           });
     }
@@ -136,25 +144,36 @@ sweptUploadId = endedId;
   }
 
   private List<CompletedCheckpoint> listExpiredCheckpoints(ClusterMetadata metadata) {
-if (!OutputQueries.hasSameOutput(examinedMetadata, metadata)) {
-expiredCheckpoints = metadata.getCheckpointsList().stream()
-.limit(Math.max(0, metadata.getCheckpointsCount() - context.getConfig().checkpoint().retainedCount()))
-.filter(checkpoint -> !MetadataQueries.hasUnpublishedOutput(metadata, checkpoint)).toList();
-}
-examinedMetadata = metadata;
-return expiredCheckpoints;
-}
+    if (!OutputQueries.hasSameOutput(examinedMetadata, metadata)) {
+      expiredCheckpoints =
+          metadata.getCheckpointsList().stream()
+              .limit(
+                  Math.max(
+                      0,
+                      metadata.getCheckpointsCount()
+                          - context.getConfig().checkpoint().retainedCount()))
+              .filter(checkpoint -> !MetadataQueries.hasUnpublishedOutput(metadata, checkpoint))
+              .toList();
+    }
+    examinedMetadata = metadata;
+    return expiredCheckpoints;
+  }
 
-/** Blocks. Aborted uploads cannot wait for the next checkpoint, which can need their space. */
-private List<String> findDeletableObjects(ClusterMetadata metadata, List<CompletedCheckpoint> retained, long endedId) throws IOException {
-OwnerCheck.checkOwner(context.getDeployment().store(), metadata);
-List<String> names = new ArrayList<>(finder.findUnreferencedObjects(metadata.getClusterId(), retained));
-long durableId = MetadataQueries.getDurableCheckpointId(metadata).value();
-if (endedId > durableId) { names.addAll(finder.discardAbortedCheckpoints(metadata.getClusterId(), durableId, endedId)); }
-return names;
-}
+  /** Blocks. Aborted uploads cannot wait for the next checkpoint, which can need their space. */
+  private List<String> findDeletableObjects(
+      ClusterMetadata metadata, List<CompletedCheckpoint> retained, long endedId)
+      throws IOException {
+    OwnerCheck.checkOwner(context.getDeployment().store(), metadata);
+    List<String> names =
+        new ArrayList<>(finder.findUnreferencedObjects(metadata.getClusterId(), retained));
+    long durableId = MetadataQueries.getDurableCheckpointId(metadata).value();
+    if (endedId > durableId) {
+      names.addAll(finder.discardAbortedCheckpoints(metadata.getClusterId(), durableId, endedId));
+    }
+    return names;
+  }
 
-private void startDeletions(List<String> names) {
+  private void startDeletions(List<String> names) {
     CheckpointStore store = context.getDeployment().store();
     Queue<String> remainingNames = new ConcurrentLinkedQueue<>(names);
     for (BlockingCaller caller : deletionCallers) {

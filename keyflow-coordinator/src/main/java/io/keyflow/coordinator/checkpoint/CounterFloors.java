@@ -1,9 +1,9 @@
 package io.keyflow.coordinator.checkpoint;
 
-import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.store.StoredCheckpoints;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.runtime.config.CheckpointConfig;
 import java.util.concurrent.TimeUnit;
 
@@ -43,12 +43,18 @@ public record CounterFloors(long checkpointId, long attempt) {
   }
 
   /** Returns floors above all that the original of a copied log can have used since the copy. */
-public static CounterFloors exceedLog(ClusterMetadata metadata, long nowMillis) {
-return exceedSavepoint(Manifest.newBuilder().setCheckpointId(metadata.getLastCheckpointId()).setAttempt(MetadataQueries.getNextAttempt(metadata).value())
-.setTriggerTimeMillis(MetadataQueries.getDurableCheckpoint(metadata).getTriggerTimeMillis()).build(), nowMillis);
-}
+  public static CounterFloors exceedLog(ClusterMetadata metadata, long nowMillis) {
+    return exceedSavepoint(
+        Manifest.newBuilder()
+            .setCheckpointId(metadata.getLastCheckpointId())
+            .setAttempt(MetadataQueries.getNextAttempt(metadata).value())
+            .setTriggerTimeMillis(
+                MetadataQueries.getDurableCheckpoint(metadata).getTriggerTimeMillis())
+            .build(),
+        nowMillis);
+  }
 
-CounterFloors raiseTo(CounterFloors other) {
+  CounterFloors raiseTo(CounterFloors other) {
     return new CounterFloors(
         Math.max(checkpointId, other.checkpointId), Math.max(attempt, other.attempt));
   }

@@ -1,12 +1,12 @@
 package io.keyflow.coordinator.checkpoint;
 
-import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import java.util.List;
 import java.util.Set;
@@ -32,7 +32,7 @@ final class ManifestWriter {
 
   void writeManifest(Upload upload, Consumer<Manifest> onWritten, Consumer<Exception> onFailure) {
     ClusterMetadata metadata = context.getMetadata();
-CompletedCheckpoint base = MetadataQueries.getDurableCheckpoint(metadata);
+    CompletedCheckpoint base = MetadataQueries.getDurableCheckpoint(metadata);
     Manifest cached = lastWrittenManifest;
     Manifest header = upload.getHeader();
     List<CheckpointAcknowledgement> acknowledgements = upload.getObjects().listReceived();
@@ -48,7 +48,7 @@ CompletedCheckpoint base = MetadataQueries.getDurableCheckpoint(metadata);
           UploadCheck.verifyUploads(
               context.getDeployment().store(), manifest, base.getManifestName());
           manifestStore.writeManifest(Manifests.getName(manifest), manifest);
-OwnerCheck.checkOwner(context.getDeployment().store(), metadata);
+          OwnerCheck.checkOwner(context.getDeployment().store(), metadata);
           return manifest;
         },
         manifest -> {

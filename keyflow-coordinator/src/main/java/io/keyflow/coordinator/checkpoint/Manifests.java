@@ -16,10 +16,13 @@ import io.keyflow.protocol.manifest.StageBlocks;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Builds manifests and their summaries. All functions are pure. */
@@ -41,10 +44,21 @@ final class Manifests {
         .setJob(metadata.getJob())
         .setInput(metadata.getInput())
         .addAllOwnershipChangeCheckpointIds(metadata.getOwnershipChangeCheckpointIdsList())
-        .addAllUnpublishedManifestNames(
-            MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
-                .map(CompletedCheckpoint::getManifestName)
-                .toList());
+        .addAllUnpublishedManifestNames(listUnpublishedManifests(metadata));
+  }
+
+  /** Each of these names its own predecessors, so a manifest does not grow in a sink's outage. */
+  private static List<String> listUnpublishedManifests(ClusterMetadata metadata) {
+    Set<String> coveredSinks = new HashSet<>();
+    List<String> names = new ArrayList<>();
+    for (CompletedCheckpoint checkpoint :
+        MetadataQueries.getUnpublishedCheckpoints(metadata).reversed()) {
+      if (coveredSinks.addAll(OutputQueries.listWaitingSinks(metadata, checkpoint))
+          || checkpoint.getRecordCountsBySinkCount() == 0) {
+        names.add(checkpoint.getManifestName());
+      }
+    }
+    return names.reversed();
   }
 
   /**

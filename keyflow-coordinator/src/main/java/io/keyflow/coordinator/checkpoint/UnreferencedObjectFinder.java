@@ -1,11 +1,11 @@
 package io.keyflow.coordinator.checkpoint;
 
-import java.util.ArrayList;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -59,19 +59,31 @@ final class UnreferencedObjectFinder {
   }
 
   /**
- * Deletes the manifests of the aborted checkpoints after {@code durableId}, up to {@code abortedId}, and returns their other objects. A restore without a log so finds no manifest whose objects are gone.
- */
-List<String> discardAbortedCheckpoints(String clusterId, long durableId, long abortedId) throws IOException {
-List<String> names = new ArrayList<>();
-for (CheckpointStore.ObjectInfo object : store.listObjectsAfter(ObjectNames.getClusterPrefix(clusterId), ObjectNames.getCheckpointPrefix(clusterId, durableId + 1))) {
-long id = ObjectNames.parseCheckpointId(clusterId, object.name()).orElse(durableId);
-if (id <= durableId || id > abortedId) { continue; }
-if (ObjectNames.parseManifestId(object.name()).isPresent()) { store.deleteObject(object.name()); } else { names.add(object.name()); }
-}
-return names;
-}
+   * Deletes the manifests of the aborted checkpoints after {@code durableId}, up to {@code
+   * abortedId}, and returns their other objects. A restore without a log so finds no manifest whose
+   * objects are gone.
+   */
+  List<String> discardAbortedCheckpoints(String clusterId, long durableId, long abortedId)
+      throws IOException {
+    List<String> names = new ArrayList<>();
+    for (CheckpointStore.ObjectInfo object :
+        store.listObjectsAfter(
+            ObjectNames.getClusterPrefix(clusterId),
+            ObjectNames.getCheckpointPrefix(clusterId, durableId + 1))) {
+      long id = ObjectNames.parseCheckpointId(clusterId, object.name()).orElse(durableId);
+      if (id <= durableId || id > abortedId) {
+        continue;
+      }
+      if (ObjectNames.parseManifestId(object.name()).isPresent()) {
+        store.deleteObject(object.name());
+      } else {
+        names.add(object.name());
+      }
+    }
+    return names;
+  }
 
-/**
+  /**
    * Only a listing finds what aborted checkpoints wrote, and what a deletion has missed. One that
    * takes n requests is made in every nth call.
    */

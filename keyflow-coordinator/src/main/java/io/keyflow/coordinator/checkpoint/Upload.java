@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.checkpoint;
 
-import java.util.regex.Pattern;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.protocol.control.CheckpointAcknowledgement;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Upload {
   /** ENOSPC and EDQUOT, for which Java has no exception type, and the errors of S3 servers. */
-private static final Pattern FULL_STORE_ERROR = Pattern.compile("no space left|quota ?exceeded|Status Code: 507", Pattern.CASE_INSENSITIVE);
+  private static final Pattern FULL_STORE_ERROR =
+      Pattern.compile("no space left|quota ?exceeded|Status Code: 507", Pattern.CASE_INSENSITIVE);
 
-private final Manifest header;
+  private final Manifest header;
   private final long startNanos;
   private final CompletableFuture<CompletedCheckpoint> result;
   private final boolean isAdopted;
@@ -140,7 +141,7 @@ private final Manifest header;
   Optional<WorkerSession> findSoleFailingWorker() {
     if (objects.getMissingWorkers().size() + declines.size() != 1
         || declines.values().stream().anyMatch(FULL_STORE_ERROR.asPredicate())
-|| objects.listReceived().stream().noneMatch(CheckpointAcknowledgement::hasObject)) {
+        || objects.listReceived().stream().noneMatch(CheckpointAcknowledgement::hasObject)) {
       return Optional.empty();
     }
     return Stream.concat(objects.getMissingWorkers().stream(), declines.keySet().stream())

@@ -192,8 +192,8 @@ public final class HeldEventController implements LeaderComponent {
             .toList();
     if (pending.request.getAttempt() != context.getAttemptNumber().value()) {
       failRequest(pending, "a new attempt has started");
-} else if (membership.getMembers().isEmpty()) {
-failRequest(pending, "the job is stopped or has no workers");
+    } else if (membership.getMembers().isEmpty()) {
+      failRequest(pending, "the job is stopped or has no workers");
     } else if (missing.isEmpty() && !areKeysMoving) {
       pending.result.complete(List.copyOf(pending.eventsById.values()));
     } else if (context.getLoop().hasElapsed(pending.startNanos, REQUEST_TIMEOUT)) {

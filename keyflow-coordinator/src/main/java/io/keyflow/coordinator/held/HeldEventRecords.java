@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.held;
 
-import io.keyflow.protocol.health.AccessReport.Outcome;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
@@ -13,6 +12,7 @@ import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsRequest.Action;
+import io.keyflow.protocol.health.AccessReport.Outcome;
 import io.keyflow.protocol.rejected.ReplayRecord;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,14 +71,19 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
   }
 
   private Outcome resolveRecords(RecordSelection selection, Action action) throws IOException {
-    if (!selection.includesKind(RecordSelection.HELD) || selection.sink() != null || !(selection.ids().isEmpty() || selection.ids().stream().anyMatch(id -> id.startsWith("held-")))) {
-return Outcome.NONE;
-}
-if (selection.ids().isEmpty() && selection.kind() == null && operations.getMetadata().getAttempt().getAssignment().getWorkersCount() == 0) {
-// The command has handled the stored records. Only workers know whether events are held too.
-return new Outcome(0, 0, 1);
-}
-Map<String, Long> failureCountsById = listFailureCounts(selection);
+    if (!selection.includesKind(RecordSelection.HELD)
+        || selection.sink() != null
+        || !(selection.ids().isEmpty()
+            || selection.ids().stream().anyMatch(id -> id.startsWith("held-")))) {
+      return Outcome.NONE;
+    }
+    if (selection.ids().isEmpty()
+        && selection.kind() == null
+        && operations.getMetadata().getAttempt().getAssignment().getWorkersCount() == 0) {
+      // The command has handled the stored records. Only workers know whether events are held too.
+      return new Outcome(0, 0, 1);
+    }
+    Map<String, Long> failureCountsById = listFailureCounts(selection);
     HeldEventsRequest request =
         HeldEventsRequest.newBuilder()
             .setAction(action)

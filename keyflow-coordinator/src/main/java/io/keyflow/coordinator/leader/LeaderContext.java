@@ -35,7 +35,7 @@ public final class LeaderContext {
   private final ControlLoop loop;
   private ClusterMetadata metadata = ClusterMetadata.getDefaultInstance();
   private StoreAccess storeAccess = StoreAccess.UNVERIFIED;
-private boolean isReplaced;
+  private boolean isReplaced;
 
   public LeaderContext(
       long term,
@@ -94,11 +94,15 @@ private boolean isReplaced;
   }
 
   /** Returns whether a successor has taken the store over, so that the job must stop (C8). */
-public boolean isReplaced() { return isReplaced; }
+  public boolean isReplaced() {
+    return isReplaced;
+  }
 
-public void setReplaced(boolean isReplaced) { this.isReplaced = isReplaced; }
+  public void setReplaced(boolean isReplaced) {
+    this.isReplaced = isReplaced;
+  }
 
-public AttemptId getAttemptNumber() {
+  public AttemptId getAttemptNumber() {
     return new AttemptId(metadata.getAttempt().getNumber());
   }
 

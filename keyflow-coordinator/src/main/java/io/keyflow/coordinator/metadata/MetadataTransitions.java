@@ -9,6 +9,7 @@ import io.keyflow.protocol.metadata.DiscardCheckpoints;
 import io.keyflow.protocol.metadata.InitializeCluster;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.RecoveryRecord;
+import io.keyflow.protocol.metadata.RelocateCluster;
 import io.keyflow.protocol.metadata.SplitChanges;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import java.util.HashSet;
@@ -65,6 +66,7 @@ final class MetadataTransitions {
       case SUSPENDED -> setSuspended(command.getSuspended());
       case OUTPUT -> OutputTransitions.applyCommand(current, command.getOutput(), next);
       case LOCATION -> setLocation(command.getLocation());
+      case RELOCATE_CLUSTER -> relocateCluster(command.getRelocateCluster());
       case START_HANDOFF -> handoffs.startHandoff(command.getStartHandoff());
       case CANCEL_HANDOFF -> handoffs.cancelHandoff(command.getCancelHandoff());
       case SWITCH_OWNERSHIP -> handoffs.switchOwnership(command.getSwitchOwnership());
@@ -120,6 +122,9 @@ final class MetadataTransitions {
     }
     next.addCheckpoints(checkpoint).clearPendingCheckpointId().clearPendingCheckpointAttempt();
     OutputTransitions.setAsideReplayedOutput(current, checkpoint.getCheckpointId(), next);
+    if (command.hasRemoveRecords()) {
+      OutputTransitions.removeRecords(command.getRemoveRecords(), next.getOutputBuilder());
+    }
     if (command.hasImportedJob()) {
       next.setInput(InputPositions.applyRestore(command.getInput(), current.getInput()))
           .setJob(command.getImportedJob())
@@ -194,6 +199,14 @@ final class MetadataTransitions {
   private boolean setSuspended(boolean suspended) {
     next.setSuspended(suspended);
     return suspended != current.getSuspended();
+  }
+
+  private boolean relocateCluster(RelocateCluster command) {
+    next.setLastCheckpointId(
+            Math.max(current.getLastCheckpointId(), command.getMinCheckpointId() - 1))
+        .clearReservedCheckpointId()
+        .setMinAttempt(Math.max(current.getMinAttempt(), command.getMinAttempt()));
+    return setLocation(command.getLocation());
   }
 
   private boolean setLocation(ClusterLocation location) {

@@ -33,11 +33,13 @@ public final class OutputQueries {
   }
 
   /** Returns whether both have the same checkpoints and progress. It is fast if nothing changed. */
-public static boolean hasSameOutput(ClusterMetadata left, ClusterMetadata right) {
-return left.getPublishedCheckpointId() == right.getPublishedCheckpointId() && left.getOutput().equals(right.getOutput()) && left.getCheckpointsList().equals(right.getCheckpointsList());
-}
+  public static boolean hasSameOutput(ClusterMetadata left, ClusterMetadata right) {
+    return left.getPublishedCheckpointId() == right.getPublishedCheckpointId()
+        && left.getOutput().equals(right.getOutput())
+        && left.getCheckpointsList().equals(right.getCheckpointsList());
+  }
 
-/** Returns the sinks that lack their output of {@code checkpoint}, in name order. */
+  /** Returns the sinks that lack their output of {@code checkpoint}, in name order. */
   public static List<String> listWaitingSinks(
       ClusterMetadata metadata, CompletedCheckpoint checkpoint) {
     return checkpoint.getRecordCountsBySinkMap().keySet().stream()

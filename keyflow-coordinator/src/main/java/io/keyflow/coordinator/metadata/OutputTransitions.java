@@ -32,8 +32,13 @@ final class OutputTransitions {
       case EXPIRED_REPLAY_SEQUENCE ->
           expireReplays(current, command.getExpiredReplaySequence(), next.getOutputBuilder());
       case COUNT_OUTPUT -> countOutput(command.getCountOutput(), next);
-      case RETENTION_TIME_MILLIS -> next.getOutputBuilder().setRetentionTimeMillis(Math.max(current.getOutput().getRetentionTimeMillis(), command.getRetentionTimeMillis()));
-case BODY_NOT_SET -> {}
+      case RETENTION_TIME_MILLIS ->
+          next.getOutputBuilder()
+              .setRetentionTimeMillis(
+                  Math.max(
+                      current.getOutput().getRetentionTimeMillis(),
+                      command.getRetentionTimeMillis()));
+      case BODY_NOT_SET -> {}
     }
     if (!command.getSink().isEmpty()) {
       next.getOutputBuilder().putSinks(command.getSink(), sink.build());
@@ -69,7 +74,9 @@ case BODY_NOT_SET -> {}
           .setCatalogVersion(command.getCatalogVersion())
           .setCatalogName(command.getCatalogName());
       if (command.hasReplay()) {
-        output.addReplays(command.getReplay().toBuilder().setRetentionStartMillis(output.getRetentionTimeMillis()));
+        output.addReplays(
+            command.getReplay().toBuilder()
+                .setRetentionStartMillis(output.getRetentionTimeMillis()));
       }
     }
   }

@@ -1,10 +1,10 @@
 package io.keyflow.coordinator.operation;
 
-import io.keyflow.protocol.metadata.ClusterMetadata;
-import java.util.Optional;
-import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.rejected.RemoveRecords;
 import java.io.IOException;
+import java.util.Optional;
 
 /** Supplies the content of an operator's restore. Runs on the blocking executor. */
 @FunctionalInterface
@@ -17,11 +17,16 @@ public interface CheckpointImporter {
    */
   Manifest importObjects(String clusterId, long attempt, long checkpointId) throws IOException;
 
-/**
- * Returns whether the checks that have preceded the import still hold for the leader of {@code term}. Runs on the control thread, before the job is stopped.
- */
-default boolean isStillValid(long term, ClusterMetadata metadata) { return true; }
+  /**
+   * Returns whether the checks that have preceded the import still hold for the leader of {@code
+   * term}. Runs on the control thread, before the job is stopped.
+   */
+  default boolean isStillValid(long term, ClusterMetadata metadata) {
+    return true;
+  }
 
-/** Returns the removal of the rejected records that {@link #importObjects} has moved. */
-default Optional<RemoveRecords> getRecordRemoval() { return Optional.empty(); }
+  /** Returns the removal of the rejected records that {@link #importObjects} has moved. */
+  default Optional<RemoveRecords> getRecordRemoval() {
+    return Optional.empty();
+  }
 }

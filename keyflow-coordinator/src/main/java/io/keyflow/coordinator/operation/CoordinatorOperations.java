@@ -45,7 +45,10 @@ public interface CoordinatorOperations {
   /** Pins one of {@code ClusterMetadata.checkpoints}. */
   CompletableFuture<PinnedCheckpoint> pinCheckpoint(long checkpointId);
 
-  /** Stops the job durably with an attempt that has no workers, and pins the final checkpoint. If the result is cancelled before that checkpoint, the job keeps running. */
+  /**
+   * Stops the job durably with an attempt that has no workers, and pins the final checkpoint. If
+   * the result is cancelled before that checkpoint, the job keeps running.
+   */
   CompletableFuture<PinnedCheckpoint> suspendJob();
 
   /** Restarts a suspended job from the latest completed checkpoint. */

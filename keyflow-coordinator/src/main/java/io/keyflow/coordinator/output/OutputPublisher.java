@@ -38,8 +38,8 @@ public final class OutputPublisher implements LeaderService {
   private Map<Long, Long> unpublishedCounts = Map.of();
 
   private ClusterMetadata examinedMetadata = ClusterMetadata.getDefaultInstance();
-private final Map<String, CompletedCheckpoint> nextBySink = new TreeMap<>();
-private long nextCountNanos = Long.MIN_VALUE;
+  private final Map<String, CompletedCheckpoint> nextBySink = new TreeMap<>();
+  private long nextCountNanos = Long.MIN_VALUE;
   private @Nullable WaitReason countFailure;
 
   private OutputPublisher(SinkPublication.Context context) {
@@ -74,21 +74,21 @@ private long nextCountNanos = Long.MIN_VALUE;
   public void advance(ClusterMetadata metadata) {
     sweeper.advance(metadata);
     // An outage of a sink retains thousands of checkpoints, too many for every step.
-if (!OutputQueries.hasSameOutput(examinedMetadata, metadata)) {
-List<CompletedCheckpoint> unpublished = MetadataQueries.getUnpublishedCheckpoints(metadata);
-    recordPublishedCheckpoints(unpublished);
-    nextBySink.clear();
-for (CompletedCheckpoint checkpoint : unpublished) {
-      if (checkpoint.getRecordCountsBySinkCount() == 0) {
-        countOutput(checkpoint);
-        return;
+    if (!OutputQueries.hasSameOutput(examinedMetadata, metadata)) {
+      List<CompletedCheckpoint> unpublished = MetadataQueries.getUnpublishedCheckpoints(metadata);
+      recordPublishedCheckpoints(unpublished);
+      nextBySink.clear();
+      for (CompletedCheckpoint checkpoint : unpublished) {
+        if (checkpoint.getRecordCountsBySinkCount() == 0) {
+          countOutput(checkpoint);
+          return;
+        }
+        OutputQueries.listWaitingSinks(metadata, checkpoint)
+            .forEach(sink -> nextBySink.putIfAbsent(sink, checkpoint));
       }
-      OutputQueries.listWaitingSinks(metadata, checkpoint)
-          .forEach(sink -> nextBySink.putIfAbsent(sink, checkpoint));
     }
-    }
-examinedMetadata = metadata;
-countFailure = null;
+    examinedMetadata = metadata;
+    countFailure = null;
     nextBySink
         .keySet()
         .forEach(

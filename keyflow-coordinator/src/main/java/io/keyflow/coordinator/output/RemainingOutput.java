@@ -1,86 +1,99 @@
 package io.keyflow.coordinator.output;
 
-import java.util.ArrayDeque;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.coordinator.config.SinkBindings;
+import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.rejected.ControlObjects;
+import io.keyflow.protocol.manifest.Manifest;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
-import java.io.IOException;
 import java.util.List;
-import io.keyflow.protocol.manifest.Manifest;
-import io.keyflow.checkpoint.ManifestStore;
 import java.util.Map;
-import java.nio.file.NoSuchFileException;
 import java.util.Optional;
-import io.keyflow.coordinator.metadata.OutputQueries;
-import java.util.random.RandomGenerator;
 import java.util.Set;
-import io.keyflow.coordinator.config.SinkBindings;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+
 /**
- * Publishes the output of a cluster whose log is lost, under that cluster's ID, by which sinks recognize what they already have. Nobody could list a record that a sink refuses now, so it is set aside.
+ * Publishes the output of a cluster whose log is lost, under that cluster's ID, by which sinks
+ * recognize what they already have. Nobody could list a record that a sink refuses now, so it is
+ * set aside.
  *
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
 public final class RemainingOutput {
-private final CheckpointStore store;
-private final ManifestStore manifests;
-private final SinkResolver resolver;
-private final ControlObjects objects;
+  private final CheckpointStore store;
+  private final ManifestStore manifests;
+  private final SinkResolver resolver;
+  private final ControlObjects objects;
 
-public RemainingOutput(CheckpointStore store, SinkBindings sinks, RandomGenerator random) {
-this.store = store;
-this.manifests = new ManifestStore(store);
-this.resolver = new SinkResolver(store, sinks);
-this.objects = new ControlObjects(store, random);
-}
+  public RemainingOutput(CheckpointStore store, SinkBindings sinks, RandomGenerator random) {
+    this.store = store;
+    this.manifests = new ManifestStore(store);
+    this.resolver = new SinkResolver(store, sinks);
+    this.objects = new ControlObjects(store, random);
+  }
 
-/** Publishes the output up to {@code last}. After an exception, it may be repeated. */
-public void publishOutput(Manifest last) throws IOException {
-Map<String, Long> publishedIdsBySink = objects.readCoveredCheckpointIds(last.getClusterId());
-for (String name : listUnpublishedManifests(last)) {
-publishCheckpoint(manifests.readManifest(name), publishedIdsBySink);
-}
-publishCheckpoint(last, publishedIdsBySink);
-}
+  /** Publishes the output up to {@code last}. After an exception, it may be repeated. */
+  public void publishOutput(Manifest last) throws IOException {
+    Map<String, Long> publishedIdsBySink = objects.readCoveredCheckpointIds(last.getClusterId());
+    for (String name : listUnpublishedManifests(last)) {
+      publishCheckpoint(manifests.readManifest(name), publishedIdsBySink);
+    }
+    publishCheckpoint(last, publishedIdsBySink);
+  }
 
-/** Follows each manifest's references to earlier ones, and returns them oldest first. */
-private List<String> listUnpublishedManifests(Manifest last) throws IOException {
-Map<Long, String> namesById = new TreeMap<>();
-Set<String> seenNames = new HashSet<>(last.getUnpublishedManifestNamesList());
-Deque<String> unreadNames = new ArrayDeque<>(seenNames);
-for (String name = unreadNames.poll(); name != null; name = unreadNames.poll()) {
-try {
-Manifest manifest = manifests.readManifest(name);
-namesById.put(manifest.getCheckpointId(), name);
-manifest.getUnpublishedManifestNamesList().stream().filter(seenNames::add).forEach(unreadNames::add);
-} catch (NoSuchFileException _) {
-// Retention deletes a checkpoint only after its output is published.
-}}
-return List.copyOf(namesById.values());
-}
+  /** Follows each manifest's references to earlier ones, and returns them oldest first. */
+  private List<String> listUnpublishedManifests(Manifest last) throws IOException {
+    Map<Long, String> namesById = new TreeMap<>();
+    Set<String> seenNames = new HashSet<>(last.getUnpublishedManifestNamesList());
+    Deque<String> unreadNames = new ArrayDeque<>(seenNames);
+    for (String name = unreadNames.poll(); name != null; name = unreadNames.poll()) {
+      try {
+        Manifest manifest = manifests.readManifest(name);
+        namesById.put(manifest.getCheckpointId(), name);
+        manifest.getUnpublishedManifestNamesList().stream()
+            .filter(seenNames::add)
+            .forEach(unreadNames::add);
+      } catch (NoSuchFileException _) {
+        // Retention deletes a checkpoint only after its output is published.
+      }
+    }
+    return List.copyOf(namesById.values());
+  }
 
-private void publishCheckpoint(Manifest manifest, Map<String, Long> publishedIdsBySink) throws IOException {
-for (String sinkName : OutputQueries.countOutput(manifest).keySet().stream().flatMap(OutputQueries::listReceivers).toList()) {
-// Writing a file of rejected records again would bring its deleted records back.
-if (manifest.getCheckpointId() > publishedIdsBySink.getOrDefault(sinkName, -1L)) {
-publishToSink(manifest, sinkName);
-}}}
+  private void publishCheckpoint(Manifest manifest, Map<String, Long> publishedIdsBySink)
+      throws IOException {
+    for (String sinkName :
+        OutputQueries.countOutput(manifest).keySet().stream()
+            .flatMap(OutputQueries::listReceivers)
+            .toList()) {
+      // Writing a file of rejected records again would bring its deleted records back.
+      if (manifest.getCheckpointId() > publishedIdsBySink.getOrDefault(sinkName, -1L)) {
+        publishToSink(manifest, sinkName);
+      }
+    }
+  }
 
-private void publishToSink(Manifest manifest, String sinkName) throws IOException {
-String clusterId = manifest.getClusterId();
-long checkpointId = manifest.getCheckpointId();
-try (var writer = new SinkWriter(store, resolver, sinkName)) {
-writer.openPublisher(manifest);
-SortedMap<Long, String> omitted = objects.readAllRefusals(clusterId, checkpointId, sinkName);
-Optional<Refusal> refusal = writer.publishOutput(manifest, omitted);
-while (refusal.isPresent()) {
-omitted.putAll(refusal.get().causesByIndex());
-objects.writeRefusals(clusterId, checkpointId, sinkName, omitted);
-refusal = writer.publishOutput(manifest, omitted);
-}
-} catch (IOException | RuntimeException e) {
-throw new IOException("sink '%s' failed: %s".formatted(sinkName, e), e);
-}}
+  private void publishToSink(Manifest manifest, String sinkName) throws IOException {
+    String clusterId = manifest.getClusterId();
+    long checkpointId = manifest.getCheckpointId();
+    try (var writer = new SinkWriter(store, resolver, sinkName)) {
+      writer.openPublisher(manifest);
+      SortedMap<Long, String> omitted = objects.readAllRefusals(clusterId, checkpointId, sinkName);
+      Optional<Refusal> refusal = writer.publishOutput(manifest, omitted);
+      while (refusal.isPresent()) {
+        omitted.putAll(refusal.get().causesByIndex());
+        objects.writeRefusals(clusterId, checkpointId, sinkName, omitted);
+        refusal = writer.publishOutput(manifest, omitted);
+      }
+    } catch (IOException | RuntimeException e) {
+      throw new IOException("sink '%s' failed: %s".formatted(sinkName, e), e);
+    }
+  }
 }

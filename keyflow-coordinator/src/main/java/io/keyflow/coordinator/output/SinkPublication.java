@@ -1,12 +1,12 @@
 package io.keyflow.coordinator.output;
 
-import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.rejected.ControlObjects;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
@@ -129,9 +129,9 @@ final class SinkPublication {
     callWriter(
         checkpoint,
         () -> {
-OwnerCheck.checkOwner(context.store(), context.operations().getMetadata());
-return writer.publishOutput(manifest, readOmittedRecords(state, checkpointId));
-},
+          OwnerCheck.checkOwner(context.store(), context.operations().getMetadata());
+          return writer.publishOutput(manifest, readOmittedRecords(state, checkpointId));
+        },
         outcome ->
             outcome.ifPresentOrElse(
                 refusal -> handleRefusal(checkpoint, manifest, refusal),

@@ -11,7 +11,6 @@ import io.keyflow.api.connector.SinkPublisher;
 import io.keyflow.api.format.TopicRecord;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.RejectedRecordJson;
-import io.keyflow.coordinator.config.SinkBindings;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.rejected.LineWriter;
 import io.keyflow.coordinator.rejected.RecordJson;
@@ -128,12 +127,15 @@ final class SinkWriter implements AutoCloseable {
             requireNonNull(current).destination().outputName(),
             (SinkBatch.WholeRecordConsumer)
                 record -> {
-if (!isDeadLetterSink) {
-consumer.acceptRecord(nextIndex[0]++, record);
-} else if (!RecordJson.isKeptRecord(requireNonNull(record.value()))) {
-consumer.acceptRecord(nextIndex[0]++, TopicRecord.<byte[], byte[]>of(record.key(), RecordJson.limitDeadLetterSize(record.value())));
-}
-});
+                  if (!isDeadLetterSink) {
+                    consumer.acceptRecord(nextIndex[0]++, record);
+                  } else if (!RecordJson.isKeptRecord(requireNonNull(record.value()))) {
+                    consumer.acceptRecord(
+                        nextIndex[0]++,
+                        TopicRecord.<byte[], byte[]>of(
+                            record.key(), RecordJson.limitDeadLetterSize(record.value())));
+                  }
+                });
   }
 
   /** Converts indexes in a batch without the ascending {@code omittedIndexes} to those in all. */

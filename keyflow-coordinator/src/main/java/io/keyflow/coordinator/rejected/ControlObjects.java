@@ -73,25 +73,32 @@ public final class ControlObjects {
   }
 
   /** Returns the records that any publisher of a cluster whose log is lost can have omitted. */
-public SortedMap<Long, String> readAllRefusals(String clusterId, long checkpointId, String sink) throws IOException {
-SortedMap<Long, String> causesByIndex = new TreeMap<>();
-for (CheckpointStore.ObjectInfo object : store.listAllObjects(getPrefix(clusterId) + String.format(Locale.ROOT, "%012d-", checkpointId))) {
-if (object.name().endsWith(".refusals") && readMessage(object.name(), RefusedRecords.parser()).getSink().equals(sink)) {
-causesByIndex.putAll(readRefusals(object.name()));
-}}
-return causesByIndex;
-}
+  public SortedMap<Long, String> readAllRefusals(String clusterId, long checkpointId, String sink)
+      throws IOException {
+    SortedMap<Long, String> causesByIndex = new TreeMap<>();
+    for (CheckpointStore.ObjectInfo object :
+        store.listAllObjects(
+            getPrefix(clusterId) + String.format(Locale.ROOT, "%012d-", checkpointId))) {
+      if (object.name().endsWith(".refusals")
+          && readMessage(object.name(), RefusedRecords.parser()).getSink().equals(sink)) {
+        causesByIndex.putAll(readRefusals(object.name()));
+      }
+    }
+    return causesByIndex;
+  }
 
-/** Returns, by sink, a checkpoint up to which a cluster whose log is lost had published. */
-public Map<String, Long> readCoveredCheckpointIds(String clusterId) throws IOException {
-Map<String, Long> idsBySink = new TreeMap<>();
-for (RejectedCatalog catalog : readAllCatalogs(clusterId)) {
-catalog.getCoveredCheckpointIdsMap().forEach((sink, id) -> idsBySink.merge(sink, id, Math::max));
-}
-return idsBySink;
-}
+  /** Returns, by sink, a checkpoint up to which a cluster whose log is lost had published. */
+  public Map<String, Long> readCoveredCheckpointIds(String clusterId) throws IOException {
+    Map<String, Long> idsBySink = new TreeMap<>();
+    for (RejectedCatalog catalog : readAllCatalogs(clusterId)) {
+      catalog
+          .getCoveredCheckpointIdsMap()
+          .forEach((sink, id) -> idsBySink.merge(sink, id, Math::max));
+    }
+    return idsBySink;
+  }
 
-String writeCatalog(String clusterId, long version, RejectedCatalog catalog) throws IOException {
+  String writeCatalog(String clusterId, long version, RejectedCatalog catalog) throws IOException {
     return writeMessage(createName(clusterId, version, "catalog"), catalog);
   }
 

@@ -1,9 +1,9 @@
 package io.keyflow.coordinator.rejected;
 
-import io.keyflow.protocol.manifest.SplitId;
-import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.Replays;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.ReplayRecord;
 import java.io.IOException;
@@ -31,7 +31,7 @@ final class FailureTracker {
   private final ClusterMetadata startMetadata;
   private final Set<String> splitNames = new HashSet<>();
   private final Set<SplitId> readSplits = new HashSet<>();
-private final Set<String> earlierIds = new HashSet<>();
+  private final Set<String> earlierIds = new HashSet<>();
   private final Set<Long> selectedQueues = new HashSet<>();
   private final Set<Long> blockedQueues = new HashSet<>();
   private final LongStream.Builder failedOrigins = LongStream.builder();
@@ -45,7 +45,10 @@ private final Set<String> earlierIds = new HashSet<>();
         .getInput()
         .getSplitsList()
         .forEach(split -> splitNames.add(split.getId().getSplit()));
-startMetadata.getInput().getSplitsList().stream().map(SplitPosition::getId).filter(split -> startMetadata.getJob().getSourcesList().contains(split.getSource())).forEach(readSplits::add);
+    startMetadata.getInput().getSplitsList().stream()
+        .map(SplitPosition::getId)
+        .filter(split -> startMetadata.getJob().getSourcesList().contains(split.getSource()))
+        .forEach(readSplits::add);
   }
 
   ClusterMetadata getStartMetadata() {
@@ -109,7 +112,9 @@ startMetadata.getInput().getSplitsList().stream().map(SplitPosition::getId).filt
         replay.readIndex(),
         (_, entry, content) -> {
           for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
-            if (failures.removeDigest(identifyOrigin(record)) || (mayLoseOrigin(record) && failures.removeDigest(identifyOrigin(ReplayRecord.getDefaultInstance())))
+            if (failures.removeDigest(identifyOrigin(record))
+                || (mayLoseOrigin(record)
+                    && failures.removeDigest(identifyOrigin(ReplayRecord.getDefaultInstance())))
                 || (!record.getStage().isEmpty()
                     && blockedQueues.contains(identifyQueue(record)))) {
               failedCount[0]++;
@@ -119,7 +124,9 @@ startMetadata.getInput().getSplitsList().stream().map(SplitPosition::getId).filt
                       .setPartition(record.getPartition())
                       .setOffset(record.getOffset())
                       .build());
-if (mayLoseOrigin(record)) { sourceRecords.add(ReplayRecord.newBuilder().setOffset(record.getOffset()).build()); }
+              if (mayLoseOrigin(record)) {
+                sourceRecords.add(ReplayRecord.newBuilder().setOffset(record.getOffset()).build());
+              }
             }
             if (sourceRecords.size() >= RECORDS_PER_LOOKUP) {
               failedCount[0] += queuedRecordCounter.applyAsLong(sourceRecords);
@@ -132,11 +139,16 @@ if (mayLoseOrigin(record)) { sourceRecords.add(ReplayRecord.newBuilder().setOffs
   }
 
   /** An event carries its origin only if the job reads that split. */
-private boolean mayLoseOrigin(ReplayRecord record) {
-return !record.getPartition().isEmpty() && !readSplits.contains(SplitId.newBuilder().setSource(record.getSource()).setSplit(record.getPartition()).build());
-}
+  private boolean mayLoseOrigin(ReplayRecord record) {
+    return !record.getPartition().isEmpty()
+        && !readSplits.contains(
+            SplitId.newBuilder()
+                .setSource(record.getSource())
+                .setSplit(record.getPartition())
+                .build());
+  }
 
-/** Omits the source's name, which an upgrade can have changed. */
+  /** Omits the source's name, which an upgrade can have changed. */
   private long identifyOrigin(ReplayRecord record) {
     ReplayRecord.Builder identity = ReplayRecord.newBuilder();
     if (!record.getSink().isEmpty()) {

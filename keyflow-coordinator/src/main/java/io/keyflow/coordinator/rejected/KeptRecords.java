@@ -1,135 +1,196 @@
 package io.keyflow.coordinator.rejected;
 
-import java.util.ArrayList;
-import io.keyflow.protocol.manifest.CheckpointObject;
-import io.keyflow.checkpoint.CheckpointReader;
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.protocol.metadata.ClusterMetadata;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import java.util.function.LongPredicate;
-import io.keyflow.protocol.manifest.Manifest;
-import java.util.Map;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.Optional;
+import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.OutputRecords;
-import java.util.function.Predicate;
+import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.protocol.manifest.CheckpointObject;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.rejected.ReplayPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
-import io.keyflow.checkpoint.Savepoints;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import static java.util.Objects.requireNonNull;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
  * Selects the rejected records that a restore makes the output of its checkpoint.
  *
- * <p>A restore supersedes every record that was rejected after the restored state, or all of them if that state is empty or another cluster's. Of those, this class keeps the ones whose input is not read again, and the ones that an earlier restore has moved out of the restored state's past. It adds the records of another cluster's savepoint. A record that several of these have is kept once.
+ * <p>A restore supersedes every record that was rejected after the restored state, or all of them
+ * if that state is empty or another cluster's. Of those, this class keeps the ones whose input is
+ * not read again, and the ones that an earlier restore has moved out of the restored state's past.
+ * It adds the records of another cluster's savepoint. A record that several of these have is kept
+ * once.
  *
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
 public final class KeptRecords {
-/** The first replayed record of one source offset. */
-private record Root(long checkpointId, String stage) {}
+  /** The first replayed record of one source offset. */
+  private record Root(long checkpointId, String stage) {}
 
-/** Equal records of one checkpoint are distinct events. Those of different ones are repetitions. */
-private record Occurrence(long digest, long checkpointId) {}
+  /**
+   * Equal records of one checkpoint are distinct events. Those of different ones are repetitions.
+   */
+  private record Occurrence(long digest, long checkpointId) {}
 
-private final StoredRecords stored;
-private final Manifest ownCheckpoint;
-private final CheckpointReader savepointRecords;
-private final Predicate<ReplayRecord> isInputSkipped;
-private final Map<Long, Root> rootsByOrigin = new HashMap<>();
-private final Map<Occurrence, Integer> occurrenceCounts = new HashMap<>();
-private final Map<Long, Integer> keptCountsByDigest = new HashMap<>();
-private final Map<Long, Integer> savepointCountsByDigest = new HashMap<>();
-private final Set<String> movedIds = new HashSet<>();
+  private final StoredRecords stored;
+  private final Manifest ownCheckpoint;
+  private final CheckpointReader savepointRecords;
+  private final Predicate<ReplayRecord> isInputSkipped;
+  private final Map<Long, Root> rootsByOrigin = new HashMap<>();
+  private final Map<Occurrence, Integer> occurrenceCounts = new HashMap<>();
+  private final Map<Long, Integer> keptCountsByDigest = new HashMap<>();
+  private final Map<Long, Integer> savepointCountsByDigest = new HashMap<>();
+  private final Set<String> movedIds = new HashSet<>();
 
-/**
- * Prepares the selection for {@code restored}, whose objects are in {@code source}.
- *
- * @param isOwn whether the cluster that has {@code stored} wrote {@code restored}
- */
-public KeptRecords(StoredRecords stored, CheckpointStore source, Manifest restored, boolean isOwn, Predicate<ReplayRecord> isInputSkipped) {
-this.stored = stored;
-this.ownCheckpoint = isOwn ? restored : Manifest.getDefaultInstance();
-this.savepointRecords = Savepoints.openRejectedRecords(source, isOwn ? Manifest.getDefaultInstance() : restored);
-this.isInputSkipped = isInputSkipped;
-}
+  /**
+   * Prepares the selection for {@code restored}, whose objects are in {@code source}.
+   *
+   * @param isOwn whether the cluster that has {@code stored} wrote {@code restored}
+   */
+  public KeptRecords(
+      StoredRecords stored,
+      CheckpointStore source,
+      Manifest restored,
+      boolean isOwn,
+      Predicate<ReplayRecord> isInputSkipped) {
+    this.stored = stored;
+    this.ownCheckpoint = isOwn ? restored : Manifest.getDefaultInstance();
+    this.savepointRecords =
+        Savepoints.openRejectedRecords(source, isOwn ? Manifest.getDefaultInstance() : restored);
+    this.isInputSkipped = isInputSkipped;
+  }
 
-/** Returns the object with the records, or the default instance if there is no record. */
-public CheckpointObject writeRecords(CheckpointStore store, String objectName, long checkpointId) throws IOException {
-LongPredicate isSuperseded = id -> id > ownCheckpoint.getCheckpointId();
-ReplayPosition firstReplay = ReplayPosition.getDefaultInstance();
-visitSavepoint((_, record) -> savepointCountsByDigest.merge(computeDigest(record), 1, Integer::sum));
-stored.visitReplays(firstReplay, isSuperseded, (_, record) -> rootsByOrigin.putIfAbsent(identifyOrigin(record), new Root(record.getCheckpointId(), record.getStage().intern())));
-try (var writer = new KeptRecordWriter(store, objectName, checkpointId)) {
-StoredRecords.Visitor selector = (json, record) -> {
-if (isNeeded(record) && addOccurrence(record)) {
-List<Long> formerIds = new ArrayList<>();
-// A replay is immutable, so its record remains available under its former IDs.
-if (json.has("id")) {
-movedIds.add(json.path("id").asString());
-formerIds.addAll(record.getFormerCheckpointIdsList());
-formerIds.add(record.getCheckpointId());
-}
-writer.writeRecord(json, formerIds);
-}};
-stored.visitFiles(isSuperseded, selector);
-stored.visitReplays(firstReplay, isSuperseded, selector);
-visitSavepoint((json, record) -> {
-if (addOccurrence(record)) { writer.writeRecord(json, List.of()); }
-});
-return writer.commitObject();
-}
-}
+  /** Returns the object with the records, or the default instance if there is no record. */
+  public CheckpointObject writeRecords(CheckpointStore store, String objectName, long checkpointId)
+      throws IOException {
+    LongPredicate isSuperseded = id -> id > ownCheckpoint.getCheckpointId();
+    ReplayPosition firstReplay = ReplayPosition.getDefaultInstance();
+    visitSavepoint(
+        (_, record) -> savepointCountsByDigest.merge(computeDigest(record), 1, Integer::sum));
+    stored.visitReplays(
+        firstReplay,
+        isSuperseded,
+        (_, record) ->
+            rootsByOrigin.putIfAbsent(
+                identifyOrigin(record),
+                new Root(record.getCheckpointId(), record.getStage().intern())));
+    try (var writer = new KeptRecordWriter(store, objectName, checkpointId)) {
+      StoredRecords.Visitor selector =
+          (json, record) -> {
+            if (isNeeded(record) && addOccurrence(record)) {
+              List<Long> formerIds = new ArrayList<>();
+              // A replay is immutable, so its record remains available under its former IDs.
+              if (json.has("id")) {
+                movedIds.add(json.path("id").asString());
+                formerIds.addAll(record.getFormerCheckpointIdsList());
+                formerIds.add(record.getCheckpointId());
+              }
+              writer.writeRecord(json, formerIds);
+            }
+          };
+      stored.visitFiles(isSuperseded, selector);
+      stored.visitReplays(firstReplay, isSuperseded, selector);
+      visitSavepoint(
+          (json, record) -> {
+            if (addOccurrence(record)) {
+              writer.writeRecord(json, List.of());
+            }
+          });
+      return writer.commitObject();
+    }
+  }
 
-/** Returns the command that unlists the originals of the written records. */
-public Optional<RemoveRecords> prepareRemoval(RejectedRecordEditor editor, ClusterMetadata metadata) throws IOException {
-if (movedIds.isEmpty() || !stored.hasCatalog()) { return Optional.empty(); }
-return editor.prepareRemoval(metadata, file -> file.checkpointId() > ownCheckpoint.getCheckpointId(), record -> movedIds.contains(record.path("id").asString()), false, _ -> {}).command();
-}
+  /** Returns the command that unlists the originals of the written records. */
+  public Optional<RemoveRecords> prepareRemoval(
+      RejectedRecordEditor editor, ClusterMetadata metadata) throws IOException {
+    if (movedIds.isEmpty() || !stored.hasCatalog()) {
+      return Optional.empty();
+    }
+    return editor
+        .prepareRemoval(
+            metadata,
+            file -> file.checkpointId() > ownCheckpoint.getCheckpointId(),
+            record -> movedIds.contains(record.path("id").asString()),
+            false,
+            _ -> {})
+        .command();
+  }
 
-private boolean isNeeded(ReplayRecord record) {
-long digest = computeDigest(record);
-return keptCountsByDigest.getOrDefault(digest, 0) < savepointCountsByDigest.getOrDefault(digest, 0)
-|| record.getFormerCheckpointIdsList().stream().anyMatch(id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint))
-|| (isInputSkipped.test(record) && !derivesFromReplay(record));
-}
+  private boolean isNeeded(ReplayRecord record) {
+    long digest = computeDigest(record);
+    return keptCountsByDigest.getOrDefault(digest, 0)
+            < savepointCountsByDigest.getOrDefault(digest, 0)
+        || record.getFormerCheckpointIdsList().stream()
+            .anyMatch(id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint))
+        || (isInputSkipped.test(record) && !derivesFromReplay(record));
+  }
 
-/** The replayed record is kept instead, and produces this one again. */
-private boolean derivesFromReplay(ReplayRecord record) {
-Root root = rootsByOrigin.get(identifyOrigin(record));
-return root != null && !record.getPartition().isEmpty() && root.checkpointId() < record.getCheckpointId() && !root.stage().equals(record.getStage());
-}
+  /** The replayed record is kept instead, and produces this one again. */
+  private boolean derivesFromReplay(ReplayRecord record) {
+    Root root = rootsByOrigin.get(identifyOrigin(record));
+    return root != null
+        && !record.getPartition().isEmpty()
+        && root.checkpointId() < record.getCheckpointId()
+        && !root.stage().equals(record.getStage());
+  }
 
-/** Returns false for a repetition of a record that is already kept. */
-private boolean addOccurrence(ReplayRecord record) {
-long digest = computeDigest(record);
-// Without an origin, equal records of this cluster cannot be shown to be repetitions.
-long checkpointId = record.getPartition().isEmpty() ? Long.signum(record.getCheckpointId()) : record.getCheckpointId();
-int count = occurrenceCounts.merge(new Occurrence(digest, checkpointId), 1, Integer::sum);
-if (count <= keptCountsByDigest.getOrDefault(digest, 0)) { return false; }
-keptCountsByDigest.put(digest, count);
-return true;
-}
+  /** Returns false for a repetition of a record that is already kept. */
+  private boolean addOccurrence(ReplayRecord record) {
+    long digest = computeDigest(record);
+    // Without an origin, equal records of this cluster cannot be shown to be repetitions.
+    long checkpointId =
+        record.getPartition().isEmpty()
+            ? Long.signum(record.getCheckpointId())
+            : record.getCheckpointId();
+    int count = occurrenceCounts.merge(new Occurrence(digest, checkpointId), 1, Integer::sum);
+    if (count <= keptCountsByDigest.getOrDefault(digest, 0)) {
+      return false;
+    }
+    keptCountsByDigest.put(digest, count);
+    return true;
+  }
 
-private void visitSavepoint(StoredRecords.Visitor visitor) throws IOException {
-savepointRecords.readOutput(OutputRecords.REJECTED_SINK, (_, line) -> {
-ObjectNode json = RecordJson.parseRecord(requireNonNull(line), line.length);
-visitor.visitRecord(json, RecordJson.createReplayRecord(json, 0));
-});
-}
+  private void visitSavepoint(StoredRecords.Visitor visitor) throws IOException {
+    savepointRecords.readOutput(
+        OutputRecords.REJECTED_SINK,
+        (_, line) -> {
+          ObjectNode json = RecordJson.parseRecord(requireNonNull(line), line.length);
+          visitor.visitRecord(json, RecordJson.createReplayRecord(json, 0));
+        });
+  }
 
-/** Omits what can differ when the same input is rejected again. */
-private static long computeDigest(ReplayRecord record) {
-ReplayRecord.Builder identity = record.toBuilder().clearCheckpointId().clearFormerCheckpointIds().clearPartitionShared().clearLate();
-if (!record.getPartition().isEmpty()) { identity.clearTimestampMillis(); }
-return DigestMultiset.computeDigest(identity.build());
-}
+  /** Omits what can differ when the same input is rejected again. */
+  private static long computeDigest(ReplayRecord record) {
+    ReplayRecord.Builder identity =
+        record.toBuilder()
+            .clearCheckpointId()
+            .clearFormerCheckpointIds()
+            .clearPartitionShared()
+            .clearLate();
+    if (!record.getPartition().isEmpty()) {
+      identity.clearTimestampMillis();
+    }
+    return DigestMultiset.computeDigest(identity.build());
+  }
 
-private static long identifyOrigin(ReplayRecord record) {
-return DigestMultiset.computeDigest(ReplayRecord.newBuilder().setSource(record.getSource()).setPartition(record.getPartition()).setOffset(record.getOffset()).build());
-}
+  private static long identifyOrigin(ReplayRecord record) {
+    return DigestMultiset.computeDigest(
+        ReplayRecord.newBuilder()
+            .setSource(record.getSource())
+            .setPartition(record.getPartition())
+            .setOffset(record.getOffset())
+            .build());
+  }
 }

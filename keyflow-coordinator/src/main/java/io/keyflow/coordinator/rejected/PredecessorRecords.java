@@ -177,12 +177,14 @@ public final class PredecessorRecords {
   }
 
   /** Omits the fields that are not content. */
-private static long computeDigest(ReplayRecord record) {
-return DigestMultiset.computeDigest(record.toBuilder().clearPartitionShared().clearLate().build());
-}
+  private static long computeDigest(ReplayRecord record) {
+    return DigestMultiset.computeDigest(
+        record.toBuilder().clearPartitionShared().clearLate().build());
+  }
 
-private long computeDigest(RejectedFile file, LineReader lines) {
-    return computeDigest(RecordJson.createReplayRecord(
+  private long computeDigest(RejectedFile file, LineReader lines) {
+    return computeDigest(
+        RecordJson.createReplayRecord(
             RecordJson.describeRecord(file, lines, position), file.checkpointId()));
   }
 }

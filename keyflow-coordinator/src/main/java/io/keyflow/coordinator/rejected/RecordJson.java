@@ -1,7 +1,5 @@
 package io.keyflow.coordinator.rejected;
 
-import java.util.Arrays;
-import io.keyflow.checkpoint.RejectedRecordJson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.keyflow.checkpoint.Replays;
 import io.keyflow.protocol.rejected.ReplayPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -36,9 +35,10 @@ public final class RecordJson {
   private static final Pattern LATE_EVENT_CAUSE =
       Pattern.compile("Late event: timestamp (-?[0-9]{1,18}) ");
 
-  private static final Pattern COUNTED_EVENT_CAUSE = Pattern.compile("Late event: |The event is not replayed, because sliding windows");
+  private static final Pattern COUNTED_EVENT_CAUSE =
+      Pattern.compile("Late event: |The event is not replayed, because sliding windows");
 
-private static final Pattern LONG_LINE_CAUSE =
+  private static final Pattern LONG_LINE_CAUSE =
       Pattern.compile("The line has [0-9]+ bytes, the limit is [0-9]+");
 
   private static final JsonMapper JSON =
@@ -49,9 +49,9 @@ private static final Pattern LONG_LINE_CAUSE =
               .build());
 
   private static final String FORMER_CHECKPOINT_IDS = "former_checkpoint_ids";
-private static final byte[] KEPT_PREFIX = "{\"kept_by_restore\":".getBytes(UTF_8);
+  private static final byte[] KEPT_PREFIX = "{\"kept_by_restore\":".getBytes(UTF_8);
 
-private RecordJson() {}
+  private RecordJson() {}
 
   /** Returns a record for any line, so that a damaged one can be listed and deleted. */
   public static ObjectNode parseRecord(byte[] line, int length) {
@@ -90,31 +90,36 @@ private RecordJson() {}
         : JSON.writeValueAsBytes(shortenRecord(parseRecord(line, line.length)));
   }
 
-  /** Returns whether a restore has kept the record, which a dead-letter sink therefore already has. */
-public static boolean isKeptRecord(byte[] line) {
-return line.length > KEPT_PREFIX.length && Arrays.equals(line, 0, KEPT_PREFIX.length, KEPT_PREFIX, 0, KEPT_PREFIX.length);
-}
+  /**
+   * Returns whether a restore has kept the record, which a dead-letter sink therefore already has.
+   */
+  public static boolean isKeptRecord(byte[] line) {
+    return line.length > KEPT_PREFIX.length
+        && Arrays.equals(line, 0, KEPT_PREFIX.length, KEPT_PREFIX, 0, KEPT_PREFIX.length);
+  }
 
-/** Returns the line under which a restore or a savepoint keeps {@code record}. */
-static byte[] formatKeptRecord(ObjectNode record, List<Long> formerCheckpointIds) {
-ObjectNode kept = JSON.createObjectNode().put("kept_by_restore", true);
-kept.setAll(record);
-kept.remove(List.of("id", "kind", "replayable", FORMER_CHECKPOINT_IDS));
-if (!formerCheckpointIds.isEmpty()) {
-formerCheckpointIds.forEach(kept.putArray(FORMER_CHECKPOINT_IDS)::add);
-}
-return JSON.writeValueAsBytes(kept);
-}
+  /** Returns the line under which a restore or a savepoint keeps {@code record}. */
+  static byte[] formatKeptRecord(ObjectNode record, List<Long> formerCheckpointIds) {
+    ObjectNode kept = JSON.createObjectNode().put("kept_by_restore", true);
+    kept.setAll(record);
+    kept.remove(List.of("id", "kind", "replayable", FORMER_CHECKPOINT_IDS));
+    if (!formerCheckpointIds.isEmpty()) {
+      formerCheckpointIds.forEach(kept.putArray(FORMER_CHECKPOINT_IDS)::add);
+    }
+    return JSON.writeValueAsBytes(kept);
+  }
 
-/** Parses the reader's line, and adds the fields that a listing shows. */
+  /** Parses the reader's line, and adds the fields that a listing shows. */
   static ObjectNode describeRecord(RejectedFile file, LineReader lines, ReplayPosition position) {
     ObjectNode record =
         JSON.createObjectNode()
             .put("id", file.getIdPrefix() + (lines.getLineIndex() + 1))
             .put("kind", file.getKind());
     record.setAll(parseRecord(lines.getLine().getArray(), lines.getLine().getPosition()));
-    if (record.has("sink")) { record.put("kind", RecordSelection.OUTPUT); }
-return record.put(
+    if (record.has("sink")) {
+      record.put("kind", RecordSelection.OUTPUT);
+    }
+    return record.put(
         "replayable", isComplete(record) && !Replays.isSuperseded(position, file.checkpointId()));
   }
 
@@ -128,9 +133,11 @@ return record.put(
             .setStage(record.path("stage").asString(""))
             .setSink(record.path("sink").asString(""));
     if (record.has("stage")) {
-replay.setLate(record.has("late") || COUNTED_EVENT_CAUSE.matcher(record.path("cause").asString("")).lookingAt());
-}
-if (record.has("input")) {
+      replay.setLate(
+          record.has("late")
+              || COUNTED_EVENT_CAUSE.matcher(record.path("cause").asString("")).lookingAt());
+    }
+    if (record.has("input")) {
       replay.setInputIndex(record.path("input").asInt());
     }
     Matcher lateEvent = LATE_EVENT_CAUSE.matcher(record.path("cause").asString(""));
@@ -140,7 +147,7 @@ if (record.has("input")) {
       replay.setTimestampMillis(Long.parseLong(requireNonNull(lateEvent.group(1))));
     }
     record.path(FORMER_CHECKPOINT_IDS).forEach(id -> replay.addFormerCheckpointIds(id.asLong()));
-findBytes(record, "key").ifPresent(replay::setKey);
+    findBytes(record, "key").ifPresent(replay::setKey);
     findBytes(record, "value").ifPresent(replay::setValue);
     for (JsonNode header : record.path("headers")) {
       ReplayRecord.Header.Builder copy = replay.addHeadersBuilder();
@@ -153,7 +160,8 @@ findBytes(record, "key").ifPresent(replay::setKey);
   /** A result that a stage could not send has no key. */
   private static boolean isComplete(JsonNode record) {
     if (record.has("timer")
-        || record.has("truncated") || record.has("headers_truncated")
+        || record.has("truncated")
+        || record.has("headers_truncated")
         || LONG_LINE_CAUSE.matcher(record.path("cause").asString("")).matches()) {
       return false;
     }

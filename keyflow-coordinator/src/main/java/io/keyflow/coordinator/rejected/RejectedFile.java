@@ -77,9 +77,13 @@ public record RejectedFile(String name, long checkpointId, String sink, long siz
   boolean mayMatch(RecordSelection selection) {
     String idPrefix = getIdPrefix();
     // The rejected records of an imported checkpoint can include output of any sink.
-boolean mayMatchKind = sink.equals(OutputRecords.REJECTED_SINK) ? selection.includesKind(RecordSelection.REJECTED) || selection.includesKind(RecordSelection.OUTPUT)
-: selection.includesKind(RecordSelection.OUTPUT) && (selection.sink() == null || selection.sink().equals(sink));
-return mayMatchKind
+    boolean mayMatchKind =
+        sink.equals(OutputRecords.REJECTED_SINK)
+            ? selection.includesKind(RecordSelection.REJECTED)
+                || selection.includesKind(RecordSelection.OUTPUT)
+            : selection.includesKind(RecordSelection.OUTPUT)
+                && (selection.sink() == null || selection.sink().equals(sink));
+    return mayMatchKind
         && (selection.ids().isEmpty()
             || selection.ids().stream().anyMatch(id -> id.startsWith(idPrefix)));
   }

@@ -1,24 +1,24 @@
 package io.keyflow.coordinator.rejected;
 
-import java.util.stream.Collectors;
-import io.keyflow.protocol.manifest.InputPosition;
-import java.util.Map;
-import io.keyflow.protocol.rejected.ReplayRecord;
-import io.keyflow.coordinator.store.OwnerCheck;
-import java.util.function.Predicate;
 import com.google.protobuf.ByteString;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.coordinator.store.OwnerCheck;
+import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.RejectedCatalog;
 import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.rejected.RemovedLines;
 import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ReplayRecord;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -43,11 +43,18 @@ public final class RejectedRecordEditor {
   public Removal prepareRemoval(
       ClusterMetadata metadata, RecordSelection selection, boolean isReplay, LongConsumer progress)
       throws IOException {
-return prepareRemoval(metadata, file -> file.mayMatch(selection), selection::matches, isReplay, progress);
-}
+    return prepareRemoval(
+        metadata, file -> file.mayMatch(selection), selection::matches, isReplay, progress);
+  }
 
-Removal prepareRemoval(ClusterMetadata metadata, Predicate<RejectedFile> mayMatch, Predicate<JsonNode> selection, boolean isReplay, LongConsumer progress) throws IOException {
-long baseVersion = metadata.getOutput().getCatalogVersion();
+  Removal prepareRemoval(
+      ClusterMetadata metadata,
+      Predicate<RejectedFile> mayMatch,
+      Predicate<JsonNode> selection,
+      boolean isReplay,
+      LongConsumer progress)
+      throws IOException {
+    long baseVersion = metadata.getOutput().getCatalogVersion();
     long version = Math.max(baseVersion + 1, metadata.getInput().getReplay().getSequence());
     String clusterId = metadata.getClusterId();
     RemainingFiles remaining = RemainingFiles.readFiles(store, objects, metadata);
@@ -85,7 +92,7 @@ long baseVersion = metadata.getOutput().getCatalogVersion();
 
   /** Frees the space of removed records. It is safe with outdated metadata, and may be repeated. */
   public void sweepStore(ClusterMetadata metadata) throws IOException {
-OwnerCheck.checkOwner(store, metadata);
+    OwnerCheck.checkOwner(store, metadata);
     RemainingFiles remaining = RemainingFiles.readFiles(store, objects, metadata);
     for (RejectedFile file : remaining.removedFiles()) {
       store.deleteObject(file.name());
@@ -114,7 +121,7 @@ OwnerCheck.checkOwner(store, metadata);
   private final class Scan {
     private final Predicate<JsonNode> selection;
     private final ReplayPosition position;
-private final Map<String, Long> positionCountsBySplitName;
+    private final Map<String, Long> positionCountsBySplitName;
     private final @Nullable ReplayWriter replay;
     private long recordCount;
     private long skippedCount;
@@ -122,7 +129,10 @@ private final Map<String, Long> positionCountsBySplitName;
     Scan(Predicate<JsonNode> selection, InputPosition input, @Nullable ReplayWriter replay) {
       this.selection = selection;
       this.position = input.getReplay();
-this.positionCountsBySplitName = input.getSplitsList().stream().collect(Collectors.groupingBy(split -> split.getId().getSplit(), Collectors.counting()));
+      this.positionCountsBySplitName =
+          input.getSplitsList().stream()
+              .collect(
+                  Collectors.groupingBy(split -> split.getId().getSplit(), Collectors.counting()));
       this.replay = replay;
     }
 
@@ -160,8 +170,8 @@ this.positionCountsBySplitName = input.getSplitsList().stream().collect(Collecto
           return false;
         }
         ReplayRecord replayed = RecordJson.createReplayRecord(record, file.checkpointId());
-boolean isShared = positionCountsBySplitName.getOrDefault(replayed.getPartition(), 0L) > 1;
-replay.writeRecord(replayed.toBuilder().setPartitionShared(isShared).build());
+        boolean isShared = positionCountsBySplitName.getOrDefault(replayed.getPartition(), 0L) > 1;
+        replay.writeRecord(replayed.toBuilder().setPartitionShared(isShared).build());
       }
       recordCount++;
       return true;

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.rejected;
 
-import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Replays;
@@ -9,6 +8,7 @@ import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.operation.MetadataWaiter;
 import io.keyflow.coordinator.savepoint.OperationProgress;
+import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.rejected.Replay;
@@ -150,7 +150,7 @@ public final class RejectedRecordService {
   public Result setAsideRecords(RecordSelection selection, OperationProgress progress)
       throws IOException {
     progress.startPhase("setting records aside");
-operations.claimStore(false).join();
+    operations.claimStore(false).join();
     FailureTracker failures = trackFailures(selection);
     HeldRecords.Outcome outcome = HeldRecords.Outcome.NONE;
     for (HeldRecords held : heldRecords) {
@@ -228,11 +228,11 @@ operations.claimStore(false).join();
   private Removal removeRecords(
       RecordSelection selection, boolean isReplay, OperationProgress progress) throws IOException {
     progress.startPhase("selecting records");
-operations.claimStore(false).join();
+    operations.claimStore(false).join();
     Removal removal =
         editor.prepareRemoval(operations.getMetadata(), selection, isReplay, progress::addBytes);
     OwnerCheck.checkOwner(store, operations.getMetadata());
-if (!removal.commitRemoval(operations).join()) {
+    if (!removal.commitRemoval(operations).join()) {
       throw new IOException(
           "Another replay or deletion came first, and this one changed nothing. Repeat the command.");
     }

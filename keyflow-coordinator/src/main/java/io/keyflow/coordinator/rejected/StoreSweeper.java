@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.rejected;
 
-import java.util.concurrent.TimeUnit;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -11,6 +10,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,7 @@ public final class StoreSweeper {
   private static final Duration REPLAY_RETENTION = Duration.ofDays(7);
 
   private static final Duration RETENTION_TIME_STEP = Duration.ofMinutes(10);
-private static final int MAX_RETAINED_REPLAY_COUNT = 1000;
+  private static final int MAX_RETAINED_REPLAY_COUNT = 1000;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
   private record Version(
@@ -38,7 +38,7 @@ private static final int MAX_RETAINED_REPLAY_COUNT = 1000;
   private final Executor controlExecutor;
   private Version sweptVersion = new Version(0, 0, 0);
   private long requestedExpirySequence;
-private long countedUntilNanos;
+  private long countedUntilNanos;
   private long nextSweepNanos = Long.MIN_VALUE;
 
   public StoreSweeper(
@@ -50,12 +50,12 @@ private long countedUntilNanos;
     this.editor = new RejectedRecordEditor(store, environment);
     this.operations = operations;
     this.controlExecutor = controlExecutor;
-this.countedUntilNanos = environment.getClock().getElapsedNanos();
+    this.countedUntilNanos = environment.getClock().getElapsedNanos();
   }
 
   public void advance(ClusterMetadata metadata) {
     advanceRetentionTime(metadata.getOutput());
-expireOldestReplay(metadata);
+    expireOldestReplay(metadata);
     OutputState output = metadata.getOutput();
     var version =
         new Version(
@@ -90,25 +90,31 @@ expireOldestReplay(metadata);
   }
 
   /** No wall clock decides an expiry, because it can jump. */
-private void advanceRetentionTime(OutputState output) {
-long nowNanos = environment.getClock().getElapsedNanos();
-if (output.getReplaysCount() == 0) {
-countedUntilNanos = nowNanos;
-} else if (nowNanos - countedUntilNanos >= RETENTION_TIME_STEP.toNanos()) {
-long timeMillis = output.getRetentionTimeMillis() + TimeUnit.NANOSECONDS.toMillis(nowNanos - countedUntilNanos);
-countedUntilNanos = nowNanos;
-var _ = operations.updateOutput(OutputCommand.newBuilder().setRetentionTimeMillis(timeMillis).build(), next -> next.getOutput().getRetentionTimeMillis() >= timeMillis);
-}
-}
+  private void advanceRetentionTime(OutputState output) {
+    long nowNanos = environment.getClock().getElapsedNanos();
+    if (output.getReplaysCount() == 0) {
+      countedUntilNanos = nowNanos;
+    } else if (nowNanos - countedUntilNanos >= RETENTION_TIME_STEP.toNanos()) {
+      long timeMillis =
+          output.getRetentionTimeMillis()
+              + TimeUnit.NANOSECONDS.toMillis(nowNanos - countedUntilNanos);
+      countedUntilNanos = nowNanos;
+      var _ =
+          operations.updateOutput(
+              OutputCommand.newBuilder().setRetentionTimeMillis(timeMillis).build(),
+              next -> next.getOutput().getRetentionTimeMillis() >= timeMillis);
+    }
+  }
 
-private void expireOldestReplay(ClusterMetadata metadata) {
+  private void expireOldestReplay(ClusterMetadata metadata) {
     List<Replay> replays = metadata.getOutput().getReplaysList();
     if (replays.isEmpty()) {
       return;
     }
     long sequence = replays.getFirst().getSequence();
     long ageMillis =
-        metadata.getOutput().getRetentionTimeMillis() - replays.getFirst().getRetentionStartMillis();
+        metadata.getOutput().getRetentionTimeMillis()
+            - replays.getFirst().getRetentionStartMillis();
     if (sequence > requestedExpirySequence
         && sequence < metadata.getInput().getReplay().getSequence()
         && (ageMillis > REPLAY_RETENTION.plus(RETENTION_TIME_STEP).toMillis()

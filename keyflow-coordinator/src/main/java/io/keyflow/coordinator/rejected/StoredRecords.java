@@ -1,110 +1,157 @@
 package io.keyflow.coordinator.rejected;
 
-import java.util.BitSet;
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.protocol.manifest.CheckpointObject;
-import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
-import io.keyflow.runtime.Failures;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.function.LongPredicate;
+import io.keyflow.checkpoint.Replays;
+import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.random.RandomGenerator;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.rejected.RejectedCatalog;
 import io.keyflow.protocol.rejected.Replay;
 import io.keyflow.protocol.rejected.ReplayPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.runtime.Failures;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
+
 /**
- * Reads one cluster's rejected records and replays for a savepoint or a restore. Both must remain possible on a damaged store, so a corrupt or missing catalog or replay is skipped.
+ * Reads one cluster's rejected records and replays for a savepoint or a restore. Both must remain
+ * possible on a damaged store, so a corrupt or missing catalog or replay is skipped.
  *
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
 public final class StoredRecords {
-private static final Logger LOG = LoggerFactory.getLogger(StoredRecords.class);
+  private static final Logger LOG = LoggerFactory.getLogger(StoredRecords.class);
 
-@FunctionalInterface
-interface Visitor {
-/** Receives both forms of a record. {@code json} has an ID if the record is listed. */
-void visitRecord(ObjectNode json, ReplayRecord record) throws IOException;
-}
+  @FunctionalInterface
+  interface Visitor {
+    /** Receives both forms of a record. {@code json} has an ID if the record is listed. */
+    void visitRecord(ObjectNode json, ReplayRecord record) throws IOException;
+  }
 
-private final CheckpointStore store;
-private final RemainingFiles remaining;
-private final List<Replay> replays;
-private final boolean hasCatalog;
+  private final CheckpointStore store;
+  private final RemainingFiles remaining;
+  private final List<Replay> replays;
+  private final boolean hasCatalog;
 
-private StoredRecords(CheckpointStore store, RemainingFiles remaining, List<Replay> replays, boolean hasCatalog) {
-this.store = store; this.remaining = remaining; this.replays = replays; this.hasCatalog = hasCatalog;
-}
+  private StoredRecords(
+      CheckpointStore store, RemainingFiles remaining, List<Replay> replays, boolean hasCatalog) {
+    this.store = store;
+    this.remaining = remaining;
+    this.replays = replays;
+    this.hasCatalog = hasCatalog;
+  }
 
-public static StoredRecords openWithLog(CheckpointStore store, RandomGenerator random, ClusterMetadata metadata) throws IOException {
-List<Replay> replays = metadata.getOutput().getReplaysList();
-try {
-return new StoredRecords(store, RemainingFiles.readFiles(store, new ControlObjects(store, random), metadata), replays, true);
-} catch (IOException e) {
-skipDamagedObject(metadata.getOutput().getCatalogName(), e);
-return new StoredRecords(store, listAllFiles(store, metadata.getClusterId()), replays, false);
-}
-}
+  public static StoredRecords openWithLog(
+      CheckpointStore store, RandomGenerator random, ClusterMetadata metadata) throws IOException {
+    List<Replay> replays = metadata.getOutput().getReplaysList();
+    try {
+      return new StoredRecords(
+          store,
+          RemainingFiles.readFiles(store, new ControlObjects(store, random), metadata),
+          replays,
+          true);
+    } catch (IOException e) {
+      skipDamagedObject(metadata.getOutput().getCatalogName(), e);
+      return new StoredRecords(store, listAllFiles(store, metadata.getClusterId()), replays, false);
+    }
+  }
 
-public static StoredRecords openWithoutLog(CheckpointStore store, RandomGenerator random, String clusterId) throws IOException {
-return new StoredRecords(store, listAllFiles(store, clusterId), new ControlObjects(store, random).listAllReplays(clusterId), false);
-}
+  public static StoredRecords openWithoutLog(
+      CheckpointStore store, RandomGenerator random, String clusterId) throws IOException {
+    return new StoredRecords(
+        store,
+        listAllFiles(store, clusterId),
+        new ControlObjects(store, random).listAllReplays(clusterId),
+        false);
+  }
 
-/** Writes the records that the state of {@code checkpoint} lacks to a savepoint. */
-public CheckpointObject copyToSavepoint(Manifest checkpoint, CheckpointStore target, String objectName) throws IOException {
-ReplayPosition position = checkpoint.getInput().getReplay();
-LongPredicate isIncluded = id -> precedesCheckpoint(id, checkpoint);
-try (var writer = new KeptRecordWriter(target, objectName, checkpoint.getCheckpointId())) {
-Visitor copier = (json, _) -> writer.writeRecord(json, List.of());
-visitReplays(position, isIncluded, copier);
-visitFiles(isIncluded, copier);
-return writer.commitObject();
-}
-}
+  /** Writes the records that the state of {@code checkpoint} lacks to a savepoint. */
+  public CheckpointObject copyToSavepoint(
+      Manifest checkpoint, CheckpointStore target, String objectName) throws IOException {
+    ReplayPosition position = checkpoint.getInput().getReplay();
+    LongPredicate isIncluded = id -> precedesCheckpoint(id, checkpoint);
+    try (var writer = new KeptRecordWriter(target, objectName, checkpoint.getCheckpointId())) {
+      Visitor copier = (json, _) -> writer.writeRecord(json, List.of());
+      visitReplays(position, isIncluded, copier);
+      visitFiles(isIncluded, copier);
+      return writer.commitObject();
+    }
+  }
 
-/** Returns whether {@code checkpoint} continues the checkpoint {@code earlierId}. */
-static boolean precedesCheckpoint(long earlierId, Manifest checkpoint) {
-return earlierId <= checkpoint.getCheckpointId() && !Replays.isSuperseded(checkpoint.getInput().getReplay(), earlierId);
-}
+  /** Returns whether {@code checkpoint} continues the checkpoint {@code earlierId}. */
+  static boolean precedesCheckpoint(long earlierId, Manifest checkpoint) {
+    return earlierId <= checkpoint.getCheckpointId()
+        && !Replays.isSuperseded(checkpoint.getInput().getReplay(), earlierId);
+  }
 
-boolean hasCatalog() { return hasCatalog; }
+  boolean hasCatalog() {
+    return hasCatalog;
+  }
 
-void visitFiles(LongPredicate checkpointFilter, Visitor visitor) throws IOException {
-for (RejectedFile file : remaining.files()) {
-if (!checkpointFilter.test(file.checkpointId())) { continue; }
-BitSet removed = remaining.copyRemovedIndexes(file);
-try (var lines = new LineReader(store, file, 0, 0)) {
-while (lines.readLine()) {
-if (!lines.isBlank() && !removed.get(lines.getLineIndex())) {
-ObjectNode json = RecordJson.describeRecord(file, lines, ReplayPosition.getDefaultInstance());
-visitor.visitRecord(json, RecordJson.createReplayRecord(json, file.checkpointId()));
-}}}}}
+  void visitFiles(LongPredicate checkpointFilter, Visitor visitor) throws IOException {
+    for (RejectedFile file : remaining.files()) {
+      if (!checkpointFilter.test(file.checkpointId())) {
+        continue;
+      }
+      BitSet removed = remaining.copyRemovedIndexes(file);
+      try (var lines = new LineReader(store, file, 0, 0)) {
+        while (lines.readLine()) {
+          if (!lines.isBlank() && !removed.get(lines.getLineIndex())) {
+            ObjectNode json =
+                RecordJson.describeRecord(file, lines, ReplayPosition.getDefaultInstance());
+            visitor.visitRecord(json, RecordJson.createReplayRecord(json, file.checkpointId()));
+          }
+        }
+      }
+    }
+  }
 
-/** Visits the replayed records from {@code start} on. */
-void visitReplays(ReplayPosition start, LongPredicate checkpointFilter, Visitor visitor) throws IOException {
-for (Replay replay : Replays.listPending(replays, start)) {
-CheckpointObjectReader reader = Replays.openReplay(store, replay);
-int firstIndex = replay.getSequence() == start.getSequence() ? start.getBlockIndex() : 0;
-try {
-reader.readBlocks(reader.readIndex().stream().skip(firstIndex).toList(), (_, entry, content) -> {
-for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
-if (checkpointFilter.test(record.getCheckpointId())) {
-ByteWriter line = Replays.formatRecord(record, PredecessorRecords.UNAPPLIED_CAUSE).finishJson();
-visitor.visitRecord(RecordJson.parseRecord(line.getArray(), line.getPosition()), record);
-}}});
-} catch (IOException e) {
-skipDamagedObject(replay.getObjectName(), e);
-}}}
+  /** Visits the replayed records from {@code start} on. */
+  void visitReplays(ReplayPosition start, LongPredicate checkpointFilter, Visitor visitor)
+      throws IOException {
+    for (Replay replay : Replays.listPending(replays, start)) {
+      CheckpointObjectReader reader = Replays.openReplay(store, replay);
+      int firstIndex = replay.getSequence() == start.getSequence() ? start.getBlockIndex() : 0;
+      try {
+        reader.readBlocks(
+            reader.readIndex().stream().skip(firstIndex).toList(),
+            (_, entry, content) -> {
+              for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
+                if (checkpointFilter.test(record.getCheckpointId())) {
+                  ByteWriter line =
+                      Replays.formatRecord(record, PredecessorRecords.UNAPPLIED_CAUSE).finishJson();
+                  visitor.visitRecord(
+                      RecordJson.parseRecord(line.getArray(), line.getPosition()), record);
+                }
+              }
+            });
+      } catch (IOException e) {
+        skipDamagedObject(replay.getObjectName(), e);
+      }
+    }
+  }
 
-private static void skipDamagedObject(String name, IOException failure) throws IOException {
-if (!CorruptCheckpointException.isDataFailure(failure)) { throw failure; }
-LOG.warn("Continuing without {}: {}", name, Failures.describeFailure(failure));
-}
+  private static RemainingFiles listAllFiles(CheckpointStore store, String clusterId)
+      throws IOException {
+    return new RemainingFiles(
+        RejectedCatalog.getDefaultInstance(),
+        RejectedFile.listAllFiles(store, clusterId),
+        List.of());
+  }
+
+  private static void skipDamagedObject(String name, IOException failure) throws IOException {
+    if (!CorruptCheckpointException.isDataFailure(failure)) {
+      throw failure;
+    }
+    LOG.warn("Continuing without {}: {}", name, Failures.describeFailure(failure));
+  }
 }

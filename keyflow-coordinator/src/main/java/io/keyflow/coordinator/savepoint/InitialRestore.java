@@ -55,10 +55,7 @@ public final class InitialRestore implements LeaderService {
     } else if (environment.getClock().getElapsedNanos() >= nextStartNanos) {
       nextStartNanos = Long.MAX_VALUE;
       environment.callBlocking(
-          () -> restoreIfNew(metadata),
-          controlExecutor,
-          _ -> {},
-          this::scheduleRetry);
+          () -> restoreIfNew(metadata), controlExecutor, _ -> {}, this::scheduleRetry);
     }
   }
 
@@ -74,14 +71,16 @@ public final class InitialRestore implements LeaderService {
 
   /** Coordinators that have lost their log must not return to an outdated savepoint (C7). */
   private RestoreProcedure.Result restoreIfNew(ClusterMetadata metadata) throws IOException {
-String clusterId = metadata.getClusterId();
+    String clusterId = metadata.getClusterId();
     for (CheckpointStore.ObjectInfo object : store.listAllObjects(ObjectNames.ROOT_PREFIX)) {
       if (!object.name().startsWith(ObjectNames.getClusterPrefix(clusterId))) {
         throw new IOException("checkpoint.uri already contains " + object.name());
       }
     }
-    return restores.restoreState(metadata, 
-        new RestoreRequest(uri, null, false, false, false, null), new OperationProgress());
+    return restores.restoreState(
+        metadata,
+        new RestoreRequest(uri, null, false, false, false, null),
+        new OperationProgress());
   }
 
   private void scheduleRetry(Exception failure) {

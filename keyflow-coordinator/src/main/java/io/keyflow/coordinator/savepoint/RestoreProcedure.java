@@ -1,20 +1,10 @@
 package io.keyflow.coordinator.savepoint;
 
-import java.util.ArrayList;
-import io.keyflow.protocol.manifest.CheckpointObject;
-import io.keyflow.runtime.Failures;
-import io.keyflow.coordinator.rejected.KeptRecords;
-import io.keyflow.coordinator.operation.MetadataWaiter;
-import io.keyflow.checkpoint.OutputRecords;
-import io.keyflow.coordinator.rejected.RejectedRecordEditor;
-import io.keyflow.coordinator.output.RemainingOutput;
-import io.keyflow.protocol.rejected.RemoveRecords;
-import io.keyflow.coordinator.rejected.StoredRecords;
-import java.util.function.Supplier;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Savepoints;
 import io.keyflow.coordinator.checkpoint.CounterFloors;
 import io.keyflow.coordinator.config.JobDeployment;
@@ -23,24 +13,32 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CheckpointImporter;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.operation.MetadataWaiter;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
-import io.keyflow.coordinator.output.SinkWriter;
+import io.keyflow.coordinator.output.RemainingOutput;
+import io.keyflow.coordinator.rejected.KeptRecords;
 import io.keyflow.coordinator.rejected.PredecessorRecords;
+import io.keyflow.coordinator.rejected.RejectedRecordEditor;
+import io.keyflow.coordinator.rejected.StoredRecords;
 import io.keyflow.coordinator.store.TakeoverCheck;
+import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.rejected.RemoveRecords;
+import io.keyflow.runtime.Failures;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.SafeText;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -54,7 +52,8 @@ public final class RestoreProcedure {
    *
    * @param skippedInput every position that was moved, with the input that is lost
    * @param rereadInput the offsets that the replaced state reflected and the restored one does not
-   * @param keptRecordCount the held records of dropped splits, and the rejected records of a savepoint, of skipped input and of a cluster whose log is lost, that the restore has stored
+   * @param keptRecordCount the held records of dropped splits, and the rejected records of a
+   *     savepoint, of skipped input and of a cluster whose log is lost, that the restore has stored
    */
   public record Result(
       long checkpointId,
@@ -74,19 +73,24 @@ public final class RestoreProcedure {
   }
 
   /**
- * What one restore has found at its start.
- *
- * @param activity present if {@code predecessorId} is
- * @param previous the positions that the restore replaces
- */
-private record Start(RestoreRequest request, ClusterMetadata metadata, Optional<String> predecessorId, Optional<TakeoverCheck.Activity> activity, InputPosition previous) {
-/** Returns the cluster that is replaced without its log. */
-Optional<String> findLostCluster() {
-return predecessorId.filter(_ -> metadata.getCheckpointsCount() == 0);
-}
-}
+   * What one restore has found at its start.
+   *
+   * @param activity present if {@code predecessorId} is
+   * @param previous the positions that the restore replaces
+   */
+  private record Start(
+      RestoreRequest request,
+      ClusterMetadata metadata,
+      Optional<String> predecessorId,
+      Optional<TakeoverCheck.Activity> activity,
+      InputPosition previous) {
+    /** Returns the cluster that is replaced without its log. */
+    Optional<String> findLostCluster() {
+      return predecessorId.filter(_ -> metadata.getCheckpointsCount() == 0);
+    }
+  }
 
-private final CoordinatorOperations operations;
+  private final CoordinatorOperations operations;
   private final JobDeployment deployment;
   private final TakeoverCheck takeoverCheck;
   private final Function<String, CheckpointStore> storeFactory;
@@ -99,15 +103,26 @@ private final CoordinatorOperations operations;
       Duration checkpointInterval,
       Function<String, CheckpointStore> storeFactory,
       NodeEnvironment environment) {
-this(operations, deployment, checkpointInterval, storeFactory, environment, RestoreProcedure::sleep);
-}
+    this(
+        operations,
+        deployment,
+        checkpointInterval,
+        storeFactory,
+        environment,
+        RestoreProcedure::sleep);
+  }
 
-RestoreProcedure(CoordinatorOperations operations, JobDeployment deployment, Duration checkpointInterval, Function<String, CheckpointStore> storeFactory, NodeEnvironment environment, TakeoverCheck.Sleeper sleeper) {
-this.operations = operations;
+  RestoreProcedure(
+      CoordinatorOperations operations,
+      JobDeployment deployment,
+      Duration checkpointInterval,
+      Function<String, CheckpointStore> storeFactory,
+      NodeEnvironment environment,
+      TakeoverCheck.Sleeper sleeper) {
+    this.operations = operations;
     this.deployment = deployment;
     this.takeoverCheck =
-        new TakeoverCheck(
-            deployment.store(), deployment.location(), checkpointInterval, sleeper);
+        new TakeoverCheck(deployment.store(), deployment.location(), checkpointInterval, sleeper);
     this.storeFactory = storeFactory;
     this.environment = environment;
     this.manifests = new ManifestStore(deployment.store());
@@ -116,22 +131,25 @@ this.operations = operations;
   /** Blocks until the restored state is the latest completed checkpoint. */
   public Result restoreState(RestoreRequest request, OperationProgress progress)
       throws IOException {
-return restoreState(operations.getMetadata(), request, progress);
-}
+    return restoreState(operations.getMetadata(), request, progress);
+  }
 
-/** Changes nothing if an election or a first checkpoint has followed {@code metadata}. */
-Result restoreState(ClusterMetadata metadata, RestoreRequest request, OperationProgress progress) throws IOException {
-Optional<TakeoverCheck.Activity> activity = Optional.empty();
-Optional<String> predecessorId = takeoverCheck.selectPredecessor(metadata, request.takeOver());
+  /** Changes nothing if an election or a first checkpoint has followed {@code metadata}. */
+  Result restoreState(ClusterMetadata metadata, RestoreRequest request, OperationProgress progress)
+      throws IOException {
+    Optional<TakeoverCheck.Activity> activity = Optional.empty();
+    Optional<String> predecessorId = takeoverCheck.selectPredecessor(metadata, request.takeOver());
     if (predecessorId.isPresent()) {
       progress.startPhase("checking that cluster " + predecessorId.get() + " has stopped");
-      activity = Optional.of(takeoverCheck.checkStopped(metadata.getClusterId(), predecessorId.get()));
+      activity =
+          Optional.of(takeoverCheck.checkStopped(metadata.getClusterId(), predecessorId.get()));
     }
     InputPosition previous =
         metadata.getCheckpointsCount() == 0 && predecessorId.isPresent()
             ? readLastInput(predecessorId.get())
             : metadata.getInput();
-    Result result = selectAndRestore(new Start(request, metadata, predecessorId, activity, previous), progress);
+    Result result =
+        selectAndRestore(new Start(request, metadata, predecessorId, activity, previous), progress);
     if (request.uri() != null || request.checkpointId() != null) {
       result =
           result.withRereadInput(
@@ -156,10 +174,11 @@ Optional<String> predecessorId = takeoverCheck.selectPredecessor(metadata, reque
                 result.rereadInput(),
                 "discarded_unpublished_output",
                 request.discardUnpublishedOutput()));
-if (result.keptRecordCount() > 0) {
-MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, result.checkpointId());
-}
-return result;
+    if (result.keptRecordCount() > 0) {
+      MetadataWaiter.waitUntilPublished(
+          operations, OutputRecords.REJECTED_SINK, result.checkpointId());
+    }
+    return result;
   }
 
   /** Returns how far a cluster without a log had read, or no positions if the store cannot tell. */
@@ -174,29 +193,41 @@ return result;
   }
 
   /** Each kind of restore claims the store after its checks, so that a refusal changes nothing. */
-private Result selectAndRestore(Start start, OperationProgress progress) throws IOException {
-RestoreRequest request = start.request();
-if (request.empty()) { return restoreEmptyState(start, progress); }
-if (request.uri() != null) { return restoreSavepoint(request.uri(), start, progress); }
-if (start.metadata().getCheckpointsCount() == 0) {
-String prefix = start.predecessorId().map(ObjectNames::getClusterPrefix).orElse(ObjectNames.ROOT_PREFIX);
-return restoreWithoutLog(manifests.findManifestName(prefix, request.checkpointId()), start, progress);
-}
-return request.checkpointId() == null ? restoreLatestCheckpoint(start) : restoreRetainedCheckpoint(request.checkpointId(), start, progress);
-}
+  private Result selectAndRestore(Start start, OperationProgress progress) throws IOException {
+    RestoreRequest request = start.request();
+    if (request.empty()) {
+      return restoreEmptyState(start, progress);
+    }
+    if (request.uri() != null) {
+      return restoreSavepoint(request.uri(), start, progress);
+    }
+    if (start.metadata().getCheckpointsCount() == 0) {
+      String prefix =
+          start.predecessorId().map(ObjectNames::getClusterPrefix).orElse(ObjectNames.ROOT_PREFIX);
+      return restoreWithoutLog(
+          manifests.findManifestName(prefix, request.checkpointId()), start, progress);
+    }
+    return request.checkpointId() == null
+        ? restoreLatestCheckpoint(start)
+        : restoreRetainedCheckpoint(request.checkpointId(), start, progress);
+  }
 
-private void claimStore(Start start) throws IOException {
-if (start.predecessorId().isPresent()) {
-takeoverCheck.fenceOwner(start.metadata().getClusterId(), start.predecessorId().get(), start.activity().orElseThrow());
-}
-operations.claimStore(start.predecessorId().isPresent()).join();
-}
+  private void claimStore(Start start) throws IOException {
+    if (start.predecessorId().isPresent()) {
+      takeoverCheck.fenceOwner(
+          start.metadata().getClusterId(),
+          start.predecessorId().get(),
+          start.activity().orElseThrow());
+    }
+    operations.claimStore(start.predecessorId().isPresent()).join();
+  }
 
-private Result restoreEmptyState(Start restore, OperationProgress progress) throws IOException {
-List<SplitPosition> starts = InputMigration.discoverSplits(deployment.sources());
-claimStore(restore);
-publishAllOutput(restore, progress);
-List<String> skippedInput = starts.stream()
+  private Result restoreEmptyState(Start restore, OperationProgress progress) throws IOException {
+    List<SplitPosition> starts = InputMigration.discoverSplits(deployment.sources());
+    claimStore(restore);
+    publishAllOutput(restore, progress);
+    List<String> skippedInput =
+        starts.stream()
             .filter(start -> start.getNextOffset() > 0)
             .map(
                 start ->
@@ -207,12 +238,19 @@ List<String> skippedInput = starts.stream()
                             start.getNextOffset() - 1))
             .toList();
     Manifest empty = Manifest.newBuilder().setJob(deployment.describeJob()).build();
-return importRepair(1, new RecordImporter(restore, deployment.store(), empty.getInput(), (_, _, _) -> new InputRepair(empty, skippedInput, List.of())))
-.withRereadInput(RereadInput.listRanges(restore.previous(), InputPosition.newBuilder().addAllSplits(starts).build()));
-}
+    return importRepair(
+            1,
+            new RecordImporter(
+                restore,
+                deployment.store(),
+                empty.getInput(),
+                (_, _, _) -> new InputRepair(empty, skippedInput, List.of())))
+        .withRereadInput(
+            RereadInput.listRanges(
+                restore.previous(), InputPosition.newBuilder().addAllSplits(starts).build()));
+  }
 
-  private Result restoreSavepoint(
-      String uri, Start start, OperationProgress progress)
+  private Result restoreSavepoint(String uri, Start start, OperationProgress progress)
       throws IOException {
     try (CheckpointStore source = storeFactory.apply(uri)) {
       if (!Savepoints.isSavepoint(source)) {
@@ -223,9 +261,12 @@ return importRepair(1, new RecordImporter(restore, deployment.store(), empty.get
       Manifest manifest = new ManifestStore(source).readManifest(Savepoints.MANIFEST_NAME);
       checkState(source, manifest, progress);
       InputRepair repair = checkInput(manifest, start);
-claimStore(start);
-if (!repair.skippedInput().isEmpty() || !start.predecessorId().equals(Optional.of(manifest.getClusterId()))) { publishAllOutput(start, progress); }
-return importCopy(start, source, manifest.getInput(), repair, progress);
+      claimStore(start);
+      if (!repair.skippedInput().isEmpty()
+          || !start.predecessorId().equals(Optional.of(manifest.getClusterId()))) {
+        publishAllOutput(start, progress);
+      }
+      return importCopy(start, source, manifest.getInput(), repair, progress);
     }
   }
 
@@ -233,28 +274,30 @@ return importCopy(start, source, manifest.getInput(), repair, progress);
    * Continues from the store of coordinators that lost their log (C7). The highest manifest may not
    * have committed, but it is consistent, durable and at least as recent as any that did.
    */
-  private Result restoreWithoutLog(
-      String manifestName, Start start, OperationProgress progress)
+  private Result restoreWithoutLog(String manifestName, Start start, OperationProgress progress)
       throws IOException {
     Manifest manifest = manifests.readManifest(manifestName);
     checkState(deployment.store(), manifest, progress);
     InputRepair repair = checkInput(manifest, start);
-claimStore(start);
-if (repair.skippedInput().isEmpty() || start.predecessorId().isEmpty()) {
-publishRemainingOutput(manifestName, start, progress);
-} else { publishAllOutput(start, progress); }
-return importCopy(start, deployment.store(), manifest.getInput(), repair, progress);
+    claimStore(start);
+    if (repair.skippedInput().isEmpty() || start.predecessorId().isEmpty()) {
+      publishRemainingOutput(manifestName, start, progress);
+    } else {
+      publishAllOutput(start, progress);
+    }
+    return importCopy(start, deployment.store(), manifest.getInput(), repair, progress);
   }
 
   private Result restoreRetainedCheckpoint(
-      long checkpointId, Start start, OperationProgress progress)
-      throws IOException {
+      long checkpointId, Start start, OperationProgress progress) throws IOException {
     try (PinnedCheckpoint pin = operations.pinCheckpoint(checkpointId).join()) {
       Manifest manifest = manifests.readManifest(pin.checkpoint().getManifestName());
       checkState(deployment.store(), manifest, progress);
       InputRepair repair = checkInput(manifest, start);
-claimStore(start);
-return importRepair(1, new RecordImporter(start, deployment.store(), manifest.getInput(), (_, _, _) -> repair));
+      claimStore(start);
+      return importRepair(
+          1,
+          new RecordImporter(start, deployment.store(), manifest.getInput(), (_, _, _) -> repair));
     }
   }
 
@@ -264,10 +307,16 @@ return importRepair(1, new RecordImporter(start, deployment.store(), manifest.ge
    * has stopped.
    */
   private Result restoreLatestCheckpoint(Start start) throws IOException {
-checkInput(readLatestManifest(), start);
-claimStore(start);
-return importRepair(1, new RecordImporter(start, deployment.store(), start.previous(), (_, _, _) -> checkInput(readLatestManifest(), start)));
-}
+    checkInput(readLatestManifest(), start);
+    claimStore(start);
+    return importRepair(
+        1,
+        new RecordImporter(
+            start,
+            deployment.store(),
+            start.previous(),
+            (_, _, _) -> checkInput(readLatestManifest(), start)));
+  }
 
   private void checkState(CheckpointStore source, Manifest manifest, OperationProgress progress)
       throws IOException {
@@ -280,7 +329,7 @@ return importRepair(1, new RecordImporter(start, deployment.store(), start.previ
   }
 
   private InputRepair checkInput(Manifest manifest, Start start) throws IOException {
-RestoreRequest request = start.request();
+    RestoreRequest request = start.request();
     InputRepair repair = InputMigration.planInput(manifest, deployment.sources());
     if (OutputQueries.hasExpiredReplays(operations.getMetadata(), manifest)
         && !request.skipMissingInput()) {
@@ -300,8 +349,12 @@ RestoreRequest request = start.request();
     return repair;
   }
 
-  private Result importCopy(Start start, 
-      CheckpointStore source, InputPosition originalInput, InputRepair repair, OperationProgress progress) {
+  private Result importCopy(
+      Start start,
+      CheckpointStore source,
+      InputPosition originalInput,
+      InputRepair repair,
+      OperationProgress progress) {
     progress.startPhase("copying state");
     var copier = new CheckpointCopier(source, repair.manifest(), progress::addBytes);
     RepairImporter importer =
@@ -322,29 +375,40 @@ RestoreRequest request = start.request();
   }
 
   private Result importRepair(long minimumId, RecordImporter importer) {
-var _ = operations.importCheckpoint(minimumId, importer).join();
-return importer.result.join();
-}
+    var _ = operations.importCheckpoint(minimumId, importer).join();
+    return importer.result.join();
+  }
 
-/** Publishes all that a cluster without a log has saved, which the restored state may not repeat. */
-private void publishAllOutput(Start start, OperationProgress progress) throws IOException {
-Optional<String> prefix = start.findLostCluster().map(ObjectNames::getClusterPrefix);
-if (prefix.isPresent() && deployment.store().listAllObjects(prefix.get()).stream().anyMatch(object -> ObjectNames.parseManifestId(object.name()).isPresent())) {
-publishRemainingOutput(manifests.findManifestName(prefix.get(), null), start, progress);
-}
-}
+  /**
+   * Publishes all that a cluster without a log has saved, which the restored state may not repeat.
+   */
+  private void publishAllOutput(Start start, OperationProgress progress) throws IOException {
+    Optional<String> prefix = start.findLostCluster().map(ObjectNames::getClusterPrefix);
+    if (prefix.isPresent()
+        && deployment.store().listAllObjects(prefix.get()).stream()
+            .anyMatch(object -> ObjectNames.parseManifestId(object.name()).isPresent())) {
+      publishRemainingOutput(manifests.findManifestName(prefix.get(), null), start, progress);
+    }
+  }
 
-private void publishRemainingOutput(String manifestName, Start start, OperationProgress progress) throws IOException {
-if (start.request().discardUnpublishedOutput()) { return; }
-progress.startPhase("publishing output");
-try {
-new RemainingOutput(deployment.store(), deployment.sinks(), environment.getRandom()).publishOutput(manifests.readManifest(manifestName));
-} catch (IOException e) {
-throw new IOException("Cannot publish the remaining output of %s: %s. Repeat the command once that is repaired, or drop the output with --discard-unpublished-output.".formatted(manifestName, Failures.describeFailure(e)), e);
-}
-}
+  private void publishRemainingOutput(String manifestName, Start start, OperationProgress progress)
+      throws IOException {
+    if (start.request().discardUnpublishedOutput()) {
+      return;
+    }
+    progress.startPhase("publishing output");
+    try {
+      new RemainingOutput(deployment.store(), deployment.sinks(), environment.getRandom())
+          .publishOutput(manifests.readManifest(manifestName));
+    } catch (IOException e) {
+      throw new IOException(
+          "Cannot publish the remaining output of %s: %s. Repeat the command once that is repaired, or drop the output with --discard-unpublished-output."
+              .formatted(manifestName, Failures.describeFailure(e)),
+          e);
+    }
+  }
 
-/** Includes the splits that were added since the durable checkpoint, at their start offsets. */
+  /** Includes the splits that were added since the durable checkpoint, at their start offsets. */
   private Manifest readLatestManifest() throws IOException {
     ClusterMetadata metadata = operations.getMetadata();
     Manifest manifest =
@@ -363,75 +427,114 @@ throw new IOException("Cannot publish the remaining output of %s: %s. Repeat the
     }
   }
 
-/** Imports a checkpoint together with the records that would otherwise be lost with it. */
-private final class RecordImporter implements CheckpointImporter {
-private final Start start;
-private final CheckpointStore source;
-private final InputPosition originalInput;
-private final RepairImporter importer;
-private final CheckpointStore store = deployment.store();
-private final CompletableFuture<Result> result = new CompletableFuture<>();
-private Optional<RemoveRecords> removal = Optional.empty();
+  /** Imports a checkpoint together with the records that would otherwise be lost with it. */
+  private final class RecordImporter implements CheckpointImporter {
+    private final Start start;
+    private final CheckpointStore source;
+    private final InputPosition originalInput;
+    private final RepairImporter importer;
+    private final CheckpointStore store = deployment.store();
+    private final CompletableFuture<Result> result = new CompletableFuture<>();
+    private Optional<RemoveRecords> removal = Optional.empty();
 
-/** {@code originalInput} has the positions of the state in {@code source}, before any repair. */
-RecordImporter(Start start, CheckpointStore source, InputPosition originalInput, RepairImporter importer) {
-this.start = start; this.source = source; this.originalInput = originalInput; this.importer = importer;
-}
+    /**
+     * {@code originalInput} has the positions of the state in {@code source}, before any repair.
+     */
+    RecordImporter(
+        Start start, CheckpointStore source, InputPosition originalInput, RepairImporter importer) {
+      this.start = start;
+      this.source = source;
+      this.originalInput = originalInput;
+      this.importer = importer;
+    }
 
-/** A pin ends with its term, and a first restore must not replace a running job. */
-@Override
-public boolean isStillValid(long term, ClusterMetadata metadata) {
-return term == start.metadata().getTerm() && (metadata.getCheckpointsCount() == 0 || start.metadata().getCheckpointsCount() > 0);
-}
+    /** A pin ends with its term, and a first restore must not replace a running job. */
+    @Override
+    public boolean isStillValid(long term, ClusterMetadata metadata) {
+      return term == start.metadata().getTerm()
+          && (metadata.getCheckpointsCount() == 0 || start.metadata().getCheckpointsCount() > 0);
+    }
 
-@Override
-public Optional<RemoveRecords> getRecordRemoval() { return removal; }
+    @Override
+    public Optional<RemoveRecords> getRecordRemoval() {
+      return removal;
+    }
 
-@Override
-public Manifest importObjects(String clusterId, long attempt, long checkpointId) throws IOException {
-InputRepair repair = importer.importObjects(clusterId, attempt, checkpointId);
-Manifest.Builder manifest = repair.manifest().toBuilder();
-Supplier<String> nextName = () -> ObjectNames.getObjectName(clusterId, checkpointId, attempt, manifest.getObjectsCount());
-long keptCount = OrphanedRecords.countRecords(repair.droppedSplits());
-if (keptCount > 0) {
-manifest.addObjects(OrphanedRecords.writeRecords(repair.droppedSplits(), store, nextName.get(), checkpointId)).setRejectedRecordCount(manifest.getRejectedRecordCount() + keptCount);
-}
-boolean isOwn = manifest.getClusterId().equals(start.findLostCluster().orElse(clusterId));
-if (start.metadata().getCheckpointsCount() == 0 && !manifest.getClusterId().equals(clusterId)) {
-Manifest continued = isOwn ? repair.manifest() : Manifest.getDefaultInstance();
-keptCount += new PredecessorRecords(store, environment.getRandom(), continued, clusterId).copyRecords();
-}
-CheckpointObject kept = keepRecords(repair, isOwn, nextName.get(), checkpointId);
-if (kept.getOutputsCount() > 0) {
-manifest.addObjects(kept);
-keptCount += kept.getOutputs(0).getRecordCount();
-}
-result.complete(new Result(checkpointId, manifest.getCheckpointId(), repair.skippedInput(), List.of(), keptCount));
-return manifest.build();
-}
+    @Override
+    public Manifest importObjects(String clusterId, long attempt, long checkpointId)
+        throws IOException {
+      InputRepair repair = importer.importObjects(clusterId, attempt, checkpointId);
+      Manifest.Builder manifest = repair.manifest().toBuilder();
+      Supplier<String> nextName =
+          () ->
+              ObjectNames.getObjectName(
+                  clusterId, checkpointId, attempt, manifest.getObjectsCount());
+      long keptCount = OrphanedRecords.countRecords(repair.droppedSplits());
+      if (keptCount > 0) {
+        manifest
+            .addObjects(
+                OrphanedRecords.writeRecords(
+                    repair.droppedSplits(), store, nextName.get(), checkpointId))
+            .setRejectedRecordCount(manifest.getRejectedRecordCount() + keptCount);
+      }
+      boolean isOwn = manifest.getClusterId().equals(start.findLostCluster().orElse(clusterId));
+      if (start.metadata().getCheckpointsCount() == 0
+          && !manifest.getClusterId().equals(clusterId)) {
+        Manifest continued = isOwn ? repair.manifest() : Manifest.getDefaultInstance();
+        keptCount +=
+            new PredecessorRecords(store, environment.getRandom(), continued, clusterId)
+                .copyRecords();
+      }
+      CheckpointObject kept = keepRecords(repair, isOwn, nextName.get(), checkpointId);
+      if (kept.getOutputsCount() > 0) {
+        manifest.addObjects(kept);
+        keptCount += kept.getOutputs(0).getRecordCount();
+      }
+      result.complete(
+          new Result(
+              checkpointId,
+              manifest.getCheckpointId(),
+              repair.skippedInput(),
+              List.of(),
+              keptCount));
+      return manifest.build();
+    }
 
-private CheckpointObject keepRecords(InputRepair repair, boolean isOwn, String objectName, long checkpointId) throws IOException {
-Manifest restored = repair.manifest();
-long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
-if (isOwn && restored.getCheckpointId() == durableId && start.findLostCluster().isEmpty()) {
-return CheckpointObject.getDefaultInstance();
-}
-if (!start.request().discardUnpublishedOutput() && !MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, durableId) && !repair.skippedInput().isEmpty()) {
-throw new IOException("the rejected records up to checkpoint %d are not stored yet. `keyflow status` shows the cause, and --discard-unpublished-output drops them".formatted(durableId));
-}
-ClusterMetadata metadata = operations.getMetadata();
-StoredRecords stored = start.findLostCluster().isPresent()
-? StoredRecords.openWithoutLog(store, environment.getRandom(), start.findLostCluster().get())
-: StoredRecords.openWithLog(store, environment.getRandom(), metadata);
-List<SplitPosition> starts = new ArrayList<>(restored.getInput().getSplitsList());
-starts.addAll(InputMigration.discoverSplits(deployment.sources()));
-// Another cluster's savepoint of release 0.2.0 does not tell which records its state lacks.
-boolean areRecordsKnown = isOwn || restored.hasRejectedRecords() || start.request().empty();
-var skipped = new SkippedInput(start.previous(), areRecordsKnown ? originalInput : InputPosition.getDefaultInstance(), starts, !areRecordsKnown || !repair.skippedInput().isEmpty());
-var records = new KeptRecords(stored, source, restored, isOwn, skipped::includesOrigin);
-CheckpointObject object = records.writeRecords(store, objectName, checkpointId);
-removal = records.prepareRemoval(new RejectedRecordEditor(store, environment), metadata);
-return object;
-}
-}
+    private CheckpointObject keepRecords(
+        InputRepair repair, boolean isOwn, String objectName, long checkpointId)
+        throws IOException {
+      Manifest restored = repair.manifest();
+      long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
+      if (isOwn && restored.getCheckpointId() == durableId && start.findLostCluster().isEmpty()) {
+        return CheckpointObject.getDefaultInstance();
+      }
+      if (!start.request().discardUnpublishedOutput()
+          && !MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, durableId)
+          && !repair.skippedInput().isEmpty()) {
+        throw new IOException(
+            "the rejected records up to checkpoint %d are not stored yet. `keyflow status` shows the cause, and --discard-unpublished-output drops them"
+                .formatted(durableId));
+      }
+      ClusterMetadata metadata = operations.getMetadata();
+      StoredRecords stored =
+          start.findLostCluster().isPresent()
+              ? StoredRecords.openWithoutLog(
+                  store, environment.getRandom(), start.findLostCluster().get())
+              : StoredRecords.openWithLog(store, environment.getRandom(), metadata);
+      List<SplitPosition> starts = new ArrayList<>(restored.getInput().getSplitsList());
+      starts.addAll(InputMigration.discoverSplits(deployment.sources()));
+      // Another cluster's savepoint of release 0.2.0 does not tell which records its state lacks.
+      boolean areRecordsKnown = isOwn || restored.hasRejectedRecords() || start.request().empty();
+      var skipped =
+          new SkippedInput(
+              start.previous(),
+              areRecordsKnown ? originalInput : InputPosition.getDefaultInstance(),
+              starts,
+              !areRecordsKnown || !repair.skippedInput().isEmpty());
+      var records = new KeptRecords(stored, source, restored, isOwn, skipped::includesOrigin);
+      CheckpointObject object = records.writeRecords(store, objectName, checkpointId);
+      removal = records.prepareRemoval(new RejectedRecordEditor(store, environment), metadata);
+      return object;
+    }
+  }
 }

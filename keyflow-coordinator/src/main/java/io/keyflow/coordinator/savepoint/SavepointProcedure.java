@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.savepoint;
 
-import io.keyflow.coordinator.rejected.StoredRecords;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.ManifestStore;
@@ -8,6 +7,7 @@ import io.keyflow.checkpoint.Savepoints;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
+import io.keyflow.coordinator.rejected.StoredRecords;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.manifest.CheckpointObject;
@@ -66,15 +66,21 @@ public final class SavepointProcedure {
         progress.startPhase("publishing output");
         waitUntilPublished(copy.getCheckpointId());
         progress.startPhase("copying rejected records");
-CheckpointObject records = StoredRecords.openWithLog(store, environment.getRandom(), operations.getMetadata()).copyToSavepoint(copy, target, Savepoints.getObjectName(copy, copy.getObjectsCount()));
-new ManifestStore(target).writeManifest(Savepoints.MANIFEST_NAME, copy.toBuilder().setRejectedRecords(records).build());
+        CheckpointObject records =
+            StoredRecords.openWithLog(store, environment.getRandom(), operations.getMetadata())
+                .copyToSavepoint(
+                    copy, target, Savepoints.getObjectName(copy, copy.getObjectsCount()));
+        new ManifestStore(target)
+            .writeManifest(
+                Savepoints.MANIFEST_NAME, copy.toBuilder().setRejectedRecords(records).build());
         environment
             .getEventLog()
             .recordEvent(
                 "savepoint_written",
                 Map.of("checkpoint_id", copy.getCheckpointId(), "uri", request.uri()));
-        long sizeBytes = records.getSizeBytes() +
-            copy.getObjectsList().stream().mapToLong(CheckpointObject::getSizeBytes).sum();
+        long sizeBytes =
+            records.getSizeBytes()
+                + copy.getObjectsList().stream().mapToLong(CheckpointObject::getSizeBytes).sum();
         return new Result(request.uri(), copy.getCheckpointId(), sizeBytes, request.stop());
       }
     }

@@ -130,7 +130,11 @@ public final class OperatorCommands implements LeaderComponent {
             ? checkpoints.requestCheckpoint()
             : CompletableFuture.allOf();
     return finalCheckpoint
-        .thenCompose(_ -> isCancelled.getAsBoolean() ? CompletableFuture.failedFuture(new CancellationException()) : setSuspended(true))
+        .thenCompose(
+            _ ->
+                isCancelled.getAsBoolean()
+                    ? CompletableFuture.failedFuture(new CancellationException())
+                    : setSuspended(true))
         .thenCompose(_ -> pinFinalCheckpoint());
   }
 
@@ -145,9 +149,11 @@ public final class OperatorCommands implements LeaderComponent {
           OperationException.Reason.REJECTED, "Another restore is in progress");
     }
     if (!importer.isStillValid(context.getTerm(), context.getMetadata())) {
-throw new OperationException(OperationException.Reason.REJECTED, "The restore changed nothing, because an election or another restore came first. Check `keyflow status` before you repeat it.");
-}
-currentImport = new CheckpointImport(context, minimumCheckpointId, importer);
+      throw new OperationException(
+          OperationException.Reason.REJECTED,
+          "The restore changed nothing, because an election or another restore came first. Check `keyflow status` before you repeat it.");
+    }
+    currentImport = new CheckpointImport(context, minimumCheckpointId, importer);
     return currentImport.getResult();
   }
 

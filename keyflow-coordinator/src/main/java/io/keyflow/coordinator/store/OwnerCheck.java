@@ -2,10 +2,11 @@ package io.keyflow.coordinator.store;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.ownership.StoreOwner;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
-import io.keyflow.protocol.ownership.StoreOwner;
+
 /**
  * Detects a takeover that the leader's periodic renewal has not seen yet (C8).
  *
@@ -17,7 +18,8 @@ public final class OwnerCheck {
   private OwnerCheck() {}
 
   /** Throws if {@code store} has a record of another cluster or another location. Blocks. */
-  public static void checkOwner(CheckpointStore store, ClusterMetadata metadata) throws IOException {
+  public static void checkOwner(CheckpointStore store, ClusterMetadata metadata)
+      throws IOException {
     var owners = new StoreOwners(store);
     for (var records : owners.listRecords().entrySet()) {
       if (!records.getKey().equals(metadata.getClusterId())) {
@@ -31,8 +33,11 @@ public final class OwnerCheck {
           checkOwner(store, metadata); // A later record has replaced it since the listing.
           return;
         }
-        if (owner.isPresent() && !StoreOwners.isSameLocation(owner.get().getLocation(), metadata.getLocation())) {
-          throw new IOException("checkpoint.uri belongs to " + StoreOwners.describeLocation(owner.get().getLocation()));
+        if (owner.isPresent()
+            && !StoreOwners.isSameLocation(owner.get().getLocation(), metadata.getLocation())) {
+          throw new IOException(
+              "checkpoint.uri belongs to "
+                  + StoreOwners.describeLocation(owner.get().getLocation()));
         }
       }
     }

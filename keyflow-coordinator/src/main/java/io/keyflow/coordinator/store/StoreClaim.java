@@ -37,7 +37,7 @@ final class StoreClaim {
   private long recordAttempt;
   private Optional<IOException> writeFailure = Optional.empty();
   private boolean isUnconfirmed;
-private boolean isReplaced;
+  private boolean isReplaced;
 
   StoreClaim(CheckpointStore store, ClusterLocation location, long term, long leaderId) {
     this.store = store;
@@ -59,30 +59,36 @@ private boolean isReplaced;
     return conflict;
   }
 
-  /** Returns whether the latest renewal has found a successor's record instead of this cluster's. */
-boolean isReplaced() { return isReplaced; }
+  /**
+   * Returns whether the latest renewal has found a successor's record instead of this cluster's.
+   */
+  boolean isReplaced() {
+    return isReplaced;
+  }
 
-/** Returns why the latest renewal could not write, although it has kept the claim. */
+  /** Returns why the latest renewal could not write, although it has kept the claim. */
   Optional<IOException> getWriteFailure() {
     return writeFailure;
   }
 
   /** Returns whether the log was written in another location. Thread-safe, and does not block. */
-boolean isRelocated(ClusterMetadata metadata) {
-return metadata.getCheckpointsCount() > 0 && metadata.hasLocation() && !StoreOwners.isSameLocation(metadata.getLocation(), location);
-}
+  boolean isRelocated(ClusterMetadata metadata) {
+    return metadata.getCheckpointsCount() > 0
+        && metadata.hasLocation()
+        && !StoreOwners.isSameLocation(metadata.getLocation(), location);
+  }
 
-private Optional<WaitReason> writeClaim(ClusterMetadata metadata, boolean isTakeover)
+  private Optional<WaitReason> writeClaim(ClusterMetadata metadata, boolean isTakeover)
       throws IOException {
     String clusterId = metadata.getClusterId();
-isReplaced = false;
-if (!isTakeover && isRelocated(metadata)) {
+    isReplaced = false;
+    if (!isTakeover && isRelocated(metadata)) {
       return Optional.of(describeRelocation(metadata));
     }
     Map<String, List<String>> otherRecords = new TreeMap<>(owners.listRecords());
     List<String> ownRecords = requireNonNullElse(otherRecords.remove(clusterId), List.of());
     if (!isTakeover && !otherRecords.isEmpty()) {
-isReplaced = ownRecords.isEmpty();
+      isReplaced = ownRecords.isEmpty();
       return withdrawClaim(metadata, otherRecords.keySet().iterator().next());
     }
     boolean isRecorded = false;
@@ -92,11 +98,14 @@ isReplaced = ownRecords.isEmpty();
         continue;
       }
       Optional<StoreOwner> stored = owners.readRecord(name);
-      if (!isTakeover && metadata.getCheckpointsCount() > 0 && stored.isPresent() && !StoreOwners.isSameLocation(stored.get().getLocation(), location)) {
-isReplaced = ownRecords.size() == 1;
-return Optional.of(describeSuccessor(clusterId, stored.get().getLocation()));
-}
-if (stored.isPresent() && isAhead(stored.get(), metadata)) {
+      if (!isTakeover
+          && metadata.getCheckpointsCount() > 0
+          && stored.isPresent()
+          && !StoreOwners.isSameLocation(stored.get().getLocation(), location)) {
+        isReplaced = ownRecords.size() == 1;
+        return Optional.of(describeSuccessor(clusterId, stored.get().getLocation()));
+      }
+      if (stored.isPresent() && isAhead(stored.get(), metadata)) {
         return Optional.of(
             describeOldLog(
                 "a leader of term %d in attempt %d"
@@ -118,7 +127,8 @@ if (stored.isPresent() && isAhead(stored.get(), metadata)) {
       updateRecord(metadata, ownRecords);
     } catch (IOException e) {
       // A full store must not stop its owner, which has to publish output and delete objects.
-      if (!isRecorded || isTakeover) { throw e;
+      if (!isRecorded || isTakeover) {
+        throw e;
       }
       writeFailure = Optional.of(e);
     }
@@ -177,8 +187,8 @@ if (stored.isPresent() && isAhead(stored.get(), metadata)) {
                     .setAttempt(attempt)
                     .build());
         recordAttempt = attempt;
-// A takeover can have deleted the previous record since the listing.
-isUnconfirmed = true;
+        // A takeover can have deleted the previous record since the listing.
+        isUnconfirmed = true;
       }
     } finally {
       owners.deleteObjects(challenges);
@@ -208,11 +218,13 @@ isUnconfirmed = true;
   }
 
   private WaitReason describeSuccessor(String clusterId, ClusterLocation successor) {
-return new WaitReason(WaitReason.Code.STORE_NOT_OWNED,
-"Cluster %s has moved to %s. Stop this copy. If the other one will not run again, run `keyflow restore --take-over %1$s` instead.".formatted(clusterId, StoreOwners.describeLocation(successor)));
-}
+    return new WaitReason(
+        WaitReason.Code.STORE_NOT_OWNED,
+        "Cluster %s has moved to %s. Stop this copy. If the other one will not run again, run `keyflow restore --take-over %1$s` instead."
+            .formatted(clusterId, StoreOwners.describeLocation(successor)));
+  }
 
-private WaitReason describeOldLog(String finding) {
+  private WaitReason describeOldLog(String finding) {
     return new WaitReason(
         WaitReason.Code.STORE_NOT_OWNED,
         ("checkpoint.uri %s has seen %s, which the coordinators' log lacks: the log is old, or a copy of this cluster runs."

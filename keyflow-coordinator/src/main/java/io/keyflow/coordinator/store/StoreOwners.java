@@ -43,7 +43,8 @@ final class StoreOwners {
   /** One common coordinator suffices, so that coordinators can be replaced one at a time. */
   static boolean isSameLocation(ClusterLocation left, ClusterLocation right) {
     return left.getStore().equals(right.getStore())
-        && (left.equals(right) || !Collections.disjoint(left.getCoordinatorsList(), right.getCoordinatorsList()));
+        && (left.equals(right)
+            || !Collections.disjoint(left.getCoordinatorsList(), right.getCoordinatorsList()));
   }
 
   static String describeLocation(ClusterLocation location) {
@@ -85,12 +86,14 @@ final class StoreOwners {
   }
 
   static String getRecordName(String clusterId, StoreOwner owner) {
-return PREFIX + String.format(Locale.ROOT, "%s.%016x-%d", clusterId, owner.getLeaderId(), owner.getRenewalCount());
-}
+    return PREFIX
+        + String.format(
+            Locale.ROOT, "%s.%016x-%d", clusterId, owner.getLeaderId(), owner.getRenewalCount());
+  }
 
-/** Returns the record's name. */
-String writeRecord(String clusterId, StoreOwner owner) throws IOException {
-String name = getRecordName(clusterId, owner);
+  /** Returns the record's name. */
+  String writeRecord(String clusterId, StoreOwner owner) throws IOException {
+    String name = getRecordName(clusterId, owner);
     ByteWriter writer = FRAMING.startFile();
     writer.writeBytes(owner.toByteArray());
     store.writeObject(name, FRAMING.finishFile(writer));

@@ -1,7 +1,6 @@
 package io.keyflow.coordinator.store;
 
 import io.keyflow.coordinator.checkpoint.CounterFloors;
-import io.keyflow.runtime.Failures;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
@@ -13,6 +12,7 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.ownership.ClusterLocation;
+import io.keyflow.runtime.Failures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -60,7 +60,8 @@ public final class StoreOwnership implements LeaderComponent {
 
   /** See {@link io.keyflow.coordinator.operation.CoordinatorOperations#claimStore}. */
   public CompletableFuture<Void> claimStore(boolean isTakeover) {
-    if (request != null && !request.result().isDone()) { throw new OperationException(
+    if (request != null && !request.result().isDone()) {
+      throw new OperationException(
           OperationException.Reason.REJECTED, "Another restore is in progress");
     }
     request = new Request(isTakeover, new CompletableFuture<>());
@@ -93,15 +94,21 @@ public final class StoreOwnership implements LeaderComponent {
   }
 
   /** A log that has moved can be an older copy, whose original has used further numbers (C1). */
-private MetadataCommand.Builder createLocationCommand(ClusterMetadata metadata) {
-MetadataCommand.Builder command = MetadataCommand.newBuilder();
-if (!claim.isRelocated(metadata)) { return command.setLocation(location); }
-CounterFloors floors = CounterFloors.exceedLog(metadata, context.getWallMillis());
-command.getRelocateClusterBuilder().setLocation(location).setMinCheckpointId(floors.checkpointId()).setMinAttempt(floors.attempt());
-return command;
-}
+  private MetadataCommand.Builder createLocationCommand(ClusterMetadata metadata) {
+    MetadataCommand.Builder command = MetadataCommand.newBuilder();
+    if (!claim.isRelocated(metadata)) {
+      return command.setLocation(location);
+    }
+    CounterFloors floors = CounterFloors.exceedLog(metadata, context.getWallMillis());
+    command
+        .getRelocateClusterBuilder()
+        .setLocation(location)
+        .setMinCheckpointId(floors.checkpointId())
+        .setMinAttempt(floors.attempt());
+    return command;
+  }
 
-private StoreAccess computeAccess(ClusterMetadata metadata) {
+  private StoreAccess computeAccess(ClusterMetadata metadata) {
     if (!isClaimed || !metadata.getLocation().equals(location)) {
       return conflict.isPresent() ? StoreAccess.CONFLICT : StoreAccess.UNVERIFIED;
     }
@@ -128,8 +135,10 @@ private StoreAccess computeAccess(ClusterMetadata metadata) {
   }
 
   private void startRenewal(ClusterMetadata metadata) {
-    if (request != null && request.result().isDone()) { request = null; }
-Request served = request;
+    if (request != null && request.result().isDone()) {
+      request = null;
+    }
+    Request served = request;
     int startPauseCount = pauseCount;
     caller.startCall(
         () -> renewClaim(metadata, served),
@@ -141,21 +150,25 @@ Request served = request;
   }
 
   /** Blocks. A request is not retried, because the check that has approved it would be outdated. */
-private Optional<WaitReason> renewClaim(ClusterMetadata metadata, @Nullable Request served) throws IOException {
-try {
-return claim.renewClaim(metadata, served != null && served.isTakeover());
-} catch (IOException | RuntimeException e) {
-if (served != null) {
-var failure = new OperationException(OperationException.Reason.REJECTED, "Cannot check the owner of checkpoint.uri: " + Failures.describeFailure(e));
-context.getLoop().execute(() -> served.result().completeExceptionally(failure));
-}
-throw e;
-}
-}
+  private Optional<WaitReason> renewClaim(ClusterMetadata metadata, @Nullable Request served)
+      throws IOException {
+    try {
+      return claim.renewClaim(metadata, served != null && served.isTakeover());
+    } catch (IOException | RuntimeException e) {
+      if (served != null) {
+        var failure =
+            new OperationException(
+                OperationException.Reason.REJECTED,
+                "Cannot check the owner of checkpoint.uri: " + Failures.describeFailure(e));
+        context.getLoop().execute(() -> served.result().completeExceptionally(failure));
+      }
+      throw e;
+    }
+  }
 
-private void finishRenewal(Optional<WaitReason> result, @Nullable Request served) {
+  private void finishRenewal(Optional<WaitReason> result, @Nullable Request served) {
     conflict = result;
-context.setReplaced(claim.isReplaced());
+    context.setReplaced(claim.isReplaced());
     writeFailure = claim.getWriteFailure();
     isClaimed = result.isEmpty();
     RandomGenerator random = context.getEnvironment().getRandom();

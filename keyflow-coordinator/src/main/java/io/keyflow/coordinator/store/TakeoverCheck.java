@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.store;
 
-import java.util.UUID;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.ownership.ClusterLocation;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ public final class TakeoverCheck {
   }
 
   /** What a store shows of the clusters that can own it. */
-public record Activity(
+  public record Activity(
       Map<String, List<StoreOwner>> recordsByCluster, StoredCheckpoints checkpoints) {}
 
   private final CheckpointStore store;
@@ -125,37 +125,52 @@ public record Activity(
     }
     if (isAnswered || !readActivity(watchedIds).equals(before)) {
       throw createRunningException(predecessorId);
-}
-return before;
-}
+    }
+    return before;
+  }
 
-/**
- * Writes an owner record, after which the predecessor completes no checkpoint ({@link OwnerCheck}). Withdraws it and throws if the store has changed since {@code observed}.
- */
-public void fenceOwner(String clusterId, String predecessorId, Activity observed) throws IOException {
-StoreOwner fence = StoreOwner.newBuilder().setLocation(location).setLeaderId(UUID.randomUUID().getLeastSignificantBits()).build();
-// The record would abort a checkpoint of a running owner.
-if (hasChanged(clusterId, observed, fence)) { throw createRunningException(predecessorId); }
-boolean isFenced = false;
-try {
-owners.writeRecord(clusterId, fence);
-if (hasChanged(clusterId, observed, fence)) { throw createRunningException(predecessorId); }
-isFenced = true;
-} finally {
-if (!isFenced) { store.deleteObject(StoreOwners.getRecordName(clusterId, fence)); }
-}
-}
+  /**
+   * Writes an owner record, after which the predecessor completes no checkpoint ({@link
+   * OwnerCheck}). Withdraws it and throws if the store has changed since {@code observed}.
+   */
+  public void fenceOwner(String clusterId, String predecessorId, Activity observed)
+      throws IOException {
+    StoreOwner fence =
+        StoreOwner.newBuilder()
+            .setLocation(location)
+            .setLeaderId(UUID.randomUUID().getLeastSignificantBits())
+            .build();
+    // The record would abort a checkpoint of a running owner.
+    if (hasChanged(clusterId, observed, fence)) {
+      throw createRunningException(predecessorId);
+    }
+    boolean isFenced = false;
+    try {
+      owners.writeRecord(clusterId, fence);
+      if (hasChanged(clusterId, observed, fence)) {
+        throw createRunningException(predecessorId);
+      }
+      isFenced = true;
+    } finally {
+      if (!isFenced) {
+        store.deleteObject(StoreOwners.getRecordName(clusterId, fence));
+      }
+    }
+  }
 
-private boolean hasChanged(String clusterId, Activity observed, StoreOwner fence) throws IOException {
-List<String> watchedIds = List.copyOf(observed.recordsByCluster().keySet());
-Activity current = readActivity(watchedIds);
-current.recordsByCluster().values().forEach(records -> records.remove(fence));
-return !current.equals(observed) || !watchedIds.containsAll(owners.listOtherOwners(clusterId));
-}
+  private boolean hasChanged(String clusterId, Activity observed, StoreOwner fence)
+      throws IOException {
+    List<String> watchedIds = List.copyOf(observed.recordsByCluster().keySet());
+    Activity current = readActivity(watchedIds);
+    current.recordsByCluster().values().forEach(records -> records.remove(fence));
+    return !current.equals(observed) || !watchedIds.containsAll(owners.listOtherOwners(clusterId));
+  }
 
-private IOException createRunningException(String predecessorId) {
-return new IOException("A cluster is still running on %s, so cluster %s cannot be replaced. Stop it first, or give this cluster its own checkpoint.uri and a savepoint.".formatted(store, predecessorId));
-}
+  private IOException createRunningException(String predecessorId) {
+    return new IOException(
+        "A cluster is still running on %s, so cluster %s cannot be replaced. Stop it first, or give this cluster its own checkpoint.uri and a savepoint."
+            .formatted(store, predecessorId));
+  }
 
   private void checkLocation(String ownerId) throws IOException {
     ClusterLocation ownerLocation =

@@ -1,21 +1,26 @@
 package io.keyflow.coordinator.checkpoint;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import java.io.IOException;
-import io.keyflow.protocol.manifest.Manifest;
-import io.keyflow.checkpoint.ManifestStore;
+
 /** Gives the tests of other packages the production {@link Manifests}. */
 public final class TestManifests {
-private TestManifests() {}
+  private TestManifests() {}
 
-public static Manifest.Builder createHeader(ClusterMetadata metadata, long checkpointId, long timeMillis) { return Manifests.createHeader(metadata, checkpointId, timeMillis); }
+  public static Manifest.Builder createHeader(
+      ClusterMetadata metadata, long checkpointId, long timeMillis) {
+    return Manifests.createHeader(metadata, checkpointId, timeMillis);
+  }
 
-/** Returns the command that completes the checkpoint. */
-public static CompleteCheckpoint writeManifest(CheckpointStore store, Manifest manifest) throws IOException {
-String name = Manifests.getName(manifest);
-new ManifestStore(store).writeManifest(name, manifest);
-return Manifests.createCompletion(manifest, name, 0).build();
-}
+  /** Returns the command that completes the checkpoint. */
+  public static CompleteCheckpoint writeManifest(CheckpointStore store, Manifest manifest)
+      throws IOException {
+    String name = Manifests.getName(manifest);
+    new ManifestStore(store).writeManifest(name, manifest);
+    return Manifests.createCompletion(manifest, name, 0).build();
+  }
 }

@@ -192,28 +192,39 @@ class RejectedRecordStoreTest {
   }
 
   @Test
-void replaysNoRecordWithoutItsHeadersAndMarksOnlyLateEvents() throws IOException {
-rejectRecords(1, createLine(0, "a").replace("}", ",\"headers_truncated\":true}"),
-"{\"cause\":\"Late event: timestamp 5 is not counted\",\"stage\":\"t\",\"key\":\"\",\"value\":\"1\"}",
-"{\"cause\":\"java.lang.IllegalStateException\",\"stage\":\"t\",\"key\":\"\",\"value\":\"1\"}");
+  void replaysNoRecordWithoutItsHeadersAndMarksOnlyLateEvents() throws IOException {
+    rejectRecords(
+        1,
+        createLine(0, "a").replace("}", ",\"headers_truncated\":true}"),
+        "{\"cause\":\"Late event: timestamp 5 is not counted\",\"stage\":\"t\",\"key\":\"\",\"value\":\"1\"}",
+        "{\"cause\":\"java.lang.IllegalStateException\",\"stage\":\"t\",\"key\":\"\",\"value\":\"1\"}");
 
-assertThat(removeRecords(RecordSelection.ALL, true).skippedCount()).isOne();
+    assertThat(removeRecords(RecordSelection.ALL, true).skippedCount()).isOne();
 
-assertThat(readReplays()).allMatch(ReplayRecord::hasLate).map(ReplayRecord::getLate).containsExactly(true, false);
-}
+    assertThat(readReplays())
+        .allMatch(ReplayRecord::hasLate)
+        .map(ReplayRecord::getLate)
+        .containsExactly(true, false);
+  }
 
-@Test
-void marksARecordWhosePartitionHasThePositionsOfTwoSources() throws IOException {
-rejectRecords(1, createLine(0, "a"));
-ClusterMetadata.Builder metadata = leader.getMetadata().toBuilder();
-for (String source : List.of("s", "other")) { metadata.getInputBuilder().addSplitsBuilder().getIdBuilder().setSource(source).setSplit("p"); }
+  @Test
+  void marksARecordWhosePartitionHasThePositionsOfTwoSources() throws IOException {
+    rejectRecords(1, createLine(0, "a"));
+    ClusterMetadata.Builder metadata = leader.getMetadata().toBuilder();
+    for (String source : List.of("s", "other")) {
+      metadata.getInputBuilder().addSplitsBuilder().getIdBuilder().setSource(source).setSplit("p");
+    }
 
-assertThat(editor.prepareRemoval(metadata.build(), RecordSelection.ALL, true, _ -> {}).commitRemoval(leader.operations)).isCompletedWithValue(true);
+    assertThat(
+            editor
+                .prepareRemoval(metadata.build(), RecordSelection.ALL, true, _ -> {})
+                .commitRemoval(leader.operations))
+        .isCompletedWithValue(true);
 
-assertThat(readReplays()).singleElement().matches(ReplayRecord::getPartitionShared);
-}
+    assertThat(readReplays()).singleElement().matches(ReplayRecord::getPartitionShared);
+  }
 
-private static String createLine(long offset, String cause) {
+  private static String createLine(long offset, String cause) {
     return "{\"source\":\"s\",\"partition\":\"p\",\"offset\":%d,\"cause\":\"%s\",\"value\":\"v\"}"
         .formatted(offset, cause);
   }

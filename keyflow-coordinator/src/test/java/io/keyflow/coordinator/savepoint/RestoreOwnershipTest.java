@@ -1,121 +1,145 @@
 package io.keyflow.coordinator.savepoint;
 
-import io.keyflow.protocol.metadata.ClusterMetadata;
-import java.time.Duration;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import io.keyflow.checkpoint.ManifestStore;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** C8 and C1, for restores that overlap with other clusters or leaders. */
 class RestoreOwnershipTest extends RestoreScenario {
-@Test
-void refusesToTakeOverFromAnOwnerThatHasReturnedSinceTheChallenge() throws IOException {
-cluster.completeCheckpoint(10, "alerts", "a");
-RestoreRequest takeover = requestTakeover();
-cluster.process.killProcess();
-RestoreFixture successor = startCluster("second", EMPTY_LOG);
-interceptManifestRead(successor.store, () -> cluster = startCluster("first", cluster.getMetadata()));
+  @Test
+  void refusesToTakeOverFromAnOwnerThatHasReturnedSinceTheChallenge() throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a");
+    RestoreRequest takeover = requestTakeover();
+    cluster.process.killProcess();
+    RestoreFixture successor = startCluster("second", EMPTY_LOG);
+    interceptManifestRead(
+        successor.store, () -> cluster = startCluster("first", cluster.getMetadata()));
 
-assertThatIOException().isThrownBy(() -> successor.restoreState(takeover)).withMessageContaining("still running");
+    assertThatIOException()
+        .isThrownBy(() -> successor.restoreState(takeover))
+        .withMessageContaining("still running");
 
-cluster.completeCheckpoint(20, "alerts", "b");
-assertThat(services.output).containsExactly("a", "b");
-}
+    cluster.completeCheckpoint(20, "alerts", "b");
+    assertThat(services.output).containsExactly("a", "b");
+  }
 
-@Test
-void olderCopyOfALogContinuesAboveTheCheckpointsOfItsOriginal() throws IOException {
-cluster.completeCheckpoint(10, "alerts", "a");
-ClusterMetadata copiedLog = cluster.getMetadata();
-for (String name : cluster.store.getObjectNames()) { services.getStore("copy").writeObject(name, cluster.store.readObject(name)); }
-for (int index = 0; index < 5; index++) { cluster.completeCheckpoint(20, "alerts", "of the original"); }
-cluster.process.killProcess();
-var copy = new RestoreFixture(services, "first", "copy", copiedLog, Map.of());
+  @Test
+  void olderCopyOfALogContinuesAboveTheCheckpointsOfItsOriginal() throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a");
+    ClusterMetadata copiedLog = cluster.getMetadata();
+    for (String name : cluster.store.getObjectNames()) {
+      services.getStore("copy").writeObject(name, cluster.store.readObject(name));
+    }
+    for (int index = 0; index < 5; index++) {
+      cluster.completeCheckpoint(20, "alerts", "of the original");
+    }
+    cluster.process.killProcess();
+    var copy = new RestoreFixture(services, "first", "copy", copiedLog, Map.of());
 
-copy.restoreState(requestTakeover());
-copy.completeCheckpoint(30, "alerts", "of the copy");
+    copy.restoreState(requestTakeover());
+    copy.completeCheckpoint(30, "alerts", "of the copy");
 
-assertThat(services.output).endsWith("of the copy");
-assertThat(copy.getMetadata().getMinAttempt()).isGreaterThan(1_000_000);
-}
+    assertThat(services.output).endsWith("of the copy");
+    assertThat(copy.getMetadata().getMinAttempt()).isGreaterThan(1_000_000);
+  }
 
-@Test
-void originalOwnsNothingAfterItsLogHasMovedToOtherCoordinators() throws IOException {
-ClusterMetadata copiedLog = cluster.getMetadata();
-cluster.startNextTerm();
-cluster.process.killProcess();
-startCluster("second", copiedLog).restoreState(requestTakeover());
+  @Test
+  void originalOwnsNothingAfterItsLogHasMovedToOtherCoordinators() throws IOException {
+    ClusterMetadata copiedLog = cluster.getMetadata();
+    cluster.startNextTerm();
+    cluster.process.killProcess();
+    startCluster("second", copiedLog).restoreState(requestTakeover());
 
-RestoreFixture original = startCluster("first", cluster.getMetadata());
-var status = original.coordinator.getStatus();
-original.runForSeconds(1);
+    RestoreFixture original = startCluster("first", cluster.getMetadata());
+    var status = original.coordinator.getStatus();
+    original.runForSeconds(1);
 
-assertThat(status.join().waitReasons()).anyMatch(reason -> reason.message().contains("has moved to the coordinators second"));
-}
+    assertThat(status.join().waitReasons())
+        .anyMatch(reason -> reason.message().contains("has moved to the coordinators second"));
+  }
 
-@Test
-void stopsPublishingItsBacklogAtATakeover() throws IOException {
-services.sinkOutage.activate();
-for (String value : List.of("a", "b", "c")) { cluster.completeCheckpoint(10, "alerts", value); }
-services.publicationListener = () -> assertThatCode(() -> cluster.store.writeObject("owners/successor", new byte[0])).doesNotThrowAnyException();
+  @Test
+  void stopsPublishingItsBacklogAtATakeover() throws IOException {
+    services.sinkOutage.activate();
+    for (String value : List.of("a", "b", "c")) {
+      cluster.completeCheckpoint(10, "alerts", value);
+    }
+    services.publicationListener =
+        () ->
+            assertThatCode(() -> cluster.store.writeObject("owners/successor", new byte[0]))
+                .doesNotThrowAnyException();
 
-services.sinkOutage.deactivate();
-cluster.runForSeconds(20);
+    services.sinkOutage.deactivate();
+    cluster.runForSeconds(20);
 
-assertThat(services.output).containsExactly("a");
-}
+    assertThat(services.output).containsExactly("a");
+  }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void delayedFirstRestoreDoesNotReplaceALaterOne(boolean hasElection) {
-var created = new RestoreFixture(services, "second", "other", EMPTY_LOG, INITIAL_SAVEPOINT);
-RestoreRequest request = requestSavepoint("savepoint", false);
-assertThatCode(() -> cluster.writeSavepoint("savepoint")).doesNotThrowAnyException();
-interceptManifestRead(services.getStore("savepoint"), () -> {
-if (hasElection) { created.startNextTerm(); }
-assertThatCode(() -> created.restoreState(request)).doesNotThrowAnyException();
-});
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void delayedFirstRestoreDoesNotReplaceALaterOne(boolean hasElection) {
+    var created = new RestoreFixture(services, "second", "other", EMPTY_LOG, INITIAL_SAVEPOINT);
+    RestoreRequest request = requestSavepoint("savepoint", false);
+    assertThatCode(() -> cluster.writeSavepoint("savepoint")).doesNotThrowAnyException();
+    interceptManifestRead(
+        services.getStore("savepoint"),
+        () -> {
+          if (hasElection) {
+            created.startNextTerm();
+          }
+          assertThatCode(() -> created.restoreState(request)).doesNotThrowAnyException();
+        });
 
-assertThatThrownBy(() -> created.restoreState(request)).hasMessageContaining("changed nothing");
+    assertThatThrownBy(() -> created.restoreState(request)).hasMessageContaining("changed nothing");
 
-assertThat(created.getMetadata().getCheckpointsList()).hasSize(1);
-}
+    assertThat(created.getMetadata().getCheckpointsList()).hasSize(1);
+  }
 
-@Test
-void takeoverThatTheStoreHasFailedIsNotRetried() {
-RestoreFixture successor = startCluster("second", EMPTY_LOG);
-successor.store.getOutage().activateFor(Duration.ofSeconds(5));
+  @Test
+  void takeoverThatTheStoreHasFailedIsNotRetried() {
+    RestoreFixture successor = startCluster("second", EMPTY_LOG);
+    successor.store.getOutage().activateFor(Duration.ofSeconds(5));
 
-var claim = successor.coordinator.claimStore(true);
-successor.runForSeconds(10);
+    var claim = successor.coordinator.claimStore(true);
+    successor.runForSeconds(10);
 
-assertThat(claim).isCompletedExceptionally();
-assertThat(cluster.store.getObjectNames()).anyMatch(name -> name.startsWith("owners/" + cluster.getMetadata().getClusterId()));
-}
+    assertThat(claim).isCompletedExceptionally();
+    assertThat(cluster.store.getObjectNames())
+        .anyMatch(name -> name.startsWith("owners/" + cluster.getMetadata().getClusterId()));
+  }
 
-@Test
-void publishesALongBacklogAfterALostLogAlthoughEachManifestNamesOnePredecessor() throws IOException {
-List<String> values = IntStream.range(0, 20).mapToObj(Integer::toString).toList();
-services.sinkOutage.activate();
-for (String value : values) {
-cluster.completeCheckpoint(10, "alerts", value);
-cluster.completeCheckpoint(10, "alerts");
-}
-var manifests = new ManifestStore(cluster.store);
-assertThat(manifests.readManifest(manifests.findManifestName(null)).getUnpublishedManifestNamesList()).hasSize(1);
-loseLog();
-services.sinkOutage.deactivate();
+  @Test
+  void publishesALongBacklogAfterALostLogAlthoughEachManifestNamesOnePredecessor()
+      throws IOException {
+    List<String> values = IntStream.range(0, 20).mapToObj(Integer::toString).toList();
+    services.sinkOutage.activate();
+    for (String value : values) {
+      cluster.completeCheckpoint(10, "alerts", value);
+      cluster.completeCheckpoint(10, "alerts");
+    }
+    var manifests = new ManifestStore(cluster.store);
+    assertThat(
+            manifests
+                .readManifest(manifests.findManifestName(null))
+                .getUnpublishedManifestNamesList())
+        .hasSize(1);
+    loseLog();
+    services.sinkOutage.deactivate();
 
-cluster.restoreState(LATEST);
+    cluster.restoreState(LATEST);
 
-assertThat(services.output).isEqualTo(values);
-}
+    assertThat(services.output).isEqualTo(values);
+  }
 }

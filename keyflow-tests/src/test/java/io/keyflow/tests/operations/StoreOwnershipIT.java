@@ -65,9 +65,13 @@ class StoreOwnershipIT {
       traffic.awaitExactOutput();
       assertThat(queryAttempt(second)).isGreaterThan(firstAttempt);
       // The replaced cluster's only further attempt is the one that stops its job.
-assertThat(first.awaitStatus(_ -> true)).satisfies(
-status -> assertThat(status.path("attempt").asLong()).isEqualTo(firstAttempt + 1),
-status -> assertThat(status.path("workers").findValues("key_group_count")).isNotEmpty().allMatch(count -> count.asInt() == 0));
+      assertThat(first.awaitStatus(_ -> true))
+          .satisfies(
+              status -> assertThat(status.path("attempt").asLong()).isEqualTo(firstAttempt + 1),
+              status ->
+                  assertThat(status.path("workers").findValues("key_group_count"))
+                      .isNotEmpty()
+                      .allMatch(count -> count.asInt() == 0));
     }
   }
 

@@ -1,100 +1,114 @@
 package io.keyflow.tests.simulation;
 
-import io.keyflow.protocol.control.HeldEventsRequest;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.keyflow.coordinator.status.ClusterStatus;
-import io.keyflow.coordinator.operation.CoordinatorOperations;
-import java.time.Duration;
-import java.io.IOException;
-import io.keyflow.checkpoint.ObjectNames;
-import org.junit.jupiter.api.Test;
-import io.keyflow.coordinator.status.WaitReason;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.control.HeldEventsRequest;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
 /** The store is taken over, fills up or fails during a command. */
 class StoreFaultScenarioTest extends SimulationScenario {
-private static final String SUCCESSOR_RECORD = "owners/successor";
+  private static final String SUCCESSOR_RECORD = "owners/successor";
 
-@Test
-void replacedClusterStopsItsJobUntilItOwnsTheStoreAgain() throws IOException {
-startCluster(3);
-cluster.getStore().getObjectNames().removeIf(name -> name.startsWith("owners/"));
-cluster.getStore().writeObject(SUCCESSOR_RECORD, new byte[0]);
+  @Test
+  void replacedClusterStopsItsJobUntilItOwnsTheStoreAgain() throws IOException {
+    startCluster(3);
+    cluster.getStore().getObjectNames().removeIf(name -> name.startsWith("owners/"));
+    cluster.getStore().writeObject(SUCCESSOR_RECORD, new byte[0]);
 
-waitForReason(WaitReason.Code.STORE_NOT_OWNED);
-runForSeconds(2);
+    waitForReason(WaitReason.Code.STORE_NOT_OWNED);
+    runForSeconds(2);
 
-assertThat(cluster.getMembers()).isEmpty();
-assertThat(driver.getStatus().state()).isEqualTo(ClusterStatus.State.WAITING);
-cluster.getStore().getObjectNames().remove(SUCCESSOR_RECORD);
-driver.verifyFinalState();
-}
+    assertThat(cluster.getMembers()).isEmpty();
+    assertThat(driver.getStatus().state()).isEqualTo(ClusterStatus.State.WAITING);
+    cluster.getStore().getObjectNames().remove(SUCCESSOR_RECORD);
+    driver.verifyFinalState();
+  }
 
-@Test
-void completesNoCheckpointAfterATakeoverThatNoRenewalHasSeen() throws IOException {
-startCluster(3);
-for (int round = 0; round < 5; round++) {
-driver.callLeader(leader -> leader.claimStore(false));
-driver.callLeader(CoordinatorOperations::takeCheckpoint).close();
-long durableId = getLatestCheckpointId();
-cluster.getStore().writeObject(SUCCESSOR_RECORD, new byte[0]);
+  @Test
+  void completesNoCheckpointAfterATakeoverThatNoRenewalHasSeen() throws IOException {
+    startCluster(3);
+    for (int round = 0; round < 5; round++) {
+      driver.callLeader(leader -> leader.claimStore(false));
+      driver.callLeader(CoordinatorOperations::takeCheckpoint).close();
+      long durableId = getLatestCheckpointId();
+      cluster.getStore().writeObject(SUCCESSOR_RECORD, new byte[0]);
 
-var _ = cluster.getLeader().getOperations().takeCheckpoint();
-runForSeconds(5);
+      var _ = cluster.getLeader().getOperations().takeCheckpoint();
+      runForSeconds(5);
 
-assertThat(getLatestCheckpointId()).isEqualTo(durableId);
-cluster.getStore().getObjectNames().remove(SUCCESSOR_RECORD);
-}
-driver.verifyFinalState();
-assertNoRollback();
-}
+      assertThat(getLatestCheckpointId()).isEqualTo(durableId);
+      cluster.getStore().getObjectNames().remove(SUCCESSOR_RECORD);
+    }
+    driver.verifyFinalState();
+    assertNoRollback();
+  }
 
-@Test
-void cancelledStopDoesNotStopTheJobWhenTheStoreReturns() {
-startCluster(3);
-cluster.getStore().getOutage().activateFor(Duration.ofSeconds(30));
-cluster.getLeader().getProcess().killProcess();
-runForSeconds(10);
-var stop = cluster.getLeader().getOperations().suspendJob();
-runForSeconds(10);
+  @Test
+  void cancelledStopDoesNotStopTheJobWhenTheStoreReturns() {
+    startCluster(3);
+    cluster.getStore().getOutage().activateFor(Duration.ofSeconds(30));
+    cluster.getLeader().getProcess().killProcess();
+    runForSeconds(10);
+    var stop = cluster.getLeader().getOperations().suspendJob();
+    runForSeconds(10);
 
-assertThat(stop.cancel(false)).isTrue();
-driver.waitForCheckpoint();
-runForSeconds(5);
+    assertThat(stop.cancel(false)).isTrue();
+    driver.waitForCheckpoint();
+    runForSeconds(5);
 
-assertThat(driver.getStatus().state()).isEqualTo(ClusterStatus.State.RUNNING);
-}
+    assertThat(driver.getStatus().state()).isEqualTo(ClusterStatus.State.RUNNING);
+  }
 
-@Test
-void storeWithoutRoomForOneWorkersObjectEvictsNobody() {
-startCluster(3);
+  @Test
+  void storeWithoutRoomForOneWorkersObjectEvictsNobody() {
+    startCluster(3);
 
-getWorker(0).getStore().getFullDisk().activateFor(Duration.ofSeconds(60));
-runForSeconds(60);
+    getWorker(0).getStore().getFullDisk().activateFor(Duration.ofSeconds(60));
+    runForSeconds(60);
 
-driver.verifyFinalState();
-assertThat(getAssignmentCount()).isOne();
-}
+    driver.verifyFinalState();
+    assertThat(getAssignmentCount()).isOne();
+  }
 
-@Test
-void deletesTheObjectsOfAbortedCheckpointsBeforeAnotherCompletes() {
-startCluster(3);
-cluster.getLeader().getStore().getFullDisk().activateFor(Duration.ofSeconds(60));
-long durableId = getLatestCheckpointId();
+  @Test
+  void deletesTheObjectsOfAbortedCheckpointsBeforeAnotherCompletes() {
+    startCluster(3);
+    cluster.getLeader().getStore().getFullDisk().activateFor(Duration.ofSeconds(60));
+    long durableId = getLatestCheckpointId();
 
-runForSeconds(55);
+    runForSeconds(55);
 
-assertThat(getLatestCheckpointId()).isEqualTo(durableId);
-assertThat(cluster.getEventCount("checkpoint_aborted")).isGreaterThan(2);
-assertThat(cluster.getStore().getObjectNames().stream()
-.flatMapToLong(name -> ObjectNames.parseCheckpointId(cluster.getMetadata().getClusterId(), name).stream()).filter(id -> id > durableId).distinct()).hasSizeLessThan(2);
-driver.verifyFinalState();
-}
+    assertThat(getLatestCheckpointId()).isEqualTo(durableId);
+    assertThat(cluster.getEventCount("checkpoint_aborted")).isGreaterThan(2);
+    assertThat(
+            cluster.getStore().getObjectNames().stream()
+                .flatMapToLong(
+                    name ->
+                        ObjectNames.parseCheckpointId(cluster.getMetadata().getClusterId(), name)
+                            .stream())
+                .filter(id -> id > durableId)
+                .distinct())
+        .hasSizeLessThan(2);
+    driver.verifyFinalState();
+  }
 
-@Test
-void refusesARequestAboutHeldEventsWhileTheJobIsStopped() {
-startCluster(1);
-driver.callLeader(CoordinatorOperations::suspendJob).close();
+  @Test
+  void refusesARequestAboutHeldEventsWhileTheJobIsStopped() {
+    startCluster(1);
+    driver.callLeader(CoordinatorOperations::suspendJob).close();
 
-assertThatThrownBy(() -> driver.callLeader(leader -> leader.submitHeldEventsRequest(HeldEventsRequest.getDefaultInstance()))).hasMessageContaining("the job is stopped");
-}
+    assertThatThrownBy(
+            () ->
+                driver.callLeader(
+                    leader ->
+                        leader.submitHeldEventsRequest(HeldEventsRequest.getDefaultInstance())))
+        .hasMessageContaining("the job is stopped");
+  }
 }

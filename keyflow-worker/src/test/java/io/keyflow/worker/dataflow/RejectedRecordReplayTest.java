@@ -207,29 +207,58 @@ class RejectedRecordReplayTest {
   }
 
   @Test
-void sendsARecordOfARemovedSourceToNoOtherSourceOfItsPartition() throws IOException {
-try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, Map.of())) {
-addReplay(List.of(createSourceRecord(new Event(KEY, KEY, 0).toJson()).setSource("removed").setPartitionShared(true)));
+  void sendsARecordOfARemovedSourceToNoOtherSourceOfItsPartition() throws IOException {
+    try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, Map.of())) {
+      addReplay(
+          List.of(
+              createSourceRecord(new Event(KEY, KEY, 0).toJson())
+                  .setSource("removed")
+                  .setPartitionShared(true)));
 
-finishReplays(cluster);
+      finishReplays(cluster);
 
-assertThat(cluster.sumCounts(0)).isZero();
-assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS)).singleElement().asString().contains("no source 'removed'");
-}}
+      assertThat(cluster.sumCounts(0)).isZero();
+      assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS))
+          .singleElement()
+          .asString()
+          .contains("no source 'removed'");
+    }
+  }
 
-@Test
-void appliesAFailedEventOfSlidingWindowsAndKeepsTheOriginOfARenamedSource() throws IOException {
-Job job = builder -> CountingJob.readEvents(builder).withEventTime(EventTime.of(Event::time, Duration.ZERO)).keyBy(Event.class, Event::key)
-.aggregateWindows("first", Windows.ofSliding(Duration.ofSeconds(2), Duration.ofSeconds(1)), Codecs.LONG, () -> 0L, (count, _) -> count + 1);
-try (var cluster = new TestCluster(1, 1).startJob(job, 1, Map.of())) {
-addReplay(List.of(createSourceRecord(new Event(KEY, "", 1).toJson()).setSource("former").setOffset(7).setStage("first").setLate(false).setTimestampMillis(Long.MAX_VALUE - 1).setKey(ByteString.copyFromUtf8(KEY))));
+  @Test
+  void appliesAFailedEventOfSlidingWindowsAndKeepsTheOriginOfARenamedSource() throws IOException {
+    Job job =
+        builder ->
+            CountingJob.readEvents(builder)
+                .withEventTime(EventTime.of(Event::time, Duration.ZERO))
+                .keyBy(Event.class, Event::key)
+                .aggregateWindows(
+                    "first",
+                    Windows.ofSliding(Duration.ofSeconds(2), Duration.ofSeconds(1)),
+                    Codecs.LONG,
+                    () -> 0L,
+                    (count, _) -> count + 1);
+    try (var cluster = new TestCluster(1, 1).startJob(job, 1, Map.of())) {
+      addReplay(
+          List.of(
+              createSourceRecord(new Event(KEY, "", 1).toJson())
+                  .setSource("former")
+                  .setOffset(7)
+                  .setStage("first")
+                  .setLate(false)
+                  .setTimestampMillis(Long.MAX_VALUE - 1)
+                  .setKey(ByteString.copyFromUtf8(KEY))));
 
-finishReplays(cluster);
+      finishReplays(cluster);
 
-assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS)).singleElement().asString().contains("outside the range of windows", "\"partition\":\"0\",\"offset\":7");
-}}
+      assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS))
+          .singleElement()
+          .asString()
+          .contains("outside the range of windows", "\"partition\":\"0\",\"offset\":7");
+    }
+  }
 
-private static ReplayRecord.Builder createSourceRecord(String value) {
+  private static ReplayRecord.Builder createSourceRecord(String value) {
     return ReplayRecord.newBuilder()
         .setSource(TestCluster.SOURCE_NAME)
         .setPartition("0")
@@ -273,6 +302,4 @@ private static ReplayRecord.Builder createSourceRecord(String value) {
     cluster.advanceMillis(1000);
     cluster.takeCheckpoint();
   }
-
-
 }

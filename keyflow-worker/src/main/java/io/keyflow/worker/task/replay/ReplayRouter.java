@@ -125,7 +125,9 @@ final class ReplayRouter {
     output.rejectRecord(new RejectedRecord(Replays.formatRecord(record, cause)));
   }
 
-  private SplitId getSplit(ReplayRecord record) { return SplitId.newBuilder().setSource(findPresentSource(record))
+  private SplitId getSplit(ReplayRecord record) {
+    return SplitId.newBuilder()
+        .setSource(findPresentSource(record))
         .setSplit(record.getPartition())
         .build();
   }
@@ -150,11 +152,14 @@ final class ReplayRouter {
   }
 
   /**
-   * A record follows its split to a renamed or rebound source, as the split's position does (R3). Another source of the same topic has read the record itself.
+   * A record follows its split to a renamed or rebound source, as the split's position does (R3).
+   * Another source of the same topic has read the record itself.
    */
   private String findPresentSource(ReplayRecord record) {
     List<SplitId> namesakes = epoch.splits().listSplitsNamed(record.getPartition());
-    return !record.getPartitionShared() && namesakes.size() == 1 && isNamedAfterItsData(namesakes.getFirst())
+    return !record.getPartitionShared()
+            && namesakes.size() == 1
+            && isNamedAfterItsData(namesakes.getFirst())
         ? namesakes.getFirst().getSource()
         : record.getSource();
   }
@@ -177,7 +182,8 @@ final class ReplayRouter {
     }
     StageNode<?> stage = definition.graph().stages().get(stageIndex);
     if (stage.timerFunction() instanceof PartialRejection function
-        && function.mayApplyRejectedEvents() && (record.getLate() || !record.hasLate())) {
+        && function.mayApplyRejectedEvents()
+        && (record.getLate() || !record.hasLate())) {
       return "The event is not replayed, because sliding windows that were open have counted it";
     }
     if (!record.hasTimestampMillis() && definition.hasEventTimeByStage().get(stageIndex)) {
