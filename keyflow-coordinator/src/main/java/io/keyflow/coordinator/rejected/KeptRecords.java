@@ -154,7 +154,9 @@ public final class KeptRecords {
         record.getPartition().isEmpty()
             ? Long.signum(record.getCheckpointId())
             : record.getCheckpointId();
-    int count = occurrenceCounts.merge(new Occurrence(digest, checkpointId), 1, Integer::sum);
+    int count =
+        requireNonNull(
+            occurrenceCounts.merge(new Occurrence(digest, checkpointId), 1, Integer::sum));
     if (count <= keptCountsByDigest.getOrDefault(digest, 0)) {
       return false;
     }

@@ -217,9 +217,11 @@ public final class RestoreProcedure {
       takeoverCheck.fenceOwner(
           start.metadata().getClusterId(),
           start.predecessorId().get(),
-          start.activity().orElseThrow());
+          start.activity().orElseThrow(),
+          () -> operations.claimStore(true).join());
+    } else {
+      operations.claimStore(false).join();
     }
-    operations.claimStore(start.predecessorId().isPresent()).join();
   }
 
   private Result restoreEmptyState(Start restore, OperationProgress progress) throws IOException {

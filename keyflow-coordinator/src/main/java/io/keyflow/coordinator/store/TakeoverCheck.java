@@ -130,10 +130,11 @@ public final class TakeoverCheck {
   }
 
   /**
-   * Writes an owner record, after which the predecessor completes no checkpoint ({@link
-   * OwnerCheck}). Withdraws it and throws if the store has changed since {@code observed}.
+   * Runs {@code claim} under a temporary owner record, after which the predecessor completes no
+   * checkpoint ({@link OwnerCheck}). Throws instead if the store has changed since {@code
+   * observed}.
    */
-  public void fenceOwner(String clusterId, String predecessorId, Activity observed)
+  public void fenceOwner(String clusterId, String predecessorId, Activity observed, Runnable claim)
       throws IOException {
     StoreOwner fence =
         StoreOwner.newBuilder()
@@ -144,17 +145,15 @@ public final class TakeoverCheck {
     if (hasChanged(clusterId, observed, fence)) {
       throw createRunningException(predecessorId);
     }
-    boolean isFenced = false;
+
     try {
       owners.writeRecord(clusterId, fence);
       if (hasChanged(clusterId, observed, fence)) {
         throw createRunningException(predecessorId);
       }
-      isFenced = true;
+      claim.run();
     } finally {
-      if (!isFenced) {
-        store.deleteObject(StoreOwners.getRecordName(clusterId, fence));
-      }
+      store.deleteObject(StoreOwners.getRecordName(clusterId, fence));
     }
   }
 

@@ -174,7 +174,7 @@ class MetadataStateMachineTest {
             () ->
                 restored.restoreSnapshot(
                     ClusterMetadata.newBuilder().setFormatVersion(99).build().toByteArray()))
-        .hasMessageContaining("format version 99, expected 1 to 3");
+        .hasMessageContaining("format version 99, expected 1 to 4");
   }
 
   @Test
@@ -185,7 +185,7 @@ class MetadataStateMachineTest {
     byte[] entry = LogEntries.encodeCommand(command);
 
     assertThat(ClusterMetadata.parseFrom(stateMachine.createSnapshot()).getFormatVersion())
-        .isEqualTo(3);
+        .isEqualTo(4);
     assertThatThrownBy(() -> MetadataCommand.parseFrom(entry)).isInstanceOf(IOException.class);
     assertThat(LogEntries.decodeCommand(entry)).isEqualTo(command);
     assertThat(LogEntries.decodeCommand(command.toByteArray())).isEqualTo(command);
@@ -195,7 +195,7 @@ class MetadataStateMachineTest {
   void refusesAnEntryOfALaterFormatVersion() {
     assertThatThrownBy(() -> stateMachine.applyCommand(TERM, new byte[] {0, 99}))
         .rootCause()
-        .hasMessageContaining("format version 99, expected 1 to 3");
+        .hasMessageContaining("format version 99, expected 1 to 4");
   }
 
   @Test

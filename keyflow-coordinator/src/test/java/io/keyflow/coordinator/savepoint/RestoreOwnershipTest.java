@@ -58,7 +58,7 @@ class RestoreOwnershipTest extends RestoreScenario {
   @Test
   void originalOwnsNothingAfterItsLogHasMovedToOtherCoordinators() throws IOException {
     ClusterMetadata copiedLog = cluster.getMetadata();
-    cluster.startNextTerm();
+
     cluster.process.killProcess();
     startCluster("second", copiedLog).restoreState(requestTakeover());
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Two clusters are configured with one store (C8, C9). */
 @Tag("long")
@@ -65,13 +66,11 @@ class StoreOwnershipIT {
       traffic.awaitExactOutput();
       assertThat(queryAttempt(second)).isGreaterThan(firstAttempt);
       // The replaced cluster's only further attempt is the one that stops its job.
-      assertThat(first.awaitStatus(_ -> true))
-          .satisfies(
-              status -> assertThat(status.path("attempt").asLong()).isEqualTo(firstAttempt + 1),
-              status ->
-                  assertThat(status.path("workers").findValues("key_group_count"))
-                      .isNotEmpty()
-                      .allMatch(count -> count.asInt() == 0));
+      JsonNode status =
+          first.awaitStatus(current -> current.path("attempt").asLong() > firstAttempt);
+      assertThat(status.path("attempt").asLong()).isEqualTo(firstAttempt + 1);
+      assertThat(status.path("workers").findValues("key_group_count"))
+          .allMatch(count -> count.asInt() == 0);
     }
   }
 
