@@ -25,7 +25,8 @@ final class BackupHolders {
     DRAINING,
     /** On another machine, but the owner has recently failed to replicate to it. */
     FAILED,
-    SAME_MACHINE,
+ /** Helps only if two machines have one name. */
+ SAME_MACHINE_OTHER_ZONE, SAME_MACHINE,
     SAME_MACHINE_DRAINING_OR_FAILED
   }
 
@@ -238,9 +239,9 @@ final class BackupHolders {
             .getOrDefault(owner.getIncarnation(), Set.of())
             .contains(incarnation);
     boolean isOtherZone = !owner.getZone().equals(holder.worker.getZone());
-    if (!isOtherZone && owner.getMachine().equals(holder.worker.getMachine())) {
-      return hasFailed || isDraining ? Tier.SAME_MACHINE_DRAINING_OR_FAILED : Tier.SAME_MACHINE;
-    }
+    if (owner.getMachine().equals(holder.worker.getMachine())) {
+ if (hasFailed || isDraining) { return Tier.SAME_MACHINE_DRAINING_OR_FAILED; }
+ return isOtherZone && !owner.getZone().isEmpty() && !holder.worker.getZone().isEmpty() ? Tier.SAME_MACHINE_OTHER_ZONE : Tier.SAME_MACHINE; }
     if (hasFailed || isDraining) {
       return hasFailed ? Tier.FAILED : Tier.DRAINING;
     }

@@ -25,12 +25,12 @@ final class EvictionPolicy {
   private final LeaderContext context;
   private final Membership membership;
   private final FollowerViews followerViews;
-  private final Duration evictionTimeout;
+  private final PauseTimeouts pauseTimeouts; private final Duration evictionTimeout;
   private long lastMajoritySilenceNanos = Long.MIN_VALUE;
   private long jobStartNanos;
   private AttemptId jobStartAttempt = AttemptId.NONE;
 
-  EvictionPolicy(LeaderContext context, Membership membership, FollowerViews followerViews) {
+  EvictionPolicy(LeaderContext context, Membership membership, FollowerViews followerViews, PauseTimeouts pauseTimeouts) { this.pauseTimeouts = pauseTimeouts;
     this.context = context;
     this.followerViews = followerViews;
     this.membership = membership;
@@ -68,9 +68,9 @@ final class EvictionPolicy {
    */
   boolean isEvictionDue() {
 
-    if (isMajoritySilent()) {
+    boolean isMajoritySilent = isMajoritySilent(); pauseTimeouts.observeSuspects(isMajoritySilent); if (isMajoritySilent) {
       lastMajoritySilenceNanos = context.getNowNanos();
-      return membership.getSuspects().stream().allMatch(this::isLostRegardlessOfVotes);
+      return membership.getSuspects().stream().allMatch(suspect -> isLostRegardlessOfVotes(suspect) || (followerViews.isSilentForMajority(suspect) && pauseTimeouts.hasTimedOut(suspect)));
     }
     if (isWaitingForPausedCopies()) {
       return false;
@@ -164,7 +164,7 @@ final class EvictionPolicy {
     if (areBothCopiesPaused) {
       paused.forEach(suspect -> suspect.getLiveness().repeatProbeIfDue(context.getNowNanos()));
     }
-    return areBothCopiesPaused;
+    return areBothCopiesPaused && paused.stream().noneMatch(pauseTimeouts::hasTimedOut);
   }
 
   /** One coordinator's refused connection could be its own firewall's, so it needs a majority. */
@@ -185,8 +185,7 @@ final class EvictionPolicy {
     if (isStarved) {
       suspect.getLiveness().repeatProbeIfDue(context.getNowNanos());
     }
-    if (isJobStarting() || isStarved) {
-      return loop.hasElapsed(
+    if (isJobStarting() || isStarved) { return (!isJobStarting() && pauseTimeouts.hasTimedOut(suspect)) || loop.hasElapsed(
           Math.max(suspect.getSilenceStartNanos(), lastMajoritySilenceNanos),
           context.getConfig().recovery().majorityEvictionTimeout());
     }

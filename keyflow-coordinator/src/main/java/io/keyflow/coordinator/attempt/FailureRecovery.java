@@ -28,7 +28,7 @@ final class FailureRecovery {
   private final Membership membership;
   private final HealthMonitor health;
   private final AttemptLauncher launcher;
-  private final EvictionPolicy evictionPolicy;
+  private final PauseTimeouts pauseTimeouts; private final EvictionPolicy evictionPolicy;
   private final RestartPolicy restartPolicy;
   private final JobStarter starter;
   private AttemptId detectionAttempt = NO_DETECTION;
@@ -45,7 +45,7 @@ final class FailureRecovery {
     this.membership = membership;
     this.health = health;
     this.launcher = launcher;
-    this.evictionPolicy = new EvictionPolicy(context, membership, followerViews);
+    this.pauseTimeouts = new PauseTimeouts(context, membership, () -> launcher.planPromotions(listUnsuspectedMembers()).isPresent()); this.evictionPolicy = new EvictionPolicy(context, membership, followerViews, pauseTimeouts);
     this.restartPolicy = new RestartPolicy(context, membership);
     this.starter = starter;
   }
@@ -87,8 +87,7 @@ final class FailureRecovery {
                       membership.getMembers().size(),
                       AttemptCause.formatNames(membership.getSuspects()))));
     }
-    List<WorkerSession> workers = new ArrayList<>(membership.getMembers());
-    workers.removeAll(membership.getSuspects());
+    List<WorkerSession> workers = listUnsuspectedMembers();
     if (workers.isEmpty()) {
       return decideJobStart(describeEviction());
     }
@@ -119,7 +118,7 @@ final class FailureRecovery {
           : Decision.NONE;
     }
     if (isEvictionDue) {
-      membership.recordEviction();
+      membership.recordEviction(); pauseTimeouts.recordEviction();
       return new Decision.Start(target.get(), job, describeEviction());
     }
     if (isEvictionPending) {
@@ -157,7 +156,10 @@ final class FailureRecovery {
             .map(FailureRecovery::describeBackoff));
   }
 
-  private Decision decideJobStart(AttemptCause cause) {
+  private List<WorkerSession> listUnsuspectedMembers() {
+ List<WorkerSession> workers = new ArrayList<>(membership.getMembers()); workers.removeAll(membership.getSuspects()); return workers; }
+
+ private Decision decideJobStart(AttemptCause cause) {
     evictionPolicy.expectJobStart();
     return starter.decideStart(cause);
   }

@@ -1,0 +1,87 @@
+package io.keyflow.coordinator.attempt;
+
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.leader.StoreAccess;
+import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.WorkerSession;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Ends the prolonged wait for a few paused members early enough that their keys are answered again
+ * within 5 s (S3). An eviction can stall further workers, so these are rate-limited, and a widespread
+ * pause keeps {@code recovery.majority-eviction-timeout} (L6).
+ *
+ * <p>Thread ownership: the control thread.
+ */
+final class PauseTimeouts {
+  private static final Duration PROMOTION_TIMEOUT = Duration.ofMillis(4200);
+
+  /** Leaves time for a restore from the store. */
+  private static final Duration FALLBACK_TIMEOUT = Duration.ofMillis(2800);
+
+  private static final int MIN_PAUSED_LIMIT = 2;
+  private static final int MEMBERS_PER_PAUSED_MEMBER = 10;
+  private static final Duration RATE_WINDOW = Duration.ofSeconds(60);
+  private static final int MAX_EVICTION_COUNT_PER_WINDOW = 2;
+
+  private final LeaderContext context;
+  private final Membership membership;
+  private final BooleanSupplier canPromoteBackups;
+  private final Deque<Long> evictionNanos = new ArrayDeque<>();
+  private long lastWidePauseNanos = Long.MIN_VALUE;
+  private long lastNetworkFaultNanos = Long.MIN_VALUE;
+  private boolean hasTimedOutInStep;
+
+  /** {@code canPromoteBackups} tells whether an attempt without the suspects needs no store. */
+  PauseTimeouts(LeaderContext context, Membership membership, BooleanSupplier canPromoteBackups) {
+    this.context = context;
+    this.membership = membership;
+    this.canPromoteBackups = canPromoteBackups;
+  }
+
+  /** Call it in every step that has suspects, before {@link #hasTimedOut}. */
+  void observeSuspects(boolean isMajoritySilent) {
+    hasTimedOutInStep = false;
+    List<WorkerSession> paused = membership.getSuspects().stream().filter(PauseTimeouts::isPaused).toList();
+    int memberCount = membership.getMembers().size();
+    boolean isOneMachine = 2 * paused.size() <= memberCount
+        && paused.stream().map(worker -> worker.getDescriptor().getMachine()).distinct().count() == 1;
+    int maxPausedCount = Math.min(memberCount - 1, Math.max(MIN_PAUSED_LIMIT, memberCount / MEMBERS_PER_PAUSED_MEMBER));
+    if (paused.size() > maxPausedCount && !isOneMachine) {
+      lastWidePauseNanos = context.getNowNanos();
+    }
+    if (isMajoritySilent && paused.size() < membership.getSuspects().size()) {
+      lastNetworkFaultNanos = context.getNowNanos();
+    }
+  }
+
+  boolean hasTimedOut(WorkerSession suspect) {
+    evictionNanos.removeIf(timeNanos -> hasElapsed(timeNanos, RATE_WINDOW));
+    long startNanos = Math.max(suspect.getSilenceStartNanos(), lastWidePauseNanos);
+    boolean hasTimedOut = isPaused(suspect)
+        && suspect.getLiveness().getState().isFailed()
+        && evictionNanos.size() < MAX_EVICTION_COUNT_PER_WINDOW
+        && hasElapsed(lastNetworkFaultNanos, context.getConfig().recovery().evictionTimeout())
+        && hasElapsed(startNanos, FALLBACK_TIMEOUT)
+        && (canPromoteBackups.getAsBoolean() ? hasElapsed(startNanos, PROMOTION_TIMEOUT) : context.getStoreAccess() == StoreAccess.OWNED);
+    hasTimedOutInStep |= hasTimedOut;
+    return hasTimedOut;
+  }
+
+  /** Records that this step proposes an attempt without the suspects. */
+  void recordEviction() {
+    if (hasTimedOutInStep) { evictionNanos.add(context.getNowNanos()); }
+  }
+
+  private boolean hasElapsed(long startNanos, Duration duration) {
+    return context.getLoop().hasElapsed(startNanos, duration);
+  }
+
+  private static boolean isPaused(WorkerSession suspect) {
+    return suspect.isConnected() && suspect.getLiveness().isPaused();
+  }
+}
