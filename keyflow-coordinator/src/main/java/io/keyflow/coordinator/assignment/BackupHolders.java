@@ -25,8 +25,9 @@ final class BackupHolders {
     DRAINING,
     /** On another machine, but the owner has recently failed to replicate to it. */
     FAILED,
- /** Helps only if two machines have one name. */
- SAME_MACHINE_OTHER_ZONE, SAME_MACHINE,
+    /** Helps only if two machines have one name. */
+    SAME_MACHINE_OTHER_ZONE,
+    SAME_MACHINE,
     SAME_MACHINE_DRAINING_OR_FAILED
   }
 
@@ -240,8 +241,13 @@ final class BackupHolders {
             .contains(incarnation);
     boolean isOtherZone = !owner.getZone().equals(holder.worker.getZone());
     if (owner.getMachine().equals(holder.worker.getMachine())) {
- if (hasFailed || isDraining) { return Tier.SAME_MACHINE_DRAINING_OR_FAILED; }
- return isOtherZone && !owner.getZone().isEmpty() && !holder.worker.getZone().isEmpty() ? Tier.SAME_MACHINE_OTHER_ZONE : Tier.SAME_MACHINE; }
+      if (hasFailed || isDraining) {
+        return Tier.SAME_MACHINE_DRAINING_OR_FAILED;
+      }
+      return isOtherZone && !owner.getZone().isEmpty() && !holder.worker.getZone().isEmpty()
+          ? Tier.SAME_MACHINE_OTHER_ZONE
+          : Tier.SAME_MACHINE;
+    }
     if (hasFailed || isDraining) {
       return hasFailed ? Tier.FAILED : Tier.DRAINING;
     }

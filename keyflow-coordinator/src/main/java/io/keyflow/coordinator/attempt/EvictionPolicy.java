@@ -25,12 +25,18 @@ final class EvictionPolicy {
   private final LeaderContext context;
   private final Membership membership;
   private final FollowerViews followerViews;
-  private final PauseTimeouts pauseTimeouts; private final Duration evictionTimeout;
+  private final PauseTimeouts pauseTimeouts;
+  private final Duration evictionTimeout;
   private long lastMajoritySilenceNanos = Long.MIN_VALUE;
   private long jobStartNanos;
   private AttemptId jobStartAttempt = AttemptId.NONE;
 
-  EvictionPolicy(LeaderContext context, Membership membership, FollowerViews followerViews, PauseTimeouts pauseTimeouts) { this.pauseTimeouts = pauseTimeouts;
+  EvictionPolicy(
+      LeaderContext context,
+      Membership membership,
+      FollowerViews followerViews,
+      PauseTimeouts pauseTimeouts) {
+    this.pauseTimeouts = pauseTimeouts;
     this.context = context;
     this.followerViews = followerViews;
     this.membership = membership;
@@ -68,9 +74,16 @@ final class EvictionPolicy {
    */
   boolean isEvictionDue() {
 
-    boolean isMajoritySilent = isMajoritySilent(); pauseTimeouts.observeSuspects(isMajoritySilent); if (isMajoritySilent) {
+    boolean isMajoritySilent = isMajoritySilent();
+    pauseTimeouts.observeSuspects(isMajoritySilent);
+    if (isMajoritySilent) {
       lastMajoritySilenceNanos = context.getNowNanos();
-      return membership.getSuspects().stream().allMatch(suspect -> isLostRegardlessOfVotes(suspect) || (followerViews.isSilentForMajority(suspect) && pauseTimeouts.hasTimedOut(suspect)));
+      return membership.getSuspects().stream()
+          .allMatch(
+              suspect ->
+                  isLostRegardlessOfVotes(suspect)
+                      || (followerViews.isSilentForMajority(suspect)
+                          && pauseTimeouts.hasTimedOut(suspect)));
     }
     if (isWaitingForPausedCopies()) {
       return false;
@@ -185,9 +198,11 @@ final class EvictionPolicy {
     if (isStarved) {
       suspect.getLiveness().repeatProbeIfDue(context.getNowNanos());
     }
-    if (isJobStarting() || isStarved) { return (!isJobStarting() && pauseTimeouts.hasTimedOut(suspect)) || loop.hasElapsed(
-          Math.max(suspect.getSilenceStartNanos(), lastMajoritySilenceNanos),
-          context.getConfig().recovery().majorityEvictionTimeout());
+    if (isJobStarting() || isStarved) {
+      return (!isJobStarting() && pauseTimeouts.hasTimedOut(suspect))
+          || loop.hasElapsed(
+              Math.max(suspect.getSilenceStartNanos(), lastMajoritySilenceNanos),
+              context.getConfig().recovery().majorityEvictionTimeout());
     }
     return suspect.getLiveness().getState().isFailed()
         && loop.hasElapsed(lastMajoritySilenceNanos, evictionTimeout);

@@ -28,7 +28,8 @@ final class FailureRecovery {
   private final Membership membership;
   private final HealthMonitor health;
   private final AttemptLauncher launcher;
-  private final PauseTimeouts pauseTimeouts; private final EvictionPolicy evictionPolicy;
+  private final PauseTimeouts pauseTimeouts;
+  private final EvictionPolicy evictionPolicy;
   private final RestartPolicy restartPolicy;
   private final JobStarter starter;
   private AttemptId detectionAttempt = NO_DETECTION;
@@ -45,7 +46,12 @@ final class FailureRecovery {
     this.membership = membership;
     this.health = health;
     this.launcher = launcher;
-    this.pauseTimeouts = new PauseTimeouts(context, membership, () -> launcher.planPromotions(listUnsuspectedMembers()).isPresent()); this.evictionPolicy = new EvictionPolicy(context, membership, followerViews, pauseTimeouts);
+    this.pauseTimeouts =
+        new PauseTimeouts(
+            context,
+            membership,
+            () -> launcher.planPromotions(listUnsuspectedMembers()).isPresent());
+    this.evictionPolicy = new EvictionPolicy(context, membership, followerViews, pauseTimeouts);
     this.restartPolicy = new RestartPolicy(context, membership);
     this.starter = starter;
   }
@@ -118,7 +124,8 @@ final class FailureRecovery {
           : Decision.NONE;
     }
     if (isEvictionDue) {
-      membership.recordEviction(); pauseTimeouts.recordEviction();
+      membership.recordEviction();
+      pauseTimeouts.recordEviction();
       return new Decision.Start(target.get(), job, describeEviction());
     }
     if (isEvictionPending) {
@@ -157,9 +164,12 @@ final class FailureRecovery {
   }
 
   private List<WorkerSession> listUnsuspectedMembers() {
- List<WorkerSession> workers = new ArrayList<>(membership.getMembers()); workers.removeAll(membership.getSuspects()); return workers; }
+    List<WorkerSession> workers = new ArrayList<>(membership.getMembers());
+    workers.removeAll(membership.getSuspects());
+    return workers;
+  }
 
- private Decision decideJobStart(AttemptCause cause) {
+  private Decision decideJobStart(AttemptCause cause) {
     evictionPolicy.expectJobStart();
     return starter.decideStart(cause);
   }

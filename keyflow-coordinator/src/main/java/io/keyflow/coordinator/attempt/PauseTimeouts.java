@@ -12,8 +12,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Ends the prolonged wait for a few paused members early enough that their keys are answered again
- * within 5 s (S3). An eviction can stall further workers, so these are rate-limited, and a widespread
- * pause keeps {@code recovery.majority-eviction-timeout} (L6).
+ * within 5 s (S3). An eviction can stall further workers, so these are rate-limited, and a
+ * widespread pause keeps {@code recovery.majority-eviction-timeout} (L6).
  *
  * <p>Thread ownership: the control thread.
  */
@@ -21,7 +21,7 @@ final class PauseTimeouts {
   private static final Duration PROMOTION_TIMEOUT = Duration.ofMillis(4200);
 
   /** Leaves time for a restore from the store. */
-  private static final Duration FALLBACK_TIMEOUT = Duration.ofMillis(2800);
+  private static final Duration FALLBACK_TIMEOUT = Duration.ofMillis(3200);
 
   private static final int MIN_PAUSED_LIMIT = 2;
   private static final int MEMBERS_PER_PAUSED_MEMBER = 10;
@@ -46,11 +46,16 @@ final class PauseTimeouts {
   /** Call it in every step that has suspects, before {@link #hasTimedOut}. */
   void observeSuspects(boolean isMajoritySilent) {
     hasTimedOutInStep = false;
-    List<WorkerSession> paused = membership.getSuspects().stream().filter(PauseTimeouts::isPaused).toList();
+    List<WorkerSession> paused =
+        membership.getSuspects().stream().filter(PauseTimeouts::isPaused).toList();
     int memberCount = membership.getMembers().size();
-    boolean isOneMachine = 2 * paused.size() <= memberCount
-        && paused.stream().map(worker -> worker.getDescriptor().getMachine()).distinct().count() == 1;
-    int maxPausedCount = Math.min(memberCount - 1, Math.max(MIN_PAUSED_LIMIT, memberCount / MEMBERS_PER_PAUSED_MEMBER));
+    boolean isOneMachine =
+        2 * paused.size() <= memberCount
+            && paused.stream().map(worker -> worker.getDescriptor().getMachine()).distinct().count()
+                == 1;
+    int maxPausedCount =
+        Math.min(
+            memberCount - 1, Math.max(MIN_PAUSED_LIMIT, memberCount / MEMBERS_PER_PAUSED_MEMBER));
     if (paused.size() > maxPausedCount && !isOneMachine) {
       lastWidePauseNanos = context.getNowNanos();
     }
@@ -62,19 +67,24 @@ final class PauseTimeouts {
   boolean hasTimedOut(WorkerSession suspect) {
     evictionNanos.removeIf(timeNanos -> hasElapsed(timeNanos, RATE_WINDOW));
     long startNanos = Math.max(suspect.getSilenceStartNanos(), lastWidePauseNanos);
-    boolean hasTimedOut = isPaused(suspect)
-        && suspect.getLiveness().getState().isFailed()
-        && evictionNanos.size() < MAX_EVICTION_COUNT_PER_WINDOW
-        && hasElapsed(lastNetworkFaultNanos, context.getConfig().recovery().evictionTimeout())
-        && hasElapsed(startNanos, FALLBACK_TIMEOUT)
-        && (canPromoteBackups.getAsBoolean() ? hasElapsed(startNanos, PROMOTION_TIMEOUT) : context.getStoreAccess() == StoreAccess.OWNED);
+    boolean hasTimedOut =
+        isPaused(suspect)
+            && suspect.getLiveness().getState().isFailed()
+            && evictionNanos.size() < MAX_EVICTION_COUNT_PER_WINDOW
+            && hasElapsed(lastNetworkFaultNanos, context.getConfig().recovery().evictionTimeout())
+            && hasElapsed(startNanos, FALLBACK_TIMEOUT)
+            && (canPromoteBackups.getAsBoolean()
+                ? hasElapsed(startNanos, PROMOTION_TIMEOUT)
+                : context.getStoreAccess() == StoreAccess.OWNED);
     hasTimedOutInStep |= hasTimedOut;
     return hasTimedOut;
   }
 
   /** Records that this step proposes an attempt without the suspects. */
   void recordEviction() {
-    if (hasTimedOutInStep) { evictionNanos.add(context.getNowNanos()); }
+    if (hasTimedOutInStep) {
+      evictionNanos.add(context.getNowNanos());
+    }
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {

@@ -100,6 +100,20 @@ class BackupPlannerTest {
   }
 
   @Test
+  void avoidsTheOwnMachineIfOnlyOneOfItsWorkersHasAZone() {
+    List<WorkerDescriptor> workers = new ArrayList<>(createWorkers(4, 2));
+    workers.set(0, workers.getFirst().toBuilder().setZone("a").build());
+
+    BackupPlacement placement = place(assignEvenly(workers), BackupPlacement.NONE);
+
+    for (WorkerDescriptor owner : workers) {
+      assertThat(placement.getTargets(owner.getIncarnation()))
+          .isNotEmpty()
+          .noneMatch(target -> target.getHolder().getMachine().equals(owner.getMachine()));
+    }
+  }
+
+  @Test
   void usesTheOwnZoneOnceTheOnlyHolderInAnotherIsFull() {
     List<WorkerDescriptor> workers = new ArrayList<>(configureCapacities(createWorkers(7, 2)));
     workers.set(6, workers.get(6).toBuilder().setZone("new").build());

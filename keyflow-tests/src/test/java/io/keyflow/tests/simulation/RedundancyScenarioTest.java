@@ -113,8 +113,8 @@ class RedundancyScenarioTest extends SimulationScenario {
 
   /** S3. */
   @ParameterizedTest
-  @CsvSource({"8, 1", "12, 2"})
-  void waitsTenSecondsForAPausedOwnerAndItsPausedBackup(int pauseSeconds, int expectedAttempt) {
+  @CsvSource({"3, 1", "4, 2", "8, 2", "12, 2"})
+  void waitsThreeSecondsForAPausedOwnerAndItsPausedBackup(int pauseSeconds, int expectedAttempt) {
     startProtected(5, 1);
 
     listOwnerAndBackup().forEach(process -> process.pauseFor(ofSeconds(pauseSeconds)));

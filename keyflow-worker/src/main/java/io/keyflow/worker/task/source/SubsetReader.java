@@ -106,6 +106,11 @@ final class SubsetReader implements SourceReader {
   }
 
   @Override
+  public long[] fetchWrittenEndOffsets() {
+    return fetchEndOffsets();
+  }
+
+  @Override
   public long estimateLagRecords(int splitIndex) {
     int index = findReaderIndex(splitIndex);
     return index < 0 ? -1 : reader.estimateLagRecords(index);
@@ -127,6 +132,21 @@ final class SubsetReader implements SourceReader {
   @Override
   public void limitPollSize(long maxBytes) {
     reader.limitPollSize(maxBytes);
+  }
+
+  @Override
+  public void alignDeliveries(long delayNanos, long periodNanos) {
+    reader.alignDeliveries(delayNanos, periodNanos);
+  }
+
+  @Override
+  public boolean isDeliveringOnSchedule() {
+    return reader.isDeliveringOnSchedule();
+  }
+
+  @Override
+  public boolean maintainConnections() {
+    return reader.maintainConnections();
   }
 
   @Override

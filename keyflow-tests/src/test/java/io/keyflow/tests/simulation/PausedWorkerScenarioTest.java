@@ -1,0 +1,85 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.tests.simulation.fault.FaultInjector;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The wait for paused workers ends within the limit on refused keys, unless many pause (S3, L6).
+ */
+class PausedWorkerScenarioTest extends SimulationScenario {
+  private static final Duration LIMIT = Duration.ofSeconds(5);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 6})
+  void replacesAPausedOwnerAndBackup(int workerCount) {
+    startCluster(workerCount);
+
+    pauseOwnerAndBackup();
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(LIMIT);
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void replacesAPausedWorkerOfAStarvedMachine() {
+    startCluster(6, 2, Map.of());
+    new FaultInjector(cluster).degradeMachine(1, Duration.ofSeconds(4));
+    runForSeconds(4);
+
+    getWorker(2).getProcess().pauseFor(PERMANENT);
+
+    assertThat(driver.waitUntilServing(2)).isBetween(Duration.ofSeconds(3), LIMIT);
+  }
+
+  @Test
+  void waitsForPausedCopiesWhileTheStoreCannotReplaceThem() {
+    startCluster(6);
+    cluster.getStore().getOutage().activateFor(PERMANENT);
+    runForSeconds(15);
+
+    pauseOwnerAndBackup();
+    runForSeconds(8);
+
+    assertNoRollback();
+  }
+
+  @Test
+  void waitsForTheLastWorkersAfterAPauseOfAll() {
+    startCluster(6);
+
+    for (int index = 0; index < 6; index++) {
+      getWorker(index).getProcess().pauseFor(Duration.ofMillis(5000 + 100L * index));
+    }
+    runForSeconds(10);
+
+    assertNoRollback();
+  }
+
+  @Test
+  void limitsTheRateOfEarlyEvictions() {
+    startCluster(10);
+    for (int assignmentCount = 2; assignmentCount <= 3; assignmentCount++) {
+      pauseOwnerAndBackup();
+      assertThat(driver.waitUntilServing(assignmentCount)).isLessThan(LIMIT);
+      runForSeconds(5);
+    }
+
+    pauseOwnerAndBackup();
+    runForSeconds(8);
+
+    assertThat(getAttempt()).isEqualTo(3);
+  }
+
+  private void pauseOwnerAndBackup() {
+    SimulatedWorker owner = cluster.getMembers().getFirst();
+    cluster.getBackups(owner).getFirst().getProcess().pauseFor(PERMANENT);
+    owner.getProcess().pauseFor(PERMANENT);
+  }
+}
