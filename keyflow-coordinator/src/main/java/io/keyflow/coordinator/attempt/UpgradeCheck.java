@@ -1,5 +1,8 @@
 package io.keyflow.coordinator.attempt;
 
+import java.util.HashMap;
+import java.util.Map;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.config.JobDeployment;
@@ -100,12 +103,14 @@ final class UpgradeCheck {
   private Result checkInput() {
     List<SplitPosition> discovered = new ArrayList<>();
     List<ContentMatch> contentMatches = new ArrayList<>();
+Map<SplitId, Long> firstOffsets = new HashMap<>();
     for (SplitDiscovery discovery : discoveries) {
       if (discovery.getDiscoveredSplits().isEmpty()) {
         return new Pending(Optional.empty());
       }
       discovered.addAll(discovery.getDiscoveredSplits().get());
-      discovery.getContentMatch().ifPresent(contentMatches::add);
+      firstOffsets.putAll(discovery.getFirstOffsets());
+discovery.getContentMatch().ifPresent(contentMatches::add);
     }
     var match =
         new SplitMatch(
@@ -116,7 +121,7 @@ final class UpgradeCheck {
     List<String> problems = new ArrayList<>(match.getConflicts());
     problems.addAll(match.describeReboundSources());
     return problems.isEmpty()
-        ? new Accepted(match.getChanges())
+        ? new Accepted(match.getChanges(firstOffsets))
         : new Refused(
             "The new job cannot continue the stored input positions: %s. `keyflow restore --skip-missing-input` gives those positions up."
                 .formatted(problems.getFirst()));

@@ -332,7 +332,7 @@ public final class RestoreProcedure {
 
   private InputRepair checkInput(Manifest manifest, Start start) throws IOException {
     RestoreRequest request = start.request();
-    InputRepair repair = InputMigration.planInput(manifest, deployment.sources());
+    InputRepair repair = InputMigration.planInput(manifest, start.previous(), deployment.sources());
     if (OutputQueries.hasExpiredReplays(operations.getMetadata(), manifest)
         && !request.skipMissingInput()) {
       throw new IOException(

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.source;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -73,7 +75,18 @@ public final class SourceEnumerator {
         .toList();
   }
 
-  /** Describes the input that the latest {@link #synchronizeSplits} has omitted. */
+  /** Returns the offset of the first record that each of {@code splits} ever had. */
+public static Map<SplitId, Long> getFirstOffsets(List<SplitPosition> splits, SplitEnumerator enumerator) {
+Map<SplitId, Long> offsets = new HashMap<>();
+splits.forEach(split -> offsets.put(split.getId(), enumerator.getFirstOffset(toConnectorPosition(split))));
+return offsets;
+}
+
+synchronized Map<SplitId, Long> getFirstOffsets(List<SplitPosition> splits) {
+return enumerator == null ? Map.of() : getFirstOffsets(splits, enumerator);
+}
+
+/** Describes the input that the latest {@link #synchronizeSplits} has omitted. */
   synchronized List<String> describeOmittedSplits() {
     return enumerator == null ? List.of() : enumerator.describeOmittedSplits();
   }
