@@ -1,8 +1,5 @@
 package io.keyflow.coordinator.attempt;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.config.JobDeployment;
@@ -18,12 +15,15 @@ import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SinkOutput;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.SplitChanges;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -103,14 +103,14 @@ final class UpgradeCheck {
   private Result checkInput() {
     List<SplitPosition> discovered = new ArrayList<>();
     List<ContentMatch> contentMatches = new ArrayList<>();
-Map<SplitId, Long> firstOffsets = new HashMap<>();
+    Map<SplitId, Long> firstOffsets = new HashMap<>();
     for (SplitDiscovery discovery : discoveries) {
       if (discovery.getDiscoveredSplits().isEmpty()) {
         return new Pending(Optional.empty());
       }
       discovered.addAll(discovery.getDiscoveredSplits().get());
       firstOffsets.putAll(discovery.getFirstOffsets());
-discovery.getContentMatch().ifPresent(contentMatches::add);
+      discovery.getContentMatch().ifPresent(contentMatches::add);
     }
     var match =
         new SplitMatch(

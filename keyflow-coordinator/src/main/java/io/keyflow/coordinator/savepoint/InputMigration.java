@@ -1,7 +1,5 @@
 package io.keyflow.coordinator.savepoint;
 
-import java.util.HashMap;
-import java.util.stream.Stream;
 import io.keyflow.api.connector.Source;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.source.ContentMatch;
@@ -14,20 +12,24 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.SplitChanges;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Gives a restored manifest's positions to the sources that read their data now (R3). */
 final class InputMigration {
   private InputMigration() {}
 
-  /** Moves the positions, and then repairs those of the job's sources. Blocks.
- *
- * @param previous the positions that the restore replaces
- */
-static InputRepair planInput(Manifest manifest, InputPosition previous, Map<String, Source> sources) throws IOException {
+  /**
+   * Moves the positions, and then repairs those of the job's sources. Blocks.
+   *
+   * @param previous the positions that the restore replaces
+   */
+  static InputRepair planInput(
+      Manifest manifest, InputPosition previous, Map<String, Source> sources) throws IOException {
     List<SplitPosition> stored = manifest.getInput().getSplitsList();
     List<SplitPosition> discovered = discoverSplits(sources);
     List<ContentMatch> contentMatches = new ArrayList<>();
@@ -47,7 +49,11 @@ static InputRepair planInput(Manifest manifest, InputPosition previous, Map<Stri
     SplitChanges changes = match.getChanges();
     InputPosition moved =
         MetadataQueries.applySplitChanges(
-            replaceSplits(manifest, kept).getInput(), changes.toBuilder().clearAdded().addAllAdded(listIncompleteSplits(match, previous, sources)).build());
+            replaceSplits(manifest, kept).getInput(),
+            changes.toBuilder()
+                .clearAdded()
+                .addAllAdded(listIncompleteSplits(match, previous, sources))
+                .build());
     Map<Boolean, List<SplitPosition>> positionsByIsRead =
         moved.getSplitsList().stream()
             .collect(
@@ -65,7 +71,7 @@ static InputRepair planInput(Manifest manifest, InputPosition previous, Map<Stri
         .filter(position -> conflictingIds.contains(position.getId()))
         .forEach(droppedSplits::add);
     descriptions.addAll(repair.skippedInput());
-descriptions.addAll(describeDeletedSplits(previous, stored, discovered));
+    descriptions.addAll(describeDeletedSplits(previous, stored, discovered));
     if (!match.describeReboundSources().isEmpty()) {
       changes.getAddedList().forEach(split -> descriptions.add(describeStart(split)));
     }
@@ -85,38 +91,63 @@ descriptions.addAll(describeDeletedSplits(previous, stored, discovered));
   }
 
   /**
- * Returns, at its first offset, each split that was added after the checkpoint and has lost records. A source that the job has never read starts at its earliest offsets instead.
- */
-private static List<SplitPosition> listIncompleteSplits(SplitMatch match, InputPosition previous, Map<String, Source> sources) throws IOException {
-List<SplitPosition> added = match.getChanges().getAddedList();
-Map<SplitId, Long> firstOffsets = new HashMap<>();
-for (var source : sources.entrySet()) {
-try (var enumerator = source.getValue().createEnumerator()) {
-firstOffsets.putAll(SourceEnumerator.getFirstOffsets(SourceEnumerator.discoverSplits(source.getKey(), enumerator), enumerator));
-}}
-Set<SplitPosition> unaffected = Set.copyOf(match.getChanges(firstOffsets).getAddedList());
-Map<SplitId, SplitPosition> previousById = MetadataQueries.indexBySplit(previous);
-List<SplitPosition> incomplete = new ArrayList<>();
-for (SplitPosition split : added) {
-long firstOffset = firstOffsets.getOrDefault(split.getId(), split.getNextOffset());
-SplitPosition read = previousById.get(split.getId());
-boolean wasRead = read != null && read.getIdentity().equals(split.getIdentity());
-if (firstOffset < split.getNextOffset() && (wasRead || !unaffected.contains(split))) {
-incomplete.add(split.toBuilder().setNextOffset(firstOffset).build());
-}}
-return incomplete;
-}
+   * Returns, at its first offset, each split that was added after the checkpoint and has lost
+   * records. A source that the job has never read starts at its earliest offsets instead.
+   */
+  private static List<SplitPosition> listIncompleteSplits(
+      SplitMatch match, InputPosition previous, Map<String, Source> sources) throws IOException {
+    List<SplitPosition> added = match.getChanges().getAddedList();
+    Map<SplitId, Long> firstOffsets = new HashMap<>();
+    for (var source : sources.entrySet()) {
+      try (var enumerator = source.getValue().createEnumerator()) {
+        firstOffsets.putAll(
+            SourceEnumerator.getFirstOffsets(
+                SourceEnumerator.discoverSplits(source.getKey(), enumerator), enumerator));
+      }
+    }
+    Set<SplitPosition> unaffected = Set.copyOf(match.getChanges(firstOffsets).getAddedList());
+    Map<SplitId, SplitPosition> previousById = MetadataQueries.indexBySplit(previous);
+    List<SplitPosition> incomplete = new ArrayList<>();
+    for (SplitPosition split : added) {
+      long firstOffset = firstOffsets.getOrDefault(split.getId(), split.getNextOffset());
+      SplitPosition read = previousById.get(split.getId());
+      boolean wasRead = read != null && read.getIdentity().equals(split.getIdentity());
+      if (firstOffset < split.getNextOffset() && (wasRead || !unaffected.contains(split))) {
+        incomplete.add(split.toBuilder().setNextOffset(firstOffset).build());
+      }
+    }
+    return incomplete;
+  }
 
-/** Describes the splits of a continued source that were added, read and deleted after the checkpoint. */
-private static List<String> describeDeletedSplits(InputPosition previous, List<SplitPosition> stored, List<SplitPosition> discovered) {
-Set<String> identities = Stream.concat(stored.stream(), discovered.stream()).map(SplitPosition::getIdentity).collect(Collectors.toSet());
-Set<String> continuedSources = previous.getSplitsList().stream().filter(split -> identities.contains(split.getIdentity())).map(split -> split.getId().getSource()).collect(Collectors.toSet());
-return previous.getSplitsList().stream()
-.filter(split -> split.getNextOffset() > 0 && !identities.contains(split.getIdentity()) && continuedSources.contains(split.getId().getSource()))
-.map(split -> "source %s, split %s: it was read after the checkpoint, and no longer exists".formatted(split.getId().getSource(), split.getId().getSplit())).toList();
-}
+  /**
+   * Describes the splits of a continued source that were added, read and deleted after the
+   * checkpoint.
+   */
+  private static List<String> describeDeletedSplits(
+      InputPosition previous, List<SplitPosition> stored, List<SplitPosition> discovered) {
+    Set<String> identities =
+        Stream.concat(stored.stream(), discovered.stream())
+            .map(SplitPosition::getIdentity)
+            .collect(Collectors.toSet());
+    Set<String> continuedSources =
+        previous.getSplitsList().stream()
+            .filter(split -> identities.contains(split.getIdentity()))
+            .map(split -> split.getId().getSource())
+            .collect(Collectors.toSet());
+    return previous.getSplitsList().stream()
+        .filter(
+            split ->
+                split.getNextOffset() > 0
+                    && !identities.contains(split.getIdentity())
+                    && continuedSources.contains(split.getId().getSource()))
+        .map(
+            split ->
+                "source %s, split %s: it was read after the checkpoint, and no longer exists"
+                    .formatted(split.getId().getSource(), split.getId().getSplit()))
+        .toList();
+  }
 
-private static List<SplitPosition> selectSource(List<SplitPosition> splits, String sourceName) {
+  private static List<SplitPosition> selectSource(List<SplitPosition> splits, String sourceName) {
     return splits.stream().filter(split -> split.getId().getSource().equals(sourceName)).toList();
   }
 

@@ -1,7 +1,5 @@
 package io.keyflow.coordinator.source;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -10,7 +8,9 @@ import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -76,17 +76,19 @@ public final class SourceEnumerator {
   }
 
   /** Returns the offset of the first record that each of {@code splits} ever had. */
-public static Map<SplitId, Long> getFirstOffsets(List<SplitPosition> splits, SplitEnumerator enumerator) {
-Map<SplitId, Long> offsets = new HashMap<>();
-splits.forEach(split -> offsets.put(split.getId(), enumerator.getFirstOffset(toConnectorPosition(split))));
-return offsets;
-}
+  public static Map<SplitId, Long> getFirstOffsets(
+      List<SplitPosition> splits, SplitEnumerator enumerator) {
+    Map<SplitId, Long> offsets = new HashMap<>();
+    splits.forEach(
+        split -> offsets.put(split.getId(), enumerator.getFirstOffset(toConnectorPosition(split))));
+    return offsets;
+  }
 
-synchronized Map<SplitId, Long> getFirstOffsets(List<SplitPosition> splits) {
-return enumerator == null ? Map.of() : getFirstOffsets(splits, enumerator);
-}
+  synchronized Map<SplitId, Long> getFirstOffsets(List<SplitPosition> splits) {
+    return enumerator == null ? Map.of() : getFirstOffsets(splits, enumerator);
+  }
 
-/** Describes the input that the latest {@link #synchronizeSplits} has omitted. */
+  /** Describes the input that the latest {@link #synchronizeSplits} has omitted. */
   synchronized List<String> describeOmittedSplits() {
     return enumerator == null ? List.of() : enumerator.describeOmittedSplits();
   }

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.source;
 
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,9 @@ public final class SplitDiscovery implements LeaderComponent {
   private record Discovery(
       ClusterMetadata metadata,
       ContentMatch contentMatch,
-      List<SplitPosition> splits, Map<SplitId, Long> firstOffsets, List<String> omissions) {}
+      List<SplitPosition> splits,
+      Map<SplitId, Long> firstOffsets,
+      List<String> omissions) {}
 
   private final LeaderContext context;
   private final String sourceName;
@@ -83,9 +85,11 @@ public final class SplitDiscovery implements LeaderComponent {
     return findValidDiscovery().map(Discovery::contentMatch);
   }
 
-  public Map<SplitId, Long> getFirstOffsets() { return findValidDiscovery().map(Discovery::firstOffsets).orElse(Map.of()); }
+  public Map<SplitId, Long> getFirstOffsets() {
+    return findValidDiscovery().map(Discovery::firstOffsets).orElse(Map.of());
+  }
 
-/** Returns the positions whose splits have been renamed within this source. */
+  /** Returns the positions whose splits have been renamed within this source. */
   public List<SplitMove> getMoves() {
     return getChanges().getMovesList();
   }
@@ -126,9 +130,13 @@ public final class SplitDiscovery implements LeaderComponent {
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
-if (hasWorkers(context.getMetadata()) && !getChanges().equals(getMatchedChanges())) {
-reasons.add(new WaitReason(WaitReason.Code.SOURCE_UNAVAILABLE, "New or renamed splits of source %s are not read, because the leader has another job or other sources than the workers. Restart all nodes with the same ones.".formatted(sourceName)));
-}
+    if (hasWorkers(context.getMetadata()) && !getChanges().equals(getMatchedChanges())) {
+      reasons.add(
+          new WaitReason(
+              WaitReason.Code.SOURCE_UNAVAILABLE,
+              "New or renamed splits of source %s are not read, because the leader has another job or other sources than the workers. Restart all nodes with the same ones."
+                  .formatted(sourceName)));
+    }
     findMatch()
         .flatMap(found -> found.getConflicts().stream().findFirst())
         .ifPresent(
@@ -170,7 +178,12 @@ reasons.add(new WaitReason(WaitReason.Code.SOURCE_UNAVAILABLE, "New or renamed s
             splits);
     List<String> omissions = new ArrayList<>(contentMatch.describeAmbiguities());
     omissions.addAll(enumerator.describeOmittedSplits());
-    return new Discovery(metadata, contentMatch, contentMatch.listIdentifiedSplits(), enumerator.getFirstOffsets(splits), omissions);
+    return new Discovery(
+        metadata,
+        contentMatch,
+        contentMatch.listIdentifiedSplits(),
+        enumerator.getFirstOffsets(splits),
+        omissions);
   }
 
   /** The positions of a first checkpoint decide where an added split starts. */
@@ -232,15 +245,28 @@ reasons.add(new WaitReason(WaitReason.Code.SOURCE_UNAVAILABLE, "New or renamed s
   }
 
   /** Before an upgrade has started, only a split of a known identity surely is the workers' too. */
-private SplitChanges getChanges() {
-SplitChanges changes = getMatchedChanges();
-ClusterMetadata metadata = context.getMetadata();
-if (metadata.getJob().getFingerprint().equals(context.getDeployment().fingerprint())) { return changes; }
-Set<String> identities = selectOwnPositions(metadata).stream().map(SplitPosition::getIdentity).collect(Collectors.toSet());
-return SplitChanges.newBuilder().addAllAdded(changes.getAddedList().stream().filter(split -> identities.contains(split.getIdentity()) && !requireNonNull(discovery).contentMatch().wasCompared(split.getId())).toList()).build();
-}
+  private SplitChanges getChanges() {
+    SplitChanges changes = getMatchedChanges();
+    ClusterMetadata metadata = context.getMetadata();
+    if (metadata.getJob().getFingerprint().equals(context.getDeployment().fingerprint())) {
+      return changes;
+    }
+    Set<String> identities =
+        selectOwnPositions(metadata).stream()
+            .map(SplitPosition::getIdentity)
+            .collect(Collectors.toSet());
+    return SplitChanges.newBuilder()
+        .addAllAdded(
+            changes.getAddedList().stream()
+                .filter(
+                    split ->
+                        identities.contains(split.getIdentity())
+                            && !requireNonNull(discovery).contentMatch().wasCompared(split.getId()))
+                .toList())
+        .build();
+  }
 
-private SplitChanges getMatchedChanges() {
+  private SplitChanges getMatchedChanges() {
     return findMatch()
         .filter(found -> found.getConflicts().isEmpty())
         .map(SplitMatch::getChanges)

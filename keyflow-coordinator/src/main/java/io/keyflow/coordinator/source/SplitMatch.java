@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.source;
 
-import java.util.HashMap;
 import io.keyflow.api.connector.Source;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.manifest.InputPosition;
@@ -9,6 +8,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.SplitChanges;
 import io.keyflow.protocol.metadata.SplitMove;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,22 +72,31 @@ public final class SplitMatch {
   }
 
   /**
- * Like {@link #getChanges()}, but a split that was added to continued data, such as a partition of a known topic, starts at its entry of {@code firstOffsets}. Deleted records are then noticed.
- */
-public SplitChanges getChanges(Map<SplitId, Long> firstOffsets) {
-Map<SplitId, SplitId> targets = new HashMap<>();
-moves.forEach(move -> targets.put(move.getFrom(), move.getTo()));
-Map<String, Set<String>> identitiesBySource = new HashMap<>();
-stored.forEach((id, position) -> identitiesBySource.computeIfAbsent(targets.getOrDefault(id, id).getSource(), _ -> new HashSet<>()).add(position.getIdentity()));
-SplitChanges.Builder changes = getChanges().toBuilder();
-for (SplitPosition.Builder split : changes.getAddedBuilderList()) {
-if (identitiesBySource.getOrDefault(split.getId().getSource(), Set.of()).contains(split.getIdentity())) {
-split.setNextOffset(firstOffsets.getOrDefault(split.getId(), split.getNextOffset()));
-}}
-return changes.build();
-}
+   * Like {@link #getChanges()}, but a split that was added to continued data, such as a partition
+   * of a known topic, starts at its entry of {@code firstOffsets}. Deleted records are then
+   * noticed.
+   */
+  public SplitChanges getChanges(Map<SplitId, Long> firstOffsets) {
+    Map<SplitId, SplitId> targets = new HashMap<>();
+    moves.forEach(move -> targets.put(move.getFrom(), move.getTo()));
+    Map<String, Set<String>> identitiesBySource = new HashMap<>();
+    stored.forEach(
+        (id, position) ->
+            identitiesBySource
+                .computeIfAbsent(targets.getOrDefault(id, id).getSource(), _ -> new HashSet<>())
+                .add(position.getIdentity()));
+    SplitChanges.Builder changes = getChanges().toBuilder();
+    for (SplitPosition.Builder split : changes.getAddedBuilderList()) {
+      if (identitiesBySource
+          .getOrDefault(split.getId().getSource(), Set.of())
+          .contains(split.getIdentity())) {
+        split.setNextOffset(firstOffsets.getOrDefault(split.getId(), split.getNextOffset()));
+      }
+    }
+    return changes.build();
+  }
 
-/** Describes each case in which input could be skipped or read twice. */
+  /** Describes each case in which input could be skipped or read twice. */
   public List<String> getConflicts() {
     return List.copyOf(conflicts);
   }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +45,19 @@ class SplitMatchTest {
   void movesPositionsToARenamedSourceAndStartsItsNewPartition() {
     assertThat(applyMatch("a/t-0/id/70", Map.of("b", TOPIC), "b/t-0/id/0 b/t-1/id/0"))
         .isEqualTo(parsePositions("b/t-0/id/70 b/t-1/id/0"));
+  }
+
+  @Test
+  void startsAnAddedPartitionAtItsFirstOffsetOnlyInTheSourceThatContinuesItsTopic() {
+    SplitMatch match =
+        createMatch(
+            "a/t-0/x/70", Map.of("a", TOPIC, "b", TOPIC), "a/u-0/y/15 b/t-0/x/15 b/t-1/x/15");
+    Map<SplitId, Long> firstOffsets =
+        match.getChanges().getAddedList().stream()
+            .collect(Collectors.toMap(SplitPosition::getId, _ -> 0L));
+
+    assertThat(match.getChanges(firstOffsets).getAddedList())
+        .isEqualTo(parsePositions("a/u-0/y/15 b/t-1/x/0"));
   }
 
   @Test
