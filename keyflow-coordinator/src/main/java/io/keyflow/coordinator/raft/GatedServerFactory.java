@@ -14,7 +14,6 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.common.collect.Iterables;
@@ -76,15 +75,6 @@ final class GatedServerFactory implements ServerFactory {
                 request.toBuilder()
                     .setServerRequest(filter.identity().addSender(request.getServerRequest()))
                     .build());
-      }
-
-      // Ratis assumes that a follower keeps what it has acknowledged, and lets only a new entry
-      // disprove that. An idle leader would never repair an old or empty disk.
-      @Override
-      protected long getNextIndexForInconsistency(long requestFirstIndex, long replyNextIndex) {
-        return requestFirstIndex == RaftLog.INVALID_LOG_INDEX
-            ? replyNextIndex
-            : super.getNextIndexForInconsistency(requestFirstIndex, replyNextIndex);
       }
 
       // Ignores longer ElectionTimeouts, which the follower may not have adopted yet.

@@ -122,7 +122,7 @@ abstract class RaftGroupFixture {
     return members.get((members.indexOf(awaitLeader()) + 1) % members.size());
   }
 
-  /** Keeps writing, as a coordinator does. */
+  /** Keeps writing, as a coordinator does, because an idle leader does not repair a follower. */
   void awaitAllCommittedValues() {
     await()
         .atMost(TIMEOUT)

@@ -5,12 +5,9 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** One member's state must neither stop the group nor keep that member out of it. */
 @Tag("long")
@@ -63,26 +60,5 @@ class RaftProgressTest extends RaftGroupFixture {
     follower.startMember();
 
     awaitAllCommittedValues();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void idleLeaderRepairsAFollowerThatLostEntries(boolean hasOldDisk) throws IOException {
-    TestMember follower = awaitFollower();
-    follower.stopMember();
-    copyDirectory(follower.getDirectory(), directory.resolve("backup"));
-    follower.startMember();
-    appendValues(3);
-    awaitAllCommittedValues();
-    await().during(Duration.ofSeconds(1)).atMost(TIMEOUT).until(follower.getLog()::isCaughtUp);
-    follower.stopMember();
-    FileUtils.deleteFully(follower.getDirectory());
-    if (hasOldDisk) {
-      Files.move(directory.resolve("backup"), follower.getDirectory());
-    }
-
-    follower.startMember();
-
-    await().atMost(TIMEOUT).until(follower.getLog()::isCaughtUp);
   }
 }
