@@ -47,7 +47,15 @@ public final class SourceStream<T> extends EventStream<T> {
 
   @Override
   List<StreamOrigin<?, T>> getOrigins() {
-    return StreamOrigin.ofNode(outputs, () -> eventTime != null);
+    return StreamOrigin.ofNode(outputs, name, List.of(this));
+  }
+
+  String getName() {
+    return name;
+  }
+
+  boolean hasEventTime() {
+    return eventTime != null;
   }
 
   SourceNode<T> buildNode() {

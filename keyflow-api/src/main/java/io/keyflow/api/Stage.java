@@ -1,11 +1,15 @@
 package io.keyflow.api;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.function.TimerFunction;
 import io.keyflow.api.function.ViewFunction;
 import io.keyflow.api.graph.Edge;
+import io.keyflow.api.graph.InputOrigins;
 import io.keyflow.api.graph.PagedState;
+import io.keyflow.api.graph.StageContext;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
@@ -29,7 +33,7 @@ public final class Stage<O> extends EventStream<O> {
   private final int stageIndex;
   private final TimerFunction<O> timerFunction;
   private final List<StageInput<?, O>> inputs = new ArrayList<>();
-  private final List<StreamOrigin<?, ?>> upstreamOrigins = new ArrayList<>();
+  private final List<List<StreamOrigin<?, ?>>> originsByInput = new ArrayList<>();
   private final List<StateDescriptor> states = new ArrayList<>();
   private final List<View<?>> views = new ArrayList<>();
   private final List<Edge<O, ?>> outputs = new ArrayList<>();
@@ -117,12 +121,12 @@ public final class Stage<O> extends EventStream<O> {
 
   @Override
   List<StreamOrigin<?, O>> getOrigins() {
-    return StreamOrigin.ofNode(outputs, this::hasEventTime);
+    return StreamOrigin.ofNode(outputs, name, listSources());
   }
 
   <I> void addInput(Partitioning<?> partitioning, Codec<I> codec, KeyedFunction<I, O> function) {
     partitioning.connectToStage(stageIndex, inputs.size());
-    upstreamOrigins.addAll(partitioning.stream().getOrigins());
+    originsByInput.add(List.copyOf(partitioning.stream().getOrigins()));
     inputs.add(new StageInput<>(codec, function));
   }
 
@@ -133,7 +137,11 @@ public final class Stage<O> extends EventStream<O> {
           "Stage '%s' requires event time. Call withEventTime on its source.".formatted(name));
     }
     List<StageInput<?, O>> guardedInputs = new ArrayList<>();
-    inputs.forEach(input -> guardedInputs.add(applyLatePolicy(input, latePolicy)));
+    for (int index = 0; index < inputs.size(); index++) {
+      guardedInputs.add(
+          applyLatePolicy(
+              inputs.get(index), describeOrigins(originsByInput.get(index)), latePolicy));
+    }
     return new StageNode<>(
         name, guardedInputs, timerFunction, states, views, timeToLive, failurePolicy, outputs);
   }
@@ -147,24 +155,45 @@ public final class Stage<O> extends EventStream<O> {
   }
 
   private boolean hasEventTime() {
-    return upstreamOrigins.stream().anyMatch(origin -> origin.hasEventTime().getAsBoolean());
+    return listSources().stream().anyMatch(SourceStream::hasEventTime);
+  }
+
+  private List<SourceStream<?>> listSources() {
+    return listSources(originsByInput.stream().flatMap(List::stream).toList());
+  }
+
+  private static List<SourceStream<?>> listSources(List<StreamOrigin<?, ?>> origins) {
+    return origins.stream().flatMap(origin -> origin.sources().stream()).distinct().toList();
+  }
+
+  private static InputOrigins describeOrigins(List<StreamOrigin<?, ?>> origins) {
+    List<SourceStream<?>> sources = listSources(origins);
+    return new InputOrigins(
+        origins.stream().map(StreamOrigin::nodeName).collect(toSet()),
+        sources.stream().map(SourceStream::getName).collect(toSet()),
+        sources.stream()
+            .filter(SourceStream::hasEventTime)
+            .map(SourceStream::getName)
+            .collect(toSet()));
   }
 
   private static <I, O> StageInput<I, O> applyLatePolicy(
-      StageInput<I, O> input, LatePolicy policy) {
+      StageInput<I, O> input, InputOrigins origins, LatePolicy policy) {
     if (policy == LatePolicy.PROCESS) {
-      return input;
+      return new StageInput<>(input.codec(), input.function(), origins);
     }
     return new StageInput<I, O>(
         input.codec(),
         (event, context) -> {
-          if (context.getTimestamp() > context.getWatermark()) {
+          if (context.getTimestamp() > context.getWatermark()
+              || !origins.hasEventTime(((StageContext<O>) context).findSourceName())) {
             input.function().processEvent(event, context);
           } else if (policy == LatePolicy.REJECT) {
             context.rejectEvent(
                 "Late event: timestamp %d is not after watermark %d"
                     .formatted(context.getTimestamp(), context.getWatermark()));
           }
-        });
+        },
+        origins);
   }
 }

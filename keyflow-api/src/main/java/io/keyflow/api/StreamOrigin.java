@@ -9,24 +9,26 @@ import io.keyflow.api.graph.SinkEdge;
 import io.keyflow.api.graph.Transform;
 import java.util.List;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 
 /**
  * A source or stage that emits {@code I}, and the stateless functions that turn its events into
  * {@code T}.
  *
  * @param outputs the node's mutable list of edges
- * @param hasEventTime whether a source upstream declares event time; final once the job is defined
+ * @param sources the node itself, or all sources before it
  */
 record StreamOrigin<I, T>(
-    List<Edge<I, ?>> outputs, Transform<I, T> transform, BooleanSupplier hasEventTime) {
+    List<Edge<I, ?>> outputs,
+    Transform<I, T> transform,
+    String nodeName,
+    List<SourceStream<?>> sources) {
   static <T> List<StreamOrigin<?, T>> ofNode(
-      List<Edge<T, ?>> outputs, BooleanSupplier hasEventTime) {
-    return List.of(new StreamOrigin<T, T>(outputs, Transform.identity(), hasEventTime));
+      List<Edge<T, ?>> outputs, String nodeName, List<SourceStream<?>> sources) {
+    return List.of(new StreamOrigin<T, T>(outputs, Transform.identity(), nodeName, sources));
   }
 
   <R> StreamOrigin<I, R> appendTransform(Transform<T, R> next) {
-    return new StreamOrigin<>(outputs, transform.andThen(next), hasEventTime);
+    return new StreamOrigin<>(outputs, transform.andThen(next), nodeName, sources);
   }
 
   void connectToStage(

@@ -1,10 +1,13 @@
 package io.keyflow.api;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.graph.PartialRejection;
+import io.keyflow.api.graph.StageContext;
 import io.keyflow.api.state.MapState;
 import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.state.StateDescriptor;
@@ -42,7 +45,7 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
       BiFunction<A, T, A> accumulator) {
     this.sizeMillis = windows.size().toMillis();
     this.slideMillis = windows.slide().toMillis();
-    this.retentionMillis = windows.retention().toMillis();
+    this.retentionMillis = MILLISECONDS.convert(windows.retention());
     this.latePolicy = windows.latePolicy();
     // Stored windows and timers depend on these values. Naming them makes an upgrade that changes
     // one incompatible.
@@ -75,7 +78,7 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
     long latestStart = timestamp - Math.floorMod(timestamp, slideMillis);
     for (long start = latestStart; start > timestamp - sizeMillis; start -= slideMillis) {
       long closeTime = start + sizeMillis - 1;
-      if (closeTime + allowedLatenessMillis <= context.getWatermark()) {
+      if (addSaturated(closeTime, allowedLatenessMillis) <= context.getWatermark()) {
         if (latePolicy != LatePolicy.DROP) {
           context.rejectEvent(
               "Late event: timestamp %d is not counted in windows that end by %d, because the watermark is %d"
@@ -86,7 +89,7 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
       A aggregate = aggregates.get(start);
       if (aggregate == null) {
         aggregate = initialValue.get();
-        context.registerTimer(TimeDomain.EVENT_TIME, closeTime + retentionMillis);
+        context.registerTimer(TimeDomain.EVENT_TIME, addSaturated(closeTime, retentionMillis));
         if (closeTime > context.getWatermark()) {
           context.registerTimer(TimeDomain.EVENT_TIME, closeTime);
         }
@@ -94,7 +97,8 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
       aggregate = accumulator.apply(aggregate, event);
       aggregates.put(start, aggregate);
       if (closeTime <= context.getWatermark()) {
-        context.emit(createResult(context, start, aggregate));
+        ((StageContext<WindowResult<A>>) context)
+            .emitWithTimestamp(createResult(context, start, aggregate), closeTime);
       }
     }
   }
@@ -121,5 +125,12 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
 
   private WindowResult<A> createResult(StateReader state, long start, A aggregate) {
     return new WindowResult<>(state.getKey(), start, start + sizeMillis, aggregate);
+  }
+
+  /** Returns {@code Long.MAX_VALUE}, at which no timer fires, if the sum overflows. */
+  private static long addSaturated(long timestamp, long durationMillis) {
+    return timestamp > Long.MAX_VALUE - durationMillis
+        ? Long.MAX_VALUE
+        : timestamp + durationMillis;
   }
 }

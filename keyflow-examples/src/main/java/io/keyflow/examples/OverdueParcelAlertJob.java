@@ -69,7 +69,9 @@ public final class OverdueParcelAlertJob implements Job {
       deadlines.forEach(
           (scanTime, deadline) -> {
             if (deadline == timestamp) {
-              parcel.get(DEADLINES).remove(scanTime);
+              // After `hours` was lowered, earlier scans that this one follows in time have later
+              // deadlines.
+              deadlines.headMap(scanTime, true).keySet().forEach(parcel.get(DEADLINES)::remove);
               if (deadlines.subMap(scanTime, false, deadline, true).isEmpty()) {
                 parcel.emit(new Alert(parcel.getKey(), scanTime));
               }

@@ -36,6 +36,7 @@ public final class CallGuard {
   private long callNumber;
 
   private volatile long cancelledCallNumber = NO_CALL;
+  private volatile long retryCallNumber = NO_CALL;
   private volatile @Nullable Thread thread;
 
   // Guarded by this.
@@ -55,6 +56,11 @@ public final class CallGuard {
     thread = Thread.currentThread();
   }
 
+  /** Declares that the next call repeats one that has failed, so a hang is due to its input. */
+  public void markNextCallAsRetry() {
+    retryCallNumber = callNumber + 1;
+  }
+
   public void beginCall() {
     CALL_NUMBER.setOpaque(this, callNumber + 1);
   }
@@ -68,6 +74,8 @@ public final class CallGuard {
    */
   public @Nullable Throwable endCall(@Nullable Throwable failure) {
     CALL_NUMBER.setOpaque(this, callNumber + 1);
+    // A flag that the job's code leaves set would fail later calls and end every wait of the task.
+    var _ = Thread.interrupted();
     if (failure instanceof OutOfMemoryError error) {
       HeapExhaustion.haltIfPermanent(error);
     }
@@ -83,11 +91,14 @@ public final class CallGuard {
 
   /**
    * Returns whether the latest supervision found a long call whose input is the likely cause. If
-   * the previous call timed out too, the worker is suspected after half of the timeout.
+   * the previous call timed out too, and this one is no retry, the worker is suspected after half
+   * of the timeout.
    */
   public synchronized boolean isInputSuspected(Duration callTimeout) {
     return callNanos > 0
-        && (observedCallNumber != callNumberAfterTimeout || callNanos < callTimeout.toNanos() / 2);
+        && (observedCallNumber != callNumberAfterTimeout
+            || observedCallNumber == retryCallNumber
+            || callNanos < callTimeout.toNanos() / 2);
   }
 
   /** Returns whether the latest two supervisions found the same call. */

@@ -19,12 +19,20 @@ final class FunctionCaller<O> {
   private final StageNode<O> stage;
   private final OperatorOutput<O> output;
   private final CallGuard guard;
+  private final TimerLoopDetector timerLoops;
   private final KeyTransaction transaction;
   private final CurrentEvent event = new CurrentEvent();
   private final RecordMetadata metadata = new RecordMetadata();
   private final FunctionContext<O> context;
+  private boolean isOutputIdle;
 
-  FunctionCaller(StageNode<O> stage, KeyedStore store, OperatorOutput<O> output, CallGuard guard) {
+  FunctionCaller(
+      StageNode<O> stage,
+      KeyedStore store,
+      OperatorOutput<O> output,
+      CallGuard guard,
+      TimerLoopDetector timerLoops) {
+    this.timerLoops = timerLoops;
     this.stage = stage;
     this.output = output;
     this.guard = guard;
@@ -63,14 +71,14 @@ final class FunctionCaller<O> {
       failure = e;
     }
     event.clear();
-    return finishCall(failure);
+    return finishCall(guard.endCall(failure));
   }
 
   /** Fires a timer that the transaction deletes. Returns its failure, if any. */
   @Nullable Throwable fireTimer(TimeDomain domain, long timestamp, long sourceTimestamp) {
-    long afterWatermark = Math.min(context.getWatermark(), Long.MAX_VALUE - 1) + 1;
+    context.resetMinRegisteredTimestamps();
     metadata.set(
-        domain == TimeDomain.EVENT_TIME ? timestamp : afterWatermark,
+        domain == TimeDomain.EVENT_TIME ? timestamp : computeProcessingTimerTimestamp(),
         sourceTimestamp,
         RecordLayout.NO_SPLIT,
         0);
@@ -81,7 +89,20 @@ final class FunctionCaller<O> {
     } catch (Throwable e) {
       failure = e;
     }
-    return finishCall(failure);
+    failure = guard.endCall(failure);
+    return finishCall(failure == null ? timerLoops.checkCall(context, domain, timestamp) : failure);
+  }
+
+  void setOutputIdle(boolean isOutputIdle) {
+    this.isOutputIdle = isOutputIdle;
+  }
+
+  /** Without a watermark that later stages wait for, the present is the best event time. */
+  private long computeProcessingTimerTimestamp() {
+    long afterWatermark = Math.min(context.getWatermark(), Long.MAX_VALUE - 1) + 1;
+    return isOutputIdle || context.getWatermark() == Long.MIN_VALUE
+        ? Math.max(afterWatermark, context.getProcessingTime())
+        : afterWatermark;
   }
 
   private <I> void callFunction(StageInput<I, O> input, byte[] array, int offset, int length) {
@@ -89,7 +110,7 @@ final class FunctionCaller<O> {
   }
 
   private @Nullable Throwable finishCall(@Nullable Throwable thrown) {
-    Throwable failure = guard.endCall(thrown);
+    Throwable failure = thrown;
     if (failure == null) {
       try {
         transaction.commit(metadata.getSourceTimestamp());

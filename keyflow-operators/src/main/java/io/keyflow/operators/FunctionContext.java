@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.graph.StageContext;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.state.ListState;
 import io.keyflow.api.state.ListStateDescriptor;
@@ -13,6 +14,8 @@ import io.keyflow.api.state.ValueState;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.store.KeyTransaction;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link KeyedContext} of one operator: the store's current transaction, the metadata of the
@@ -20,7 +23,7 @@ import io.keyflow.state.store.KeyTransaction;
  *
  * <p>Thread ownership: the keyed task.
  */
-final class FunctionContext<O> implements KeyedContext<O> {
+final class FunctionContext<O> implements StageContext<O> {
   private final StateSlots slots;
   private final KeyTransaction transaction;
   private final OperatorOutput<O> output;
@@ -28,6 +31,7 @@ final class FunctionContext<O> implements KeyedContext<O> {
   private final CurrentEvent event;
   private final RecordMetadata metadata;
   private final ByteWriter keyScratch = new ByteWriter();
+  private final long[] minRegisteredTimestamps = new long[2];
   private long watermark = Long.MIN_VALUE;
   private long processingTime;
   private boolean hasOutput;
@@ -86,6 +90,21 @@ final class FunctionContext<O> implements KeyedContext<O> {
   }
 
   @Override
+  public void emitWithTimestamp(O value, long timestamp) {
+    var outputMetadata = new RecordMetadata();
+    outputMetadata.set(
+        timestamp, metadata.getSourceTimestamp(), metadata.getSplit(), metadata.getSourceOffset());
+    beginOutput();
+    output.emit(value, outputMetadata);
+  }
+
+  @Override
+  public @Nullable String findSourceName() {
+    RecordOrigin origin = output.findOrigin(metadata.getSplit());
+    return origin == null ? null : origin.source();
+  }
+
+  @Override
   public void rejectEvent(String cause) {
     beginOutput();
     output.rejectEvent(getKey(), event.renderJson(), cause, metadata);
@@ -108,12 +127,23 @@ final class FunctionContext<O> implements KeyedContext<O> {
 
   @Override
   public void registerTimer(TimeDomain domain, long timestamp) {
-    transaction.registerTimer(getDomainId(domain), timestamp);
+    int domainId = getDomainId(domain);
+    transaction.registerTimer(domainId, timestamp);
+    minRegisteredTimestamps[domainId] = Math.min(minRegisteredTimestamps[domainId], timestamp);
   }
 
   @Override
   public void deleteTimer(TimeDomain domain, long timestamp) {
     transaction.deleteTimer(getDomainId(domain), timestamp);
+  }
+
+  void resetMinRegisteredTimestamps() {
+    Arrays.fill(minRegisteredTimestamps, Long.MAX_VALUE);
+  }
+
+  /** Returns the earliest timer registered since the reset, or {@code Long.MAX_VALUE}. */
+  long getMinRegisteredTimestamp(TimeDomain domain) {
+    return minRegisteredTimestamps[getDomainId(domain)];
   }
 
   void setWatermark(long watermark) {

@@ -9,7 +9,9 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StoredValues;
 import io.keyflow.api.evolution.ValueConverter;
 import io.keyflow.api.time.TimeDomain;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An event or a timer that waits for its key. See docs/formats/state.md for the stored forms. */
@@ -40,6 +42,7 @@ sealed interface HeldItem {
   /**
    * An event with all that is needed to apply it later as it would have been applied on arrival.
    *
+   * @param inputNames see {@link InputMatcher#getInputNames}; empty before release 0.2.1
    * @param origin null if the event derives from a timer
    * @param schema the stored form of the payload's schema
    */
@@ -47,6 +50,7 @@ sealed interface HeldItem {
   record Event(
       Clocks clocks,
       int inputIndex,
+      List<String> inputNames,
       long timestamp,
       long sourceTimestamp,
       @Nullable RecordOrigin origin,
@@ -76,6 +80,7 @@ sealed interface HeldItem {
       output.writeLong(clocks.sourceTime);
       output.writeLong(clocks.processingTime);
       output.writeBytes(schema);
+      inputNames.forEach(output::writeString);
       return output.toByteArray();
     }
 
@@ -89,9 +94,25 @@ sealed interface HeldItem {
       long timestamp = input.readLong();
       long sourceTimestamp = input.readLong();
       var clocks = new Clocks(input.readLong(), input.readLong(), input.readLong());
-      byte[] schema = input.readBytes(input.getRemaining());
+      // The schema has no length of its own.
+      byte[] schema =
+          JobSchema.encodeSchema(
+              JobSchema.decodeSchema(Arrays.copyOfRange(bytes, input.getPosition(), bytes.length)));
+      input.skipBytes(schema.length);
+      List<String> inputNames = new ArrayList<>();
+      while (input.hasRemaining()) {
+        inputNames.add(input.readString());
+      }
       return new Event(
-          clocks, inputIndex, timestamp, sourceTimestamp, origin, sourceOffset, schema, payload);
+          clocks,
+          inputIndex,
+          inputNames,
+          timestamp,
+          sourceTimestamp,
+          origin,
+          sourceOffset,
+          schema,
+          payload);
     }
 
     /**

@@ -32,7 +32,7 @@ final class HeldKey {
   /** A {@link #retryJobMillis}: the whole delay, which may be infinite, remains. */
   static final long UNSCHEDULED = Long.MAX_VALUE;
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int MAX_FIXED_SIZE_BYTES = 128;
   private static final int MAX_CAUSE_LENGTH = 500;
   private static final int MAX_CAUSE_DEPTH = 16;
@@ -71,7 +71,7 @@ final class HeldKey {
   /** The wall-clock time up to which the stage had all its input when the key failed, or 0. */
   long readUpToMillis;
 
-  /** The source time of the latest item that has been tried, on which timers' TTL runs. */
+  /** The source time of the latest item that has been tried, up to which the key may expire. */
   long sourceTime;
 
   /** The job time at which the failed item is retried, by whichever worker owns the key (S2). */

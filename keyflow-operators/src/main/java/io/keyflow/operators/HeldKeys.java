@@ -47,6 +47,7 @@ final class HeldKeys<O> implements HeldEvents {
   private final KeyedStore store;
   private final String jobFingerprint;
   private final List<byte[]> inputSchemas;
+  private final InputMatcher inputMatcher;
   private final RetrySchedule schedule = new RetrySchedule();
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
   private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
@@ -63,6 +64,7 @@ final class HeldKeys<O> implements HeldEvents {
     this.operator = operator;
     this.store = store;
     this.jobFingerprint = jobFingerprint;
+    inputMatcher = new InputMatcher(stage);
     inputSchemas =
         stage.inputs().stream()
             .map(input -> JobSchema.encodeSchema(input.codec().getSchema()))
@@ -76,11 +78,12 @@ final class HeldKeys<O> implements HeldEvents {
   /** Copies the record at {@code batch[start]}, with the stage's present times. */
   HeldItem.Event copyEvent(byte[] batch, int start) {
     var metadata = new RecordMetadata();
-    RecordLayout.readMetadata(batch, start, metadata);
+    operator.readMetadata(batch, start, metadata);
     int inputIndex = RecordLayout.getInputIndex(batch, start);
     return new HeldItem.Event(
         operator.getClocks(),
         inputIndex,
+        inputMatcher.getInputNames(),
         metadata.getTimestamp(),
         metadata.getSourceTimestamp(),
         getOutput().findOrigin(metadata.getSplit()),
@@ -136,11 +139,12 @@ final class HeldKeys<O> implements HeldEvents {
 
   @Override
   public Outcome applyNextItem() {
-    // A timer that the previous item registered in the past must join its key's held timers first.
-    if (getNextDueNanos() > nowNanos || !operator.fireTimers() || getOutput().isFull()) {
+    if (getNextDueNanos() > nowNanos || getOutput().isFull()) {
       return Outcome.IDLE;
     }
     GroupedKey key = requireNonNull(schedule.pollDueKey(nowNanos));
+    // A timer that the previous item registered in the past must join its key's held timers first.
+    operator.holdDueTimers(key);
     HeldKey header = readHeader(key);
     HeldItem.Event nextEvent = readFirstEvent(key, header);
     HeldItem.Clocks clocks = nextEvent == null ? operator.getClocks() : nextEvent.clocks();
@@ -298,23 +302,31 @@ final class HeldKeys<O> implements HeldEvents {
     FunctionCaller<O> caller = operator.getCaller();
     HeldKey header = started.header();
     caller.getContext().setWatermark(clocks.watermark());
+    if (header.failureCount > 0) {
+      caller.getGuard().markNextCallAsRetry();
+    }
     return switch (started.item()) {
       case HeldItem.Timer(TimeDomain domain, long timestamp) -> {
         store.beginHeldTransaction(started.key(), header.sourceTime);
         caller.getTransaction().deleteTimer(FunctionContext.getDomainId(domain), timestamp);
-        yield caller.fireTimer(domain, timestamp, header.sourceTime);
+        // The timer may have become due at any time since the failure.
+        yield caller.fireTimer(
+            domain, timestamp, Math.max(header.sourceTime, operator.getJobTimeMillis()));
       }
       case HeldItem.Event event -> {
         header.sourceTime = clocks.sourceTime();
         setMetadata(event, caller.getMetadata());
         byte[] payload;
+        int inputIndex;
         try {
-          payload = event.convertPayload(getInputSchema(event));
+          inputIndex = findInputIndex(event);
+          payload = event.convertPayload(inputSchemas.get(inputIndex));
         } catch (RuntimeException e) {
           yield e;
         }
         store.beginHeldTransaction(started.key(), header.sourceTime);
-        yield caller.processEvent(event.inputIndex(), payload, 0, payload.length);
+        caller.getMetadata().setInputIndex(inputIndex);
+        yield caller.processEvent(inputIndex, payload, 0, payload.length);
       }
     };
   }
@@ -433,6 +445,7 @@ final class HeldKeys<O> implements HeldEvents {
       }
       case HeldItem.Timer timer -> {
         deleteTimer(key, timer);
+        operator.getTimerLoops().removeKey(key.text());
         getOutput().rejectTimer(key.text(), timer.domain(), timer.timestamp(), header.cause);
       }
     }
@@ -488,20 +501,19 @@ final class HeldKeys<O> implements HeldEvents {
       return event.renderStoredJson();
     }
     try {
-      byte[] schema = getInputSchema(event);
-      return event.renderJson(stage.inputs().get(event.inputIndex()).codec(), schema);
+      int inputIndex = findInputIndex(event);
+      return event.renderJson(stage.inputs().get(inputIndex).codec(), inputSchemas.get(inputIndex));
     } catch (Throwable _) {
       return event.renderStoredJson();
     }
   }
 
-  private byte[] getInputSchema(HeldItem.Event event) {
-    if (event.inputIndex() >= inputSchemas.size()) {
-      throw new IllegalStateException(
-          "The event belongs to input %d, which the stage no longer has"
-              .formatted(event.inputIndex()));
-    }
-    return inputSchemas.get(event.inputIndex());
+  private int findInputIndex(HeldItem.Event event) {
+    return inputMatcher.findInputIndex(
+        event.inputIndex(),
+        event.inputNames(),
+        event.origin() == null ? null : event.origin().source(),
+        JobSchema.decodeSchema(event.schema()));
   }
 
   private void setMetadata(HeldItem.Event event, RecordMetadata metadata) {

@@ -23,7 +23,8 @@ import java.util.function.Consumer;
 public interface KeyedOperator extends AutoCloseable {
   /**
    * Applies the records in {@code batch[start, end)} (see {@link RecordLayout}) in order, until the
-   * output is full. A record that fails, or whose key is held, goes to {@link #getHeldEvents}.
+   * output is full. The due timers of a record's key fire before it. A record that fails, or whose
+   * key is held, goes to {@link #getHeldEvents}.
    *
    * @return the index of the first record that was not applied, or {@code end}
    */
@@ -45,7 +46,10 @@ public interface KeyedOperator extends AutoCloseable {
   /** Raises the time on which TTL runs (K6). */
   void advanceSourceTime(long sourceTimeMillis);
 
-  /** Sets the job time, from which the TTL of a timer's writes runs (K6). */
+  /** See {@link KeyedStore#expireKeysUpTo}. */
+  void expireKeysUpTo(long timestamp);
+
+  /** Sets the job time, from which the TTL of writes runs (K6). */
   void advanceJobTime(long jobTimeMillis);
 
   /** Sets the wall-clock time that user code and processing-time timers see. */
@@ -58,6 +62,15 @@ public interface KeyedOperator extends AutoCloseable {
    * @return true if no due timer remains. Only then may the task forward the watermark
    */
   boolean fireTimers();
+
+  /** Like {@link #fireTimers()}, for at most {@code maxCount} timers. */
+  boolean fireTimers(int maxCount);
+
+  /** Returns the timestamp of the earliest event-time timer, or {@code Long.MAX_VALUE}. */
+  long getNextEventTimerMillis();
+
+  /** Sets whether later stages may advance their event time without this one. */
+  void setOutputIdle(boolean isOutputIdle);
 
   /** Returns a time before which no processing-time timer is due, or {@code Long.MAX_VALUE}. */
   long getNextProcessingTimerMillis();

@@ -36,6 +36,10 @@ public final class RecordMetadata {
     this.inputIndex = inputIndex;
   }
 
+  void advanceSourceTimestamp(long minTimestamp) {
+    sourceTimestamp = Math.max(sourceTimestamp, minTimestamp);
+  }
+
   public long getTimestamp() {
     return timestamp;
   }

@@ -1,5 +1,7 @@
 package io.keyflow.operators;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.BarrierSnapshot;
@@ -22,12 +24,17 @@ import org.jspecify.annotations.Nullable;
 final class StageOperator<O> implements KeyedOperator {
   private static final int MAX_TIMERS_PER_CALL = 1024;
 
+  /** A periodic timer whose call takes longer than its period is always due. */
+  private static final int MAX_PROCESSING_TIMERS_PER_RECORD = 64;
+
   private final StageNode<O> stage;
   private final KeyedStore store;
   private final HeldKeys<O> heldKeys;
   private final @Nullable MapLookahead mapLookahead;
   private final int[] keyHashes = new int[KeyedStore.PREFETCH_BATCH_SIZE];
+  private final TimerLoopDetector timerLoops = new TimerLoopDetector();
   private FunctionCaller<O> caller;
+  private boolean isOutputIdle;
   private long watermark = Long.MIN_VALUE;
   private long processingTime;
   private long jobTimeMillis = Long.MIN_VALUE;
@@ -35,6 +42,7 @@ final class StageOperator<O> implements KeyedOperator {
   // What is being processed, for the thread that takes over from an abandoned call.
   private byte @Nullable [] currentBatch;
   private int currentRecordStart;
+  private boolean isInTimer;
   private boolean isEventTimeTimer;
   private long currentTimerTimestamp;
 
@@ -46,7 +54,7 @@ final class StageOperator<O> implements KeyedOperator {
       String jobFingerprint) {
     this.stage = stage;
     this.store = store;
-    caller = new FunctionCaller<>(stage, store, output, guard);
+    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops);
     resetCaller(null);
     mapLookahead = MapLookahead.createIfNeeded(stage, store);
     heldKeys = new HeldKeys<>(stage, this, store, jobFingerprint);
@@ -68,11 +76,15 @@ final class StageOperator<O> implements KeyedOperator {
   @Override
   public int recoverFromAbandonedCall(CallTimeoutException failure, CallGuard newGuard) {
     GroupedKey key = getCurrentKey();
-    caller = new FunctionCaller<>(stage, store, caller.getOutput().createSuccessor(), newGuard);
+    caller =
+        new FunctionCaller<>(
+            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops);
     resetCaller(null);
     byte[] batch = currentBatch;
     currentBatch = null;
-    if (batch != null) {
+    boolean wasInTimer = isInTimer;
+    isInTimer = false;
+    if (batch != null && !wasInTimer) {
       heldKeys.holdKey(key, heldKeys.copyEvent(batch, currentRecordStart), failure);
       return currentRecordStart + RecordLayout.getRecordSize(batch, currentRecordStart);
     }
@@ -80,15 +92,17 @@ final class StageOperator<O> implements KeyedOperator {
       TimeDomain domain = isEventTimeTimer ? TimeDomain.EVENT_TIME : TimeDomain.PROCESSING_TIME;
       heldKeys.holdKey(key, new HeldItem.Timer(domain, currentTimerTimestamp), failure);
     }
-    return -1;
+    return batch == null ? -1 : currentRecordStart;
   }
 
   private int processRecords(byte[] batch, int start, int end) {
+    boolean hasDueTimers = findDueDomain() != null;
     int position = start;
     while (position < end) {
       int recordCount = prefetchRecords(batch, position, end);
       for (int index = 0; index < recordCount; index++) {
-        if (caller.getOutput().isFull()) {
+        if (caller.getOutput().isFull()
+            || (hasDueTimers && !fireTimersBeforeRecord(batch, position))) {
           return position;
         }
         processRecord(batch, position, index);
@@ -113,6 +127,11 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
+  public void expireKeysUpTo(long timestamp) {
+    store.expireKeysUpTo(timestamp);
+  }
+
+  @Override
   public void advanceJobTime(long newJobTimeMillis) {
     jobTimeMillis = newJobTimeMillis;
   }
@@ -125,12 +144,17 @@ final class StageOperator<O> implements KeyedOperator {
 
   @Override
   public boolean fireTimers() {
+    return fireTimers(MAX_TIMERS_PER_CALL);
+  }
+
+  @Override
+  public boolean fireTimers(int maxCount) {
     for (int firedCount = 0; ; firedCount++) {
       TimeDomain domain = findDueDomain();
       if (domain == null) {
         return true;
       }
-      if (firedCount == MAX_TIMERS_PER_CALL || caller.getOutput().isFull()) {
+      if (firedCount == maxCount || caller.getOutput().isFull()) {
         return false;
       }
       fireFirstTimer(domain);
@@ -140,6 +164,17 @@ final class StageOperator<O> implements KeyedOperator {
   @Override
   public long getNextProcessingTimerMillis() {
     return getFirstTimerTimestamp(TimeDomain.PROCESSING_TIME);
+  }
+
+  @Override
+  public long getNextEventTimerMillis() {
+    return getFirstTimerTimestamp(TimeDomain.EVENT_TIME);
+  }
+
+  @Override
+  public void setOutputIdle(boolean isOutputIdle) {
+    this.isOutputIdle = isOutputIdle;
+    caller.setOutputIdle(isOutputIdle);
   }
 
   @Override
@@ -165,6 +200,7 @@ final class StageOperator<O> implements KeyedOperator {
   @Override
   public boolean rollBack(long checkpointId, long durableCheckpointId) {
     watermark = Long.MIN_VALUE;
+    timerLoops.clear();
     resetCaller(null);
     heldKeys.invalidateIndexes();
     return store.rollBack(checkpointId, durableCheckpointId);
@@ -253,7 +289,7 @@ final class StageOperator<O> implements KeyedOperator {
     int keyLength = RecordLayout.getKeyLength(batch, start);
     int payloadLength =
         RecordLayout.getRecordSize(batch, start) - RecordLayout.HEADER_BYTES - keyLength;
-    RecordLayout.readMetadata(batch, start, caller.getMetadata());
+    readMetadata(batch, start, caller.getMetadata());
     store.beginTransaction(
         RecordLayout.getKeyGroup(batch, start),
         batch,
@@ -272,6 +308,56 @@ final class StageOperator<O> implements KeyedOperator {
     if (failure != null) {
       holdCurrentKey(heldKeys.copyEvent(batch, start), failure);
     }
+  }
+
+  /** A source that does not know its epoch's job time yet leaves the stamp to this task (K6). */
+  void readMetadata(byte[] batch, int start, RecordMetadata metadata) {
+    RecordLayout.readMetadata(batch, start, metadata);
+    metadata.advanceSourceTimestamp(jobTimeMillis);
+  }
+
+  /** Fires the due timers of a record's key. Returns false if the record must wait for more. */
+  private boolean fireTimersBeforeRecord(byte[] batch, int start) {
+    currentRecordStart = start;
+    var key =
+        new GroupedKey(
+            RecordLayout.getKeyGroup(batch, start),
+            new String(
+                batch,
+                start + RecordLayout.HEADER_BYTES,
+                RecordLayout.getKeyLength(batch, start),
+                UTF_8));
+    for (int firedCount = 0; firedCount < MAX_TIMERS_PER_CALL; firedCount++) {
+      if (!fireDueTimer(key, TimeDomain.EVENT_TIME)
+          && (firedCount >= MAX_PROCESSING_TIMERS_PER_RECORD
+              || !fireDueTimer(key, TimeDomain.PROCESSING_TIME))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Moves the due timers of a held key to its held items. */
+  void holdDueTimers(GroupedKey key) {
+    boolean hasHeldTimer;
+    do {
+      hasHeldTimer =
+          fireDueTimer(key, TimeDomain.EVENT_TIME) || fireDueTimer(key, TimeDomain.PROCESSING_TIME);
+    } while (hasHeldTimer);
+  }
+
+  /** Fires or holds the key's earliest timer of {@code domain}. Returns false if none is due. */
+  private boolean fireDueTimer(GroupedKey key, TimeDomain domain) {
+    long timestamp =
+        store.beginTimerTransaction(
+            key,
+            FunctionContext.getDomainId(domain),
+            domain == TimeDomain.EVENT_TIME ? watermark : processingTime);
+    if (timestamp == KeyedStore.NO_TIMER) {
+      return false;
+    }
+    fireCurrentTimer(domain, timestamp);
+    return true;
   }
 
   private @Nullable TimeDomain findDueDomain() {
@@ -294,14 +380,21 @@ final class StageOperator<O> implements KeyedOperator {
   private void fireFirstTimer(TimeDomain domain) {
     long timestamp = getFirstTimerTimestamp(domain);
     store.beginTimerTransaction(FunctionContext.getDomainId(domain));
+    fireCurrentTimer(domain, timestamp);
+  }
+
+  /** Fires or holds the timer that the open transaction deletes. */
+  private void fireCurrentTimer(TimeDomain domain, long timestamp) {
     if (caller.getTransaction().isKeyHeld()) {
       heldKeys.appendItem(getCurrentKey(), new HeldItem.Timer(domain, timestamp));
       return;
     }
     isEventTimeTimer = domain == TimeDomain.EVENT_TIME;
     currentTimerTimestamp = timestamp;
+    isInTimer = true;
     Throwable failure =
         caller.fireTimer(domain, timestamp, Math.max(jobTimeMillis, store.getSourceTime()));
+    isInTimer = false;
     if (failure != null) {
       holdCurrentKey(new HeldItem.Timer(domain, timestamp), failure);
     }
@@ -321,6 +414,10 @@ final class StageOperator<O> implements KeyedOperator {
     return caller;
   }
 
+  TimerLoopDetector getTimerLoops() {
+    return timerLoops;
+  }
+
   long getJobTimeMillis() {
     return jobTimeMillis;
   }
@@ -337,8 +434,10 @@ final class StageOperator<O> implements KeyedOperator {
     if (failure instanceof Error
         || failure instanceof StateLimitException
         || failure instanceof CallTimeoutException) {
-      caller = new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard());
+      caller =
+          new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard(), timerLoops);
     }
+    caller.setOutputIdle(isOutputIdle);
     caller.getContext().setWatermark(watermark);
     caller.getContext().setProcessingTime(processingTime);
   }

@@ -3,6 +3,7 @@ package io.keyflow.testkit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.api.FailurePolicy;
 import io.keyflow.api.Job;
@@ -29,11 +30,13 @@ import io.keyflow.operators.TableRows;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -149,27 +152,54 @@ public final class JobHarness implements AutoCloseable {
   /**
    * Advances processing time, and the source time on which TTL runs. If {@code duration} is at
    * least its idle timeout, a source {@linkplain EventTime#withIdleAdvance advances its event time}
-   * too.
+   * too. The clock stops at each timer, which so finds the state that it would find on a cluster.
    */
   public void advanceTime(Duration duration) {
     if (duration.isNegative()) {
       throw new IllegalArgumentException("duration is " + duration + ", expected at least zero");
     }
-    timeMillis += duration.toMillis();
+    Map<String, EventTime<?>> advancingSources = new HashMap<>();
     for (SourceNode<?> source : graph.sources()) {
       EventTime<?> eventTime = source.eventTime();
-      if (eventTime != null
-          && eventTime.advancesWhileIdle()
-          && duration.compareTo(eventTime.idleTimeout()) >= 0) {
-        sourceWatermarks.computeIfPresent(
-            source.name(),
-            (_, watermark) ->
-                watermark == Long.MIN_VALUE
-                    ? watermark
-                    : eventTime.advanceWatermark(watermark, timeMillis, timeMillis));
+      if (eventTime != null && eventTime.advancesWhileIdle()) {
+        advancingSources.put(source.name(), eventTime);
       }
     }
-    runStages();
+    long startMillis = timeMillis;
+    long endMillis = timeMillis + duration.toMillis();
+    do {
+      timeMillis = Math.min(endMillis, findNextTimerMillis(advancingSources.values(), startMillis));
+      advancingSources.forEach(
+          (name, eventTime) ->
+              sourceWatermarks.computeIfPresent(
+                  name,
+                  (_, watermark) ->
+                      watermark == Long.MIN_VALUE
+                              || timeMillis - startMillis
+                                  < MILLISECONDS.convert(eventTime.idleTimeout())
+                          ? watermark
+                          : eventTime.advanceWatermark(watermark, timeMillis, timeMillis)));
+      runStagesUntilIdle();
+    } while (timeMillis < endMillis);
+    throwFirstFailure();
+  }
+
+  /**
+   * Returns the next time at which a timer can become due, for input that is idle from {@code
+   * idleSinceMillis}.
+   */
+  private long findNextTimerMillis(
+      Collection<EventTime<?>> advancingSources, long idleSinceMillis) {
+    LongStream.Builder times = LongStream.builder();
+    for (StageRunner<?> stage : stages) {
+      times.add(stage.getNextProcessingTimerMillis());
+      for (EventTime<?> eventTime : advancingSources) {
+        // A sum that overflows is in the past.
+        times.add(idleSinceMillis + MILLISECONDS.convert(eventTime.idleTimeout()));
+        times.add(stage.getNextEventTimerMillis() + eventTime.maxDisorder().toMillis() + 1);
+      }
+    }
+    return times.build().filter(millis -> millis > timeMillis).min().orElse(Long.MAX_VALUE);
   }
 
   /** Returns the {@code value} that a query would receive, or empty if the key is absent. */
@@ -294,7 +324,8 @@ public final class JobHarness implements AutoCloseable {
             maxRecordBytes,
             (event, metadata) -> router.routeEvent(event, source.outputs(), metadata));
     var metadata = new RecordMetadata();
-    metadata.set(Math.min(timestamp, timeMillis), timeMillis, 0, nextOffset++);
+    metadata.set(
+        Math.min(timestamp, timeMillis), timeMillis, graph.sources().indexOf(source), nextOffset++);
     String rejectionCause;
     try {
       rejectionCause =
@@ -329,6 +360,11 @@ public final class JobHarness implements AutoCloseable {
    * It then throws the first failure that has held a key, so that no test overlooks it.
    */
   private void runStages() {
+    runStagesUntilIdle();
+    throwFirstFailure();
+  }
+
+  private void runStagesUntilIdle() {
     Map<Integer, Long> stageWatermarks = new HashMap<>();
     for (SourceNode<?> source : graph.sources()) {
       propagateWatermark(sourceWatermarks.get(source.name()), source.outputs(), stageWatermarks);
@@ -343,6 +379,9 @@ public final class JobHarness implements AutoCloseable {
           graph.stages().get(index).outputs(),
           stageWatermarks);
     }
+  }
+
+  private void throwFirstFailure() {
     KeyedFunctionException failure = router.takeFirstFailure();
     if (failure != null) {
       throw failure;

@@ -14,13 +14,16 @@ import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.KeyedEdgeWriter;
 import io.keyflow.operators.KeyedFunctionException;
 import io.keyflow.operators.OperatorOutput;
+import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.RecordMetadata;
+import io.keyflow.operators.RecordOrigin;
 import io.keyflow.operators.SinkEdgeWriter;
 import io.keyflow.operators.UnroutableEventException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +123,21 @@ final class RecordRouter {
       @Override
       public void rejectEvent(String key, byte[] eventJson, String cause, RecordMetadata metadata) {
         rejectedRecords.add(new RejectedRecord(new String(eventJson, UTF_8), cause));
+      }
+
+      @Override
+      public @Nullable RecordOrigin findOrigin(int split) {
+        return split == RecordLayout.NO_SPLIT
+            ? null
+            : new RecordOrigin(graph.sources().get(split).name(), "0");
+      }
+
+      @Override
+      public int findSplit(RecordOrigin origin) {
+        return IntStream.range(0, graph.sources().size())
+            .filter(split -> origin.equals(findOrigin(split)))
+            .findFirst()
+            .orElse(RecordLayout.NO_SPLIT);
       }
 
       @Override

@@ -45,6 +45,7 @@ final class StageRunner<O> implements AutoCloseable {
     operator.advanceProcessingTime(timeMillis);
     getHeldEvents()
         .advanceTime(MILLISECONDS.toNanos(timeMillis - JobHarness.START_TIME.toEpochMilli()));
+    operator.advanceJobTime(timeMillis);
     operator.advanceSourceTime(timeMillis);
     byte[] batch = inputBatch.toByteArray();
     inputBatch.reset();
@@ -57,6 +58,14 @@ final class StageRunner<O> implements AutoCloseable {
               || getHeldEvents().applyNextItem() != HeldEvents.Outcome.IDLE
               || operator.runMaintenance();
     }
+  }
+
+  long getNextProcessingTimerMillis() {
+    return operator.getNextProcessingTimerMillis();
+  }
+
+  long getNextEventTimerMillis() {
+    return operator.getNextEventTimerMillis();
   }
 
   HeldEvents getHeldEvents() {

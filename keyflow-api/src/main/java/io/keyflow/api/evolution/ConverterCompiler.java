@@ -144,14 +144,13 @@ final class ConverterCompiler {
   }
 
   private static ValueConverter compileRecord(String path, Schema stored, Schema current) {
+    RenamedFields.checkNotRenamed(path, stored, current);
     List<ValueConverter> storedFields = new ArrayList<>();
     for (int index = 0; index < stored.names().size(); index++) {
       String fieldPath = path + "." + stored.names().get(index);
       Schema storedField = stored.children().get(index);
       int currentIndex = current.names().indexOf(stored.names().get(index));
-      if (currentIndex < 0) {
-        checkNotRenamed(fieldPath, stored, current, index);
-      }
+
       storedFields.add(
           compile(
               fieldPath,
@@ -195,25 +194,7 @@ final class ConverterCompiler {
     output.writeBytes(output.getArray(), resultOffset, resultLength);
   }
 
-  /**
-   * A rename is indistinguishable from a removal and an addition, which would discard the field's
-   * values.
-   */
-  private static void checkNotRenamed(String path, Schema stored, Schema current, int index) {
-    if (index < current.names().size()
-        && !stored.names().contains(current.names().get(index))
-        && isConvertible(stored.children().get(index), current.children().get(index))) {
-      throw new IncompatibleSchemaException(
-          path,
-          "field '"
-              + current.names().get(index)
-              + "' has the same index and a compatible type, which suggests a rename. To keep the values, annotate it with @JsonName(\""
-              + stored.names().get(index)
-              + "\"). To discard them, declare the new field at another index or in a later upgrade.");
-    }
-  }
-
-  private static boolean isConvertible(Schema stored, Schema current) {
+  static boolean isConvertible(Schema stored, Schema current) {
     try {
       var _ = ValueConverter.create("", stored, current);
       return true;
@@ -225,11 +206,12 @@ final class ConverterCompiler {
   private static void writeDefaultValue(String path, Schema schema, ByteWriter output) {
     boolean isFormattedString = schema.kind() == Kind.STRING && !schema.names().isEmpty();
     if (Set.of(Kind.ENUM, Kind.UNION, Kind.JSON, Kind.OPAQUE).contains(schema.kind())
-        || isFormattedString) {
+        || isFormattedString
+        || schema.isConverted()) {
       throw new IncompatibleSchemaException(
           path,
           "the added field has type %s, which has no default value. Make it @Nullable."
-              .formatted(schema));
+              .formatted(schema.isConverted() ? schema + " with @ConvertWith" : schema));
     } else if (schema.kind() == Kind.RECORD) {
       for (int index = 0; index < schema.names().size(); index++) {
         writeDefaultValue(

@@ -2,6 +2,12 @@ package io.keyflow.api.graph;
 
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.function.KeyedFunction;
+import java.util.Set;
 
 /** One input of a keyed stage. {@code function} already applies the stage's late policy. */
-public record StageInput<I, O>(Codec<I> codec, KeyedFunction<I, O> function) {}
+public record StageInput<I, O>(Codec<I> codec, KeyedFunction<I, O> function, InputOrigins origins) {
+  /** Creates an input to which nothing leads. */
+  public StageInput(Codec<I> codec, KeyedFunction<I, O> function) {
+    this(codec, function, new InputOrigins(Set.of(), Set.of(), Set.of()));
+  }
+}

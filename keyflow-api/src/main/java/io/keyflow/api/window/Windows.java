@@ -15,7 +15,13 @@ import java.time.Duration;
 public record Windows(Duration size, Duration slide, Duration retention, LatePolicy latePolicy) {
   private static final int MAX_WINDOWS_PER_EVENT = 10_000;
 
+  /** With a timestamp of up to 2^62, a window's bounds cannot overflow. */
+  private static final Duration MAX_SIZE = Duration.ofMillis(1L << 61);
+
   public Windows {
+    if (size.compareTo(MAX_SIZE) > 0) {
+      throw new IllegalArgumentException("size is %s, expected at most 2^61 ms".formatted(size));
+    }
     if (slide.toMillis() < 1 || slide.compareTo(size) > 0 || retention.isNegative()) {
       throw new IllegalArgumentException(
           "slide (%s) must be between 1 ms and size (%s), and retention (%s) must not be negative"

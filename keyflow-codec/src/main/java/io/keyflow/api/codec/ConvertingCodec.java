@@ -45,9 +45,10 @@ record ConvertingCodec<T, S>(
 
   @Override
   public Schema getSchema() {
+    Schema scalar = scalarCodec.getSchema();
     return isBuiltIn
-        ? new Schema(scalarCodec.getSchema().kind(), List.of(typeName), List.of())
-        : scalarCodec.getSchema();
+        ? new Schema(scalar.kind(), List.of(typeName), List.of())
+        : new Schema(scalar.kind(), scalar.names(), scalar.children(), true);
   }
 
   private T convertScalar(S scalar) {

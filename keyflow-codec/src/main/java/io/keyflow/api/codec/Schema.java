@@ -3,6 +3,8 @@ package io.keyflow.api.codec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes the binary form of a {@link Codec}. Equal schemas have the same binary form.
@@ -11,8 +13,10 @@ import java.util.Locale;
  *     an opaque type
  * @param children the field types of a record, the key and value types of a map, or the element
  *     type of another container
+ * @param isConverted whether a {@link FieldConverter} interprets the binary form, and so may refuse
+ *     its zero value. It is neither stored nor compared
  */
-public record Schema(Kind kind, List<String> names, List<Schema> children) {
+public record Schema(Kind kind, List<String> names, List<Schema> children, boolean isConverted) {
   /** Type constructors. Checkpoints store these names. */
   public enum Kind {
     BOOLEAN,
@@ -40,6 +44,11 @@ public record Schema(Kind kind, List<String> names, List<Schema> children) {
     children = List.copyOf(children);
   }
 
+  /** Creates the schema of a type without a converter. */
+  public Schema(Kind kind, List<String> names, List<Schema> children) {
+    this(kind, names, children, false);
+  }
+
   /** Returns the schema of a scalar or container type. */
   public static Schema of(Kind kind, Schema... children) {
     return new Schema(kind, List.of(), List.of(children));
@@ -48,6 +57,19 @@ public record Schema(Kind kind, List<String> names, List<Schema> children) {
   /** Returns the schema of a custom codec. It is compatible only with an equal {@code formatId}. */
   public static Schema ofOpaque(String formatId) {
     return new Schema(Kind.OPAQUE, List.of(formatId), List.of());
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Schema schema
+        && kind == schema.kind
+        && names.equals(schema.names)
+        && children.equals(schema.children);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(kind, names, children);
   }
 
   @Override

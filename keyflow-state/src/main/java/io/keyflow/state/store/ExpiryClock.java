@@ -11,6 +11,9 @@ final class ExpiryClock {
   private final long ttlMillis;
   private volatile long sourceTimeMillis = Long.MIN_VALUE;
 
+  /** Keys up to this timestamp had expired in a checkpoint, possibly under a shorter TTL. */
+  private volatile long maxExpiredTimestamp = Long.MIN_VALUE;
+
   ExpiryClock(StateLayout layout) {
     ttlMillis = layout.ttlMillis();
   }
@@ -23,10 +26,19 @@ final class ExpiryClock {
     this.sourceTimeMillis = sourceTimeMillis;
   }
 
+  long getMaxExpiredTimestamp() {
+    return maxExpiredTimestamp;
+  }
+
+  void setMaxExpiredTimestamp(long timestamp) {
+    maxExpiredTimestamp = timestamp;
+  }
+
   /** Returns true if a key whose last change has {@code timestamp} has expired. */
   boolean isExpired(long timestamp) {
     long now = sourceTimeMillis;
-    return ttlMillis != StateLayout.NO_TTL && now > timestamp && now - timestamp >= ttlMillis;
+    return timestamp <= maxExpiredTimestamp
+        || (ttlMillis != StateLayout.NO_TTL && now > timestamp && now - timestamp >= ttlMillis);
   }
 
   /**

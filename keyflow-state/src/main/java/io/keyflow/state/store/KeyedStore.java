@@ -9,6 +9,7 @@ import io.keyflow.state.StateStatistics;
 import io.keyflow.state.log.ChangeTracker;
 import io.keyflow.state.log.Snapshotter;
 import io.keyflow.state.log.UndoLog;
+import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.Prefetcher;
@@ -66,6 +67,7 @@ public final class KeyedStore implements AutoCloseable {
   private final Maintenance maintenance;
   private final Prefetcher prefetcher;
   private final EntryKey timerKey;
+  private final EntryKey timerOwnerKey;
   private TimerWriter timerWriter;
   private KeyTransaction transaction;
 
@@ -89,6 +91,7 @@ public final class KeyedStore implements AutoCloseable {
     maintenance = new Maintenance(schema, directory, clock, this::getTransaction);
     prefetcher = new Prefetcher(schema);
     timerKey = new EntryKey(schema);
+    timerOwnerKey = new EntryKey(schema);
   }
 
   public int computeKeyHash(byte[] array, int offset, int length) {
@@ -186,6 +189,34 @@ public final class KeyedStore implements AutoCloseable {
     transaction.deleteTimer(domain, timerKey.getTimerTimestamp());
   }
 
+  /**
+   * Begins a transaction that deletes the earliest timer of {@code key} up to {@code maxTimestamp},
+   * and returns its timestamp. Returns {@link #NO_TIMER} and begins none if there is no such timer.
+   */
+  public long beginTimerTransaction(GroupedKey key, int domain, long maxTimestamp) {
+    timerWriter.applyWrites();
+    KeyGroup group = directory.getGroup(key.keyGroup());
+    if (group.getFirstTimerTimestamp(domain) > maxTimestamp) {
+      return NO_TIMER;
+    }
+    byte[] bytes = key.text().getBytes(UTF_8);
+    timerOwnerKey.wrapBytes(Entry.ROOT, bytes, 0, bytes.length);
+    long timestamp = group.findFirstTimerTimestamp(timerOwnerKey, domain, maxTimestamp);
+    if (timestamp != NO_TIMER) {
+      transaction.begin(group, bytes, 0, bytes.length, timerOwnerKey.getHash(), 0);
+      transaction.deleteTimer(domain, timestamp);
+    }
+    return timestamp;
+  }
+
+  /**
+   * Until the next rollback, expires the keys last changed up to {@code timestamp}, whatever the
+   * TTL is.
+   */
+  public void expireKeysUpTo(long timestamp) {
+    clock.setMaxExpiredTimestamp(timestamp);
+  }
+
   public long getSourceTime() {
     return clock.getSourceTime();
   }
@@ -272,6 +303,7 @@ public final class KeyedStore implements AutoCloseable {
     undoLog.discardBefore(durableCheckpointId);
     startInterval(checkpointId);
     clock.setSourceTime(Long.MIN_VALUE);
+    clock.setMaxExpiredTimestamp(Long.MIN_VALUE);
     maintenance.resetAfterRollback();
     watches.recordRollback();
     pageMaintenance.delayAfterRollback();

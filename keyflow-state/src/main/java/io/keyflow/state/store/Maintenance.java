@@ -35,6 +35,7 @@ final class Maintenance {
   private int nextKeyGroup = NO_ROUND;
   private boolean isSweeping;
   private long lastSweepSourceTime;
+  private long sweptMaxExpiredTimestamp = Long.MIN_VALUE;
   private long lastRoundMillis;
 
   private long compactionBudgetBytes;
@@ -86,12 +87,14 @@ final class Maintenance {
 
   void resetAfterRollback() {
     lastSweepSourceTime = 0;
+    sweptMaxExpiredTimestamp = Long.MIN_VALUE;
   }
 
   private boolean tryStartRound(long nowMillis) {
     isSweeping = isSweepDue();
     if (isSweeping) {
       lastSweepSourceTime = clock.getSourceTime();
+      sweptMaxExpiredTimestamp = clock.getMaxExpiredTimestamp();
     } else if (Math.abs(nowMillis - lastRoundMillis) < ROUND_INTERVAL_MILLIS) {
       return false;
     }
@@ -104,6 +107,9 @@ final class Maintenance {
   }
 
   private boolean isSweepDue() {
+    if (clock.getMaxExpiredTimestamp() > sweptMaxExpiredTimestamp) {
+      return true;
+    }
     long sourceTime = clock.getSourceTime();
     return layout.hasTtl()
         && sourceTime > lastSweepSourceTime

@@ -136,6 +136,12 @@ public final class EntryKey {
         && equalsBytesAt(keyAddress);
   }
 
+  /** Returns whether the timer {@code entry} belongs to this root key. */
+  boolean ownsTimer(long entry) {
+    return Entry.getKeyLength(entry) == length + Long.BYTES + CHILD_TRAILER_BYTES
+        && equalsBytesAt(schema.getShape(Entry.TIMER).getKeyAddress(entry));
+  }
+
   /** Returns a root key as a string. */
   public String decodeText() {
     return new String(array, offset, length, UTF_8);

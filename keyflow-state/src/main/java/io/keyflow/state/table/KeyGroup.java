@@ -246,6 +246,14 @@ public final class KeyGroup {
     return getTimerCount(domain) == 0 ? Long.MAX_VALUE : timerHeaps[domain].getFirstTimestamp();
   }
 
+  /**
+   * Returns the earliest timer of {@code rootKey} up to {@code maxTimestamp}, or {@code
+   * Long.MAX_VALUE}. It may visit all timers up to that time.
+   */
+  public long findFirstTimerTimestamp(EntryKey rootKey, int domain, long maxTimestamp) {
+    return timerHeaps[domain].findFirstTimestamp(0, maxTimestamp, rootKey::ownsTimer);
+  }
+
   /** Returns the entry of the earliest timer, which must exist. */
   public long getFirstTimerEntry(int domain) {
     return timerHeaps[domain].getFirstEntry();

@@ -2,6 +2,7 @@ package io.keyflow.state.table;
 
 import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.Memory;
+import java.util.function.LongPredicate;
 
 /**
  * An off-heap min-heap of (timestamp, timer entry) nodes. Each entry records its index, so that any
@@ -50,6 +51,27 @@ final class TimerHeap {
     addresses[offset + 1] = getClampedAddress(getParentIndex(index));
     addresses[offset + 2] = getClampedAddress((long) index * ARITY + 1);
     addresses[offset + 3] = getClampedAddress((long) index * ARITY + ARITY);
+  }
+
+  /**
+   * Returns the least timestamp of at most {@code maxTimestamp} whose entry passes {@code filter},
+   * in the subtree of node {@code index}, or {@code Long.MAX_VALUE}.
+   */
+  long findFirstTimestamp(int index, long maxTimestamp, LongPredicate filter) {
+    if (index >= size || getTimestamp(index) > maxTimestamp) {
+      return Long.MAX_VALUE;
+    }
+    if (filter.test(getEntry(index))) {
+      return getTimestamp(index);
+    }
+    long firstTimestamp = Long.MAX_VALUE;
+    for (int child = index * ARITY + 1; child <= index * ARITY + ARITY && child < size; child++) {
+      firstTimestamp =
+          Math.min(
+              firstTimestamp,
+              findFirstTimestamp(child, Math.min(maxTimestamp, firstTimestamp), filter));
+    }
+    return firstTimestamp;
   }
 
   void addEntry(long timestamp, long entry) {

@@ -1,0 +1,13 @@
+package io.keyflow.api.graph;
+
+import io.keyflow.api.function.KeyedContext;
+import org.jspecify.annotations.Nullable;
+
+/** What the engine's {@link KeyedContext} also offers to windows and late policies. */
+public interface StageContext<O> extends KeyedContext<O> {
+  /** Returns the source from which the current event derives, or null if a timer emitted it. */
+  @Nullable String findSourceName();
+
+  /** Like {@link #emit}, with {@code timestamp} instead of {@link #getTimestamp}. */
+  void emitWithTimestamp(O output, long timestamp);
+}

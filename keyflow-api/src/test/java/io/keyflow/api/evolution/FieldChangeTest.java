@@ -1,0 +1,72 @@
+package io.keyflow.api.evolution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.ConvertWith;
+import io.keyflow.api.codec.FieldConverter;
+import io.keyflow.api.codec.Schema;
+import java.util.Currency;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes of fields that would discard or damage stored values. */
+class FieldChangeTest {
+  record Totals(int orderCount, long totalCents) {}
+
+  record Moved(String currency, int orderCount, long amountCents) {}
+
+  record Money(long cents) {}
+
+  record Nested(int orderCount, @Nullable Money total) {}
+
+  record Narrowed(int amountCents, int orderCount) {}
+
+  static final class CurrencyCode implements FieldConverter<String, Currency> {
+    @Override
+    public Currency fromWire(String code) {
+      return Currency.getInstance(code);
+    }
+
+    @Override
+    public String toWire(Currency currency) {
+      return currency.getCurrencyCode();
+    }
+  }
+
+  record RequiredCurrency(
+      int orderCount, long totalCents, @ConvertWith(CurrencyCode.class) Currency currency) {}
+
+  record OptionalCurrency(
+      int orderCount,
+      long totalCents,
+      @ConvertWith(CurrencyCode.class) @Nullable Currency currency) {}
+
+  @ParameterizedTest
+  @ValueSource(classes = {Moved.class, Nested.class, Narrowed.class})
+  void refusesARenameWhereverTheFieldMoves(Class<?> type) {
+    assertThatThrownBy(() -> createConverter(type))
+        .hasMessageContainingAll("totals.total_cents", "suggests a rename");
+  }
+
+  @Test
+  void refusesAnAddedConvertedFieldUnlessItIsOptional() {
+    assertThatThrownBy(() -> createConverter(RequiredCurrency.class))
+        .hasMessageContainingAll("totals.currency", "Make it @Nullable");
+    assertThat(createConverter(OptionalCurrency.class)).isNotNull();
+  }
+
+  @Test
+  void findsAConvertedFieldEqualToItsStoredSchema() {
+    Schema schema = Codecs.of(RequiredCurrency.class).getSchema();
+    assertThat(JobSchema.decodeSchema(JobSchema.encodeSchema(schema))).isEqualTo(schema);
+  }
+
+  private static ValueConverter createConverter(Class<?> type) {
+    return ValueConverter.create(
+        "totals", Codecs.of(Totals.class).getSchema(), Codecs.of(type).getSchema());
+  }
+}
