@@ -133,18 +133,22 @@ class ExampleJobsTest {
   }
 
   @Test
-void raisesNoAlertForAFollowedScanAfterHoursAreLowered() {
-try (var previous = new JobHarness(new OverdueParcelAlertJob()); var harness = new JobHarness(new OverdueParcelAlertJob(), Map.of("hours", "1"))) {
-sendScans(previous, formatScan("p", 1, 0, "A"));
-harness.restoreCheckpoint(previous.takeCheckpoint());
-sendScans(harness, formatScan("p", 2, 600_000, "A"));
-harness.advanceWatermark(7 * HOUR_MILLIS);
+  void raisesNoAlertForAFollowedScanAfterHoursAreLowered() {
+    try (var previous = new JobHarness(new OverdueParcelAlertJob());
+        var harness = new JobHarness(new OverdueParcelAlertJob(), Map.of("hours", "1"))) {
+      sendScans(previous, formatScan("p", 1, 0, "A"));
+      harness.restoreCheckpoint(previous.takeCheckpoint());
+      sendScans(harness, formatScan("p", 2, 600_000, "A"));
+      harness.advanceWatermark(7 * HOUR_MILLIS);
 
-assertThat(harness.getOutput("parcel-alerts")).extracting(OutputRecord::value).containsExactly("{\"parcel_id\":\"p\",\"last_scan_time\":600000}");
-} }
+      assertThat(harness.getOutput("parcel-alerts"))
+          .extracting(OutputRecord::value)
+          .containsExactly("{\"parcel_id\":\"p\",\"last_scan_time\":600000}");
+    }
+  }
 
-@Test
-void itemStockIsRemovedAtZeroAndAfterItsTtl() {
+  @Test
+  void itemStockIsRemovedAtZeroAndAfterItsTtl() {
     try (var harness =
         new JobHarness(new ItemStockJob(), Map.of("ttl-seconds", "60"))
             .withRestoreAfterEachRecord()) {

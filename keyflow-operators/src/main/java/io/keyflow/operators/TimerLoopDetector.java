@@ -1,5 +1,7 @@
 package io.keyflow.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.time.TimeDomain;
 import java.util.HashMap;
 import java.util.Map;
@@ -34,7 +36,8 @@ final class TimerLoopDetector {
             ? eventTimer <= timestamp || (isProcessingTimerDue && !isEventTimerDue)
             : processingTimer <= timestamp;
     if (!isRepetition
-        || repetitionCountsByKey.merge(context.getKey(), 1, Integer::sum) <= MAX_REPETITION_COUNT) {
+        || requireNonNull(repetitionCountsByKey.merge(context.getKey(), 1, Integer::sum))
+            <= MAX_REPETITION_COUNT) {
       return null;
     }
     return new IllegalStateException(

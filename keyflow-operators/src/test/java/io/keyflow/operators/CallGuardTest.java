@@ -71,16 +71,21 @@ class CallGuardTest {
   }
 
   @Test
-void blamesTheWorkerForASecondHangUnlessItIsARetry() {
-for (boolean isRetry : new boolean[] {false, true}) {
-CallGuard successor = guard.createSuccessor();
-if (isRetry) { successor.markNextCallAsRetry(); }
-successor.beginCall();
-for (int index = 1; index < 40; index++) { successor.supervise(index * INTERVAL.toNanos(), INTERVAL, TIMEOUT); }
-assertThat(successor.isInputSuspected(TIMEOUT)).isEqualTo(isRetry);
-} }
+  void blamesTheWorkerForASecondHangUnlessItIsARetry() {
+    for (boolean isRetry : new boolean[] {false, true}) {
+      CallGuard successor = guard.createSuccessor();
+      if (isRetry) {
+        successor.markNextCallAsRetry();
+      }
+      successor.beginCall();
+      for (int index = 1; index < 40; index++) {
+        successor.supervise(index * INTERVAL.toNanos(), INTERVAL, TIMEOUT);
+      }
+      assertThat(successor.isInputSuspected(TIMEOUT)).isEqualTo(isRetry);
+    }
+  }
 
-private boolean supervise(int intervalCount) {
+  private boolean supervise(int intervalCount) {
     boolean isAbandoned = false;
     for (int index = 0; index < intervalCount; index++) {
       nowNanos += INTERVAL.toNanos();

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class StateMigrationTest {
   private record Before(String name, long removed) {}
 
-  private record After(Optional<Long> added, String name) {}
+  private record After(Optional<Boolean> added, String name) {}
 
   @Test
   void restoresAChainIntoReorderedStatesWithChangedFieldsAndExportsIt() {

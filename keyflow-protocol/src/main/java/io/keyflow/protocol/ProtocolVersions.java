@@ -6,7 +6,7 @@ package io.keyflow.protocol;
  */
 public final class ProtocolVersions {
   /** {@code Hello.protocol_version}; covers control messages and shuffle frames. */
-  public static final int WIRE_PROTOCOL = 2;
+  public static final int WIRE_PROTOCOL = 3;
 
   /** {@code Manifest.format_version}; covers the objects that a manifest lists. */
   public static final int MANIFEST_FORMAT = 4;

@@ -22,7 +22,7 @@ final class RenamedFields {
         (removedNames, removedType) ->
             addedFields.forEach(
                 (addedNames, addedType) -> {
-                  if ( ConverterCompiler.isConvertible(removedType, addedType)
+                  if (ConverterCompiler.isConvertible(removedType, addedType)
                       || ConverterCompiler.isConvertible(addedType, removedType)) {
                     throw new IncompatibleSchemaException(
                         path + "." + String.join(".", removedNames),

@@ -8,6 +8,7 @@ import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.ownership.SharedFields;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.HandoffPlan;
 import io.keyflow.protocol.control.HandoffStatus;
@@ -175,9 +176,10 @@ final class Participants {
           .filter(position -> newSplits.contains(position.getId()))
           .forEach(input::addSplits);
     }
-    if (!membership.isMember(worker)) {
-      input.setJobTimeMillis(membership.estimateJobTimeMillis());
-    }
+    input.setJobTimeMillis(
+        JobTime.selectStartMillis(
+            MetadataQueries.getRestorableInput(metadata),
+            MetadataQueries.getRestorableTimeMillis(metadata)));
     return HandoffPlan.newBuilder()
         .setAttempt(context.getAttemptNumber().value())
         .setEpoch(epoch.value())

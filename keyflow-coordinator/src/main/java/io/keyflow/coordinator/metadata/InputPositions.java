@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.metadata;
 
+import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
@@ -28,7 +29,7 @@ public final class InputPositions {
         replay = part.getReplay();
       }
       for (StageWatermark watermark : part.getWatermarksList()) {
-        watermarks.merge(watermark.getStage(), watermark, InputPositions::getMaximum);
+        watermarks.merge(watermark.getStage(), watermark, JobTime::mergeClocks);
       }
     }
     return InputPosition.newBuilder()
@@ -96,13 +97,5 @@ public final class InputPositions {
     InputPosition.Builder input = positions.toBuilder();
     input.getSplitsBuilderList().forEach(SplitPosition.Builder::clearRegainOffset);
     return input.build();
-  }
-
-  private static StageWatermark getMaximum(StageWatermark left, StageWatermark right) {
-    return left.toBuilder()
-        .setEventTimeMillis(Math.max(left.getEventTimeMillis(), right.getEventTimeMillis()))
-        .setSourceTimeMillis(Math.max(left.getSourceTimeMillis(), right.getSourceTimeMillis()))
-        .setJobTimeMillis(Math.max(left.getJobTimeMillis(), right.getJobTimeMillis()))
-        .build();
   }
 }

@@ -4,7 +4,7 @@ import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
 
-/** Selects the job time, on which TTL runs (K6), at which an attempt starts. */
+/** Selects the job time, on which TTL runs (K6), at which an epoch starts. */
 public final class JobTime {
   private JobTime() {}
 
@@ -32,5 +32,18 @@ public final class JobTime {
         .mapToLong(SplitPosition::getSourceTimeMillis)
         .min()
         .orElse(triggerTimeMillis);
+  }
+
+  /** Combines the clocks that two tasks of one stage had at a barrier. */
+  public static StageWatermark mergeClocks(StageWatermark left, StageWatermark right) {
+    StageWatermark.Builder merged =
+        left.toBuilder()
+            .mergeFrom(right)
+            .setEventTimeMillis(Math.max(left.getEventTimeMillis(), right.getEventTimeMillis()))
+            .setSourceTimeMillis(Math.max(left.getSourceTimeMillis(), right.getSourceTimeMillis()));
+    if (left.hasJobTimeMillis()) {
+      merged.setJobTimeMillis(Math.max(left.getJobTimeMillis(), merged.getJobTimeMillis()));
+    }
+    return merged.build();
   }
 }

@@ -135,8 +135,6 @@ final class DataflowMonitor {
             earlierRejectedRecordCount
                 + (current == null ? 0 : current.outputQuota().getTotalRejectedRecordCount()))
         .setHeld(HeldEventCollector.sumStatistics(tasks))
-        .setJobTimeMillis(
-            current == null ? 0 : current.jobClock().convertToJobMillis(clock.getElapsedNanos()))
         .addAllUnreachableIncarnations(exchange.getUnreachableIncarnations())
         .build();
   }

@@ -14,6 +14,7 @@ import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.SplitCatalog;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.replay.ReplayTask;
+import java.util.BitSet;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +62,6 @@ final class EpochFactory {
         plan.attempt(),
         new SnapshotCollector(plan, outputQuota, clock),
         outputQuota,
-        new JobClock(plan.input().getJobTimeMillis(), clock.getElapsedNanos()),
         backups.createFeed(plan.attempt()));
   }
 
@@ -103,15 +103,23 @@ final class EpochFactory {
     EpochChannels channels =
         exchange.createChannels(
             new EpochChannels.Membership(plan.epoch(), routes, tracker::onFailure, onConnected));
+    BitSet ownedKeyGroups =
+        KeyGroupSets.decode(plan.assignment().getWorkers(workerIndex).getKeyGroups());
+    var jobClock = new JobClock();
+    // In a handoff, the barrier or the key groups bring the time to the keyed tasks.
+    if (isRecovery || ownedKeyGroups.isEmpty()) {
+      jobClock.startOnce(plan.input().getJobTimeMillis(), clock.getElapsedNanos());
+    }
     var launcher =
         new TaskLauncher(
             tasks,
             readsReplays ? replayTask : null,
             plan,
-            KeyGroupSets.decode(plan.assignment().getWorkers(workerIndex).getKeyGroups()),
+            ownedKeyGroups,
             new TaskEpoch(
+                attempt.number(),
                 latestSplits,
-                attempt.jobClock(),
+                jobClock,
                 attempt.outputQuota(),
                 memoryQuota,
                 attempt.backups(),

@@ -35,7 +35,7 @@ final class JobMeters {
           .description("Events that the stage has processed, replays included")
           .tag("stage", name)
           .register(registry);
-      if (stage.getFirst().getDefinition().hasEventTime()) {
+      if (stage.getFirst().getDefinition().eventTime().isDeclared()) {
         Gauge.builder("keyflow.stage.watermark.seconds", stage, JobMeters::getWatermarkSeconds)
             .description("The stage's event time since the epoch")
             .tag("stage", name)

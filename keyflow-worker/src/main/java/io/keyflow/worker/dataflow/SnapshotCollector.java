@@ -2,6 +2,7 @@ package io.keyflow.worker.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.InputPosition;
@@ -186,7 +187,7 @@ final class SnapshotCollector {
 
   /** Source time arrives with the barrier, so only event time can differ between tasks. */
   static StageWatermark selectLaterClocks(StageWatermark first, StageWatermark second) {
-    return first.getEventTimeMillis() >= second.getEventTimeMillis() ? first : second;
+    return JobTime.mergeClocks(first, second);
   }
 
   private static void closeState(TaskSnapshot snapshot) {

@@ -17,6 +17,7 @@ import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.CallSupervisor;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.keyed.KeyedTask;
+import io.keyflow.worker.task.keyed.StageEventTime;
 import io.keyflow.worker.task.replay.ReplayTask;
 import io.keyflow.worker.task.source.SourceTask;
 import java.util.ArrayList;
@@ -42,7 +43,6 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
     var tables = new ReferenceTables(environment, graph.tables(), connectors, settings.source());
     var replayBufferBytes = new AtomicLong();
 
-    var stagesWithEventTime = new BitSet();
     for (SourceNode<?> node : graph.sources()) {
       Source connector =
           requireNonNull(connectors.get(node.name()), "no connector for source " + node.name());
@@ -64,20 +64,12 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
               "source-" + node.name(),
               settings.sourceTaskCount(),
               () -> new SourceTask<>(definition)));
-      if (node.eventTime() != null) {
-        stagesWithEventTime.or(findTargetStages(node.outputs()));
-      }
     }
     for (int stageIndex = 0; stageIndex < graph.stages().size(); stageIndex++) {
       StageNode<?> stage = graph.stages().get(stageIndex);
       var definition =
           defineStage(
-              environment,
-              settings,
-              stage,
-              stageIndex,
-              stagesWithEventTime.get(stageIndex),
-              tables);
+              environment, settings, stage, stageIndex, StageEventTime.of(graph, stage), tables);
 
       tasks.stages.add(
           startThreads(
@@ -85,9 +77,6 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
               "stage-" + stage.name(),
               settings.keyedTaskCount(),
               () -> new KeyedTask<>(definition)));
-      if (definition.hasEventTime()) {
-        stagesWithEventTime.or(findTargetStages(stage.outputs()));
-      }
     }
     JobMeters.registerMeters(environment.getMeterRegistry(), graph, tasks);
     return tasks;
@@ -100,7 +89,9 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       JobGraph graph,
       Map<String, Source> connectors) {
     List<Boolean> hasEventTimeByStage =
-        stages.stream().map(stage -> stage.getFirst().getDefinition().hasEventTime()).toList();
+        stages.stream()
+            .map(stage -> stage.getFirst().getDefinition().eventTime().isDeclared())
+            .toList();
     var replayTask =
         new ReplayTask(
             new ReplayTask.Definition(
@@ -179,12 +170,12 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
       DataflowSettings settings,
       StageNode<O> stage,
       int stageIndex,
-      boolean hasEventTime,
+      StageEventTime eventTime,
       ReferenceTables tables) {
     return new KeyedTask.Definition<>(
         stage,
         stageIndex,
-        hasEventTime,
+        eventTime,
         new KeyedOperatorFactory<>(stage, environment.getRandom().nextLong()),
         settings.keyedTaskCount(),
         settings.shuffle(),

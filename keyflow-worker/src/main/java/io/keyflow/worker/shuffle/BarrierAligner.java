@@ -36,10 +36,7 @@ final class BarrierAligner {
       return null;
     }
     endAlignmentsUpTo(barrier.checkpointId().previous());
-    Barrier merged =
-        pendingBarrier == null
-            ? barrier
-            : barrier.limitSourceTime(pendingBarrier.sourceTimeMillis());
+    Barrier merged = pendingBarrier == null ? barrier : barrier.mergeWith(pendingBarrier);
     pendingBarrier = merged;
     blockedInputs.set(inputIndex);
     if (blockedInputs.cardinality() < inputCount) {

@@ -21,7 +21,7 @@ final class Channel {
   private final Runnable wakeUpWriter;
   private volatile long creditLimit;
   private volatile boolean isWriterWaiting;
-  private volatile boolean isSourcePauseRequested;
+  private volatile PauseRequest pauseRequest = PauseRequest.NONE;
 
   Channel(Runnable wakeUpReader, Runnable wakeUpWriter) {
     this.wakeUpReader = wakeUpReader;
@@ -65,13 +65,13 @@ final class Channel {
     return writtenBytes < creditLimit;
   }
 
-  boolean isSourcePauseRequested() {
-    return isSourcePauseRequested;
+  PauseRequest getPauseRequest() {
+    return pauseRequest;
   }
 
-  void setSourcePauseRequested(boolean isRequested) {
-    if (isRequested != isSourcePauseRequested) {
-      isSourcePauseRequested = isRequested;
+  void setPauseRequest(PauseRequest request) {
+    if (request != pauseRequest) {
+      pauseRequest = request;
       wakeUpWriter.run();
     }
   }

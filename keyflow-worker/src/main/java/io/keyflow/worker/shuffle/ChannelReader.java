@@ -70,11 +70,11 @@ public final class ChannelReader {
   }
 
   /**
-   * Asks every source upstream, on all workers, to pause or to resume. Unlike a lack of credit,
-   * this lets the records in flight, and the barriers behind them, arrive.
+   * Asks the tasks upstream, on all workers, to pause or to resume. Unlike a lack of credit, this
+   * lets the records in flight, and the barriers behind them, arrive.
    */
-  public void setSourcePauseRequested(boolean isRequested) {
-    channel.setSourcePauseRequested(isRequested);
+  public void setPauseRequest(PauseRequest request) {
+    channel.setPauseRequest(request);
   }
 
   int getWindowBytes() {

@@ -71,9 +71,9 @@ public final class ChannelWriter {
     return channel.hasCreditAfter(flushedBytes + buffer.getPosition());
   }
 
-  /** Returns the reader's latest {@link ChannelReader#setSourcePauseRequested}. */
-  public boolean isSourcePauseRequested() {
-    return channel.isSourcePauseRequested();
+  /** Returns the reader's latest {@link ChannelReader#setPauseRequest}. */
+  public PauseRequest getPauseRequest() {
+    return channel.getPauseRequest();
   }
 
   /** Returns the open batch, to which the caller appends whole records. Valid until a flush. */

@@ -14,7 +14,7 @@ final class InboundChannel {
   private final ChannelReader reader;
   private long receivedBytes;
   private long announcedLimit;
-  private boolean isSourcePauseAnnounced;
+  private PauseRequest announcedPauseRequest = PauseRequest.NONE;
 
   InboundChannel(int channelId, Channel channel, ChannelReader reader) {
     this.channelId = channelId;
@@ -36,7 +36,7 @@ final class InboundChannel {
    * queue whose window has shrunk. A sender without credit flushes, so it always gets an answer.
    */
   boolean isCreditUrgent() {
-    if (channel.isSourcePauseRequested() != isSourcePauseAnnounced) {
+    if (channel.getPauseRequest() != announcedPauseRequest) {
       return true;
     }
     int windowBytes = reader.getWindowBytes();
@@ -49,7 +49,7 @@ final class InboundChannel {
 
   Credit announceCredit() {
     announcedLimit = channel.getCreditLimit();
-    isSourcePauseAnnounced = channel.isSourcePauseRequested();
-    return new Credit(channelId, announcedLimit, isSourcePauseAnnounced);
+    announcedPauseRequest = channel.getPauseRequest();
+    return new Credit(channelId, announcedLimit, announcedPauseRequest);
   }
 }

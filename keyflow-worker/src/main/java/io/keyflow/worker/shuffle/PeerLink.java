@@ -114,7 +114,7 @@ final class PeerLink {
       for (Outbound outbound : outbounds) {
         if (outbound.channelId() == credit.channelId()) {
           outbound.channel().setCreditLimit(credit.limit());
-          outbound.channel().setSourcePauseRequested(credit.isSourcePauseRequested());
+          outbound.channel().setPauseRequest(credit.pauseRequest());
         }
       }
     }

@@ -84,14 +84,14 @@ final class Router {
   }
 
   private void updateFlowControl(long nowNanos) {
-    boolean isSourcePauseRequested = false;
+    PauseRequest pauseRequest = PauseRequest.NONE;
     for (ChannelWriter output : outputs) {
-      isSourcePauseRequested |= output.isSourcePauseRequested();
+      pauseRequest = pauseRequest.mergeWith(output.getPauseRequest());
     }
     int windowBytes = window.getWindowBytes(inputs.length);
     for (ChannelReader input : inputs) {
       input.adaptWindow(windowBytes, nowNanos);
-      input.setSourcePauseRequested(isSourcePauseRequested);
+      input.setPauseRequest(pauseRequest);
     }
   }
 

@@ -13,6 +13,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Encodes shuffle messages. Integers are big-endian.
@@ -21,8 +22,8 @@ import java.util.ArrayList;
  * frame     = message sendTime:i64 (appended by {@link PeerConnection})
  * message   = 1 sender:i64 receiver:i64 | 2 (ping) | 3 (pong)
  *           | 4 epoch:i64 hopCount:u8 creditCount:u16 credit* (channel:u16 element)*
- * credit    = channel:u16 limit:i64 pauseSources:u8
- * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64
+ * credit    = channel:u16 limit:i64 pauseRequest:u8
+ * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
  *           | 3 watermark caughtUp:u8 readUpTo:i64
  * watermark = millis:i64 idle:u8 idleReadUpTo:i64
  * </pre>
@@ -38,7 +39,9 @@ final class ShuffleCodec {
   private static final byte PROGRESS = 3;
 
   /** No header, credit or element has more bytes than this apart from its records. */
-  private static final int MAX_FIELD_BYTES = 32;
+  private static final int MAX_FIELD_BYTES = 40;
+
+  private static final List<PauseRequest> PAUSE_REQUESTS = List.of(PauseRequest.values());
 
   private final ByteBufAllocator allocator;
   private final BatchPool pool;
@@ -91,7 +94,7 @@ final class ShuffleCodec {
       frame
           .writeShort(credit.channelId())
           .writeLong(credit.limit())
-          .writeBoolean(credit.isSourcePauseRequested());
+          .writeByte(PAUSE_REQUESTS.indexOf(credit.pauseRequest()));
     }
     for (Delivery delivery : transfer.deliveries()) {
       encodeElement(delivery.element(), frame.writeShort(delivery.channelId()));
@@ -104,7 +107,11 @@ final class ShuffleCodec {
     int hopCount = frame.readUnsignedByte();
     var credits = new ArrayList<Credit>();
     for (int remaining = frame.readUnsignedShort(); remaining > 0; remaining--) {
-      credits.add(new Credit(frame.readUnsignedShort(), frame.readLong(), frame.readBoolean()));
+      credits.add(
+          new Credit(
+              frame.readUnsignedShort(),
+              frame.readLong(),
+              PAUSE_REQUESTS.get(frame.readUnsignedByte())));
     }
     var deliveries = new ArrayList<Delivery>();
     while (frame.isReadable()) {
@@ -125,7 +132,8 @@ final class ShuffleCodec {
             .writeByte(BARRIER)
             .writeLong(barrier.checkpointId().value())
             .writeLong(barrier.baseCheckpointId().value())
-            .writeLong(barrier.sourceTimeMillis());
+            .writeLong(barrier.sourceTimeMillis())
+            .writeLong(barrier.jobTimeMillis());
       }
       case Progress progress -> {
         encodeWatermark(progress.eventTime(), frame.writeByte(PROGRESS));
@@ -142,6 +150,7 @@ final class ShuffleCodec {
           new Barrier(
               new CheckpointId(frame.readLong()),
               new CheckpointId(frame.readLong()),
+              frame.readLong(),
               frame.readLong());
       case PROGRESS -> new Progress(decodeWatermark(frame), frame.readBoolean(), frame.readLong());
       default -> throw new IOException("Unknown shuffle element type " + type);

@@ -22,7 +22,7 @@ sealed interface ShuffleMessage {
       implements ShuffleMessage {}
 
   /** A new credit limit for one channel. */
-  record Credit(int channelId, long limit, boolean isSourcePauseRequested) {}
+  record Credit(int channelId, long limit, PauseRequest pauseRequest) {}
 
   /** The next element of one channel. */
   record Delivery(int channelId, StreamElement element) {}

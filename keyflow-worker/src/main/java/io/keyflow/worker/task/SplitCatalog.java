@@ -37,6 +37,15 @@ public final class SplitCatalog {
     return Math.max(-1, Collections.binarySearch(splits, split, ORDER));
   }
 
+  public boolean isFirstOfSource(int splitNumber) {
+    return splitNumber == 0
+        || (splitNumber > 0
+            && !splits
+                .get(splitNumber - 1)
+                .getSource()
+                .equals(splits.get(splitNumber).getSource()));
+  }
+
   /** Returns the splits with that name, in any source. */
   public List<SplitId> listSplitsNamed(String splitName) {
     return splits.stream().filter(split -> split.getSplit().equals(splitName)).toList();

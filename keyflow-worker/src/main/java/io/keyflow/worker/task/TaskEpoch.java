@@ -1,5 +1,6 @@
 package io.keyflow.worker.task;
 
+import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.worker.memory.MemoryQuota;
 
 /**
@@ -8,6 +9,7 @@ import io.keyflow.worker.memory.MemoryQuota;
  * @param isRecovery whether the epoch starts from a checkpoint, and not from a handoff
  */
 public record TaskEpoch(
+    AttemptId attempt,
     SplitCatalog splits,
     JobClock jobClock,
     OutputQuota outputQuota,

@@ -13,6 +13,7 @@ import io.keyflow.operators.UnroutableEventException;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelWriter;
+import io.keyflow.worker.shuffle.PauseRequest;
 import io.keyflow.worker.shuffle.Progress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -227,14 +228,18 @@ public final class TaskOutput<T> {
     return true;
   }
 
-  /** Returns whether this worker or any worker downstream has exhausted its {@link OutputQuota}. */
+  /** Returns whether this worker or any worker downstream needs the sources to pause. */
   public boolean isQuotaExhausted() {
+    return getPauseRequest() != PauseRequest.NONE;
+  }
+
+  /** Returns what this worker's {@link OutputQuota} and the tasks downstream require. */
+  public PauseRequest getPauseRequest() {
+    PauseRequest request = quota.isExhausted() ? PauseRequest.RETRIES : PauseRequest.NONE;
     for (ChannelWriter channel : channels) {
-      if (channel.isSourcePauseRequested()) {
-        return true;
-      }
+      request = request.mergeWith(channel.getPauseRequest());
     }
-    return quota.isExhausted();
+    return request;
   }
 
   public void flush() {

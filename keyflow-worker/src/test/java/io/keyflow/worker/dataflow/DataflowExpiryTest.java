@@ -8,9 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -150,6 +154,48 @@ class DataflowExpiryTest {
     cluster.source.resumeSplit(1);
 
     assertExpiryAfterTtl();
+  }
+
+  @Test
+  void continuesTheJobTimeOnAJoinerWhosePlanHasNone() {
+    cluster.advanceMillis(60_000);
+    cluster.startAttempt(cluster.workers.subList(0, 2));
+    cluster
+        .workers
+        .getLast()
+        .dataflow
+        .startAttempt(
+            new DataflowPlan(
+                new AttemptId(cluster.attempt),
+                new OwnershipEpoch(cluster.attempt),
+                cluster.createAssignment(),
+                CheckpointId.INITIAL,
+                cluster.saved.getInput(List.of())));
+    runForSeconds(1);
+    new TestHandoff(cluster, cluster.workers.getLast()).switchOwnership();
+    appendRecord(0, KEY, -1);
+
+    assertExpiryAfterTtl();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expiresNoKeyEarlyWhenAWorkerWithALatePlanLeaves(boolean isHandoff) {
+    cluster.advanceMillis(60_000);
+    cluster.planDelayMillis.put(cluster.workers.getFirst(), 8000L);
+    cluster.startAttempt(cluster.workers);
+    appendRecord(0, KEY, -1);
+    runForSeconds(1);
+    if (isHandoff) {
+      new TestHandoff(cluster, cluster.workers.getLast()).switchOwnership();
+    } else {
+      cluster.startAttempt(cluster.workers.subList(1, 3));
+    }
+    runForSeconds(TTL_SECONDS - 4);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(1);
+
+    runForSeconds(14);
+    assertThat(cluster.readCount(0, KEY)).isZero();
   }
 
   private void assertExpiryAfterTtl() {

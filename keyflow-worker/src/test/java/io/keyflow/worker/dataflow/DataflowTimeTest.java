@@ -137,7 +137,7 @@ record DataflowTimeTest(String exchange) {
     try (TestCluster cluster = startCluster(new TimerJob(TimeDomain.EVENT_TIME))) {
       appendEvent(cluster, 0, KEY, 9000);
       appendEvent(cluster, 1, KEY, 2000);
-      cluster.advanceMillis(600);
+      cluster.advanceMillis(1000);
       cluster.takeCheckpoint();
       cluster.source.setFailure(new IOException("no broker"));
       cluster.startAttempt(cluster.workers.reversed());

@@ -23,6 +23,7 @@ import io.keyflow.testsupport.runtime.Timing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -51,11 +52,16 @@ final class TestCluster implements AutoCloseable {
   final SimulatedSource source;
   final SimulatedSource table;
   final List<FaultPeriod> tableOutages = new ArrayList<>();
+
+  /** For how long the plan of an attempt has waited when a worker handles it. */
+  final Map<TestWorker, Long> planDelayMillis = new HashMap<>();
+
   List<TestWorker> members = List.of();
 
   long attempt;
   private Assignment latestAssignment = Assignment.getDefaultInstance();
   long checkpointId;
+  private boolean hasSecondSource;
 
   /** The handoffs of the current attempt. */
   int handoffCount;
@@ -77,8 +83,15 @@ final class TestCluster implements AutoCloseable {
     return this;
   }
 
+  /** Makes the first member read {@link #table} as a source with one partition. */
+  void addSecondSource() {
+    table.addSplit();
+    hasSecondSource = true;
+  }
+
   void createWorkers(Job job, int workerCount, Map<String, String> settings) {
-    for (int index = 0; index < workerCount; index++) {
+    int endIndex = workers.size() + workerCount;
+    for (int index = workers.size(); index < endIndex; index++) {
       tableOutages.add(new FaultPeriod(events));
       var environment = new SimulatedProcess(events, network, "worker-" + index);
       workers.add(
@@ -108,7 +121,10 @@ final class TestCluster implements AutoCloseable {
     for (int index = 0; index < members.size(); index++) {
       var input =
           saved.getInput(assignment.getWorkers(index).getSplitsList()).toBuilder()
-              .setJobTimeMillis(events.getWallMillis() + jobTimeOffsetMillis)
+              .setJobTimeMillis(
+                  events.getWallMillis()
+                      + jobTimeOffsetMillis
+                      - planDelayMillis.getOrDefault(members.get(index), 0L))
               .build();
       members.get(index).failure = null;
       members
@@ -211,6 +227,11 @@ final class TestCluster implements AutoCloseable {
         worker.addSplits(
             SplitId.newBuilder().setSource(SOURCE_NAME).setSplit(String.valueOf(partition)));
       }
+    }
+    if (hasSecondSource) {
+      assignment
+          .getWorkersBuilder(0)
+          .addSplits(SplitId.newBuilder().setSource("table").setSplit("0"));
     }
     latestAssignment = Grid.assignSlots(latestAssignment, assignment.build());
     return latestAssignment;

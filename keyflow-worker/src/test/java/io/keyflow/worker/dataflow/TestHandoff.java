@@ -36,7 +36,7 @@ final class TestHandoff implements Handoff.Listener {
             new OwnershipEpoch(cluster.attempt + ++cluster.handoffCount),
             cluster.createAssignment(),
             new CheckpointId(cluster.saved.getLatestId()),
-            InputPosition.newBuilder().setJobTimeMillis(cluster.events.getWallMillis()).build());
+            InputPosition.getDefaultInstance());
     cluster.members = members;
     cluster.workers.forEach(
         worker -> handoffs.add(worker.dataflow.startHandoff(previous, plan, this)));

@@ -32,7 +32,7 @@ class ShuffleCodecTest {
   void preservesCreditAndMarkers() throws IOException {
     Transfer transfer =
         createTransfer(
-            new Barrier(new CheckpointId(9), new CheckpointId(7), -5),
+            new Barrier(new CheckpointId(9), new CheckpointId(7), -5, 11),
             new Progress(new Watermark(12, false, -3), true, -34));
 
     assertThat(decodeMessage(encodeMessage(transfer))).isEqualTo(transfer);
@@ -90,7 +90,7 @@ class ShuffleCodecTest {
     return new Transfer(
         3,
         2,
-        List.of(new Credit(1, 1L << 40, true)),
+        List.of(new Credit(1, 1L << 40, PauseRequest.TIMERS)),
         Arrays.stream(elements).map(element -> new Delivery(2, element)).toList());
   }
 

@@ -1,11 +1,7 @@
 package io.keyflow.worker.task.keyed;
 
-import io.keyflow.worker.task.JobClock;
+import io.keyflow.protocol.id.AttemptId;
 
-/**
- * What a keyed task is waiting to do. It continues across the handoffs of one attempt (S2).
- *
- * @param jobClock identifies the attempt
- */
+/** What a keyed task is waiting to do. It continues across the handoffs of one attempt (S2). */
 record AttemptSchedules(
-    JobClock jobClock, WatermarkGate watermarkGate, HeldEventDriver heldEventDriver) {}
+    AttemptId attempt, WatermarkGate watermarkGate, HeldEventDriver heldEventDriver) {}

@@ -12,10 +12,12 @@ import io.keyflow.runtime.Tasklet;
 import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelReader;
+import io.keyflow.worker.shuffle.PauseRequest;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.RecordBatch;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.table.ReferenceTables;
+import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
@@ -60,6 +62,9 @@ final class KeyedEpoch<O> {
   private final StageWatermark.Builder clocks;
   private final MemoryQuota.Account memoryAccount;
   private final WatermarkGate watermarkGate;
+  private final TimerDriver timerDriver;
+  private Watermark inputWatermark = Progress.INITIAL.eventTime();
+  private boolean isOutputIdle;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
   private boolean isProgressPending = true;
   private boolean isInputCaughtUp;
@@ -81,7 +86,11 @@ final class KeyedEpoch<O> {
       definition.tables().requireCommittedRows();
     }
     heldEvents = operator.getHeldEvents();
-    AttemptSchedules schedules = task.selectSchedules(epoch.jobClock());
+    AttemptSchedules schedules = task.selectSchedules(epoch.attempt());
+    if (plan.clocks().hasJobTimeMillis()) {
+      epoch.jobClock().startOnce(plan.clocks().getJobTimeMillis(), clock.getElapsedNanos());
+    }
+    timerDriver = new TimerDriver(operator, clock);
     heldEventDriver = schedules.heldEventDriver();
     watermarkGate = schedules.watermarkGate();
     advanceMonotonicTimes();
@@ -142,21 +151,24 @@ final class KeyedEpoch<O> {
     if (hasOverrunMemory) {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
-    boolean areTimersPaused = output.isQuotaExhausted();
+    PauseRequest pauseRequest = output.getPauseRequest();
+    boolean areTimersPaused = pauseRequest.includesRequest(PauseRequest.TIMERS);
     // A recovery must regain its input before it serves, so the limit does not apply until then.
     boolean isAtHeldLimit = isCaughtUp && task.isAtHeldLimit(heldEvents.getSizeBytes());
-    input.setSourcePauseRequested(isAtHeldLimit || isMemoryFull || areTimersPaused);
+    input.setPauseRequest(
+        pauseRequest
+            .mergeWith(isAtHeldLimit ? PauseRequest.TIMERS : PauseRequest.NONE)
+            .mergeWith(isMemoryFull ? PauseRequest.SOURCES : PauseRequest.NONE));
     boolean areTablesCurrent = definition.tables().areCurrent();
-    if (!areTimersPaused && areTablesCurrent) {
+    if (!pauseRequest.includesRequest(PauseRequest.RETRIES) && areTablesCurrent) {
       heldEventDriver.applyDueItems(task.getAbandonedThreadCount());
-      if (!operator.fireTimers()) {
+    }
+    if (!areTimersPaused && areTablesCurrent) {
+      if (!timerDriver.fireDueTimers(input.peekElement() != null)) {
         return isFull() ? Tasklet.WAIT_FOR_WAKE_UP : Tasklet.RUN_AGAIN;
       }
-      forwardProgress(getOutputWatermarkMillis());
-    } else {
-      // The catch-up marker must pass a paused stage, but no watermark before its timers.
-      forwardProgress(forwardedWatermarkMillis);
     }
+    forwardProgress();
     switch (input.peekElement()) {
       case null -> {
         if (!areTablesCurrent) {
@@ -175,7 +187,7 @@ final class KeyedEpoch<O> {
         return Tasklet.WAIT_FOR_WAKE_UP;
       }
       case RecordBatch _ -> processBatches();
-      case Barrier barrier -> takeSnapshot(barrier);
+      case Barrier barrier -> takeSnapshot(barrier, wallMillis);
       case Progress progress -> applyProgress(progress);
     }
     return Tasklet.RUN_AGAIN;
@@ -246,19 +258,25 @@ final class KeyedEpoch<O> {
     return processedEnd - start;
   }
 
-  private void takeSnapshot(Barrier barrier) {
+  private void takeSnapshot(Barrier barrier, long wallMillis) {
 
     input.consumeElement();
     long startNanos = clock.getElapsedNanos();
-    clocks.setJobTimeMillis(epoch.jobClock().convertToJobMillis(startNanos));
-    Barrier forwarded = barrier.limitSourceTime(clocks.getJobTimeMillis());
+    if (barrier.jobTimeMillis()
+        > (clocks.hasJobTimeMillis() ? clocks.getJobTimeMillis() : JobClock.UNKNOWN_TIME)) {
+      clocks.setJobTimeMillis(barrier.jobTimeMillis());
+    }
+    Barrier forwarded =
+        barrier.limitSourceTime(
+            timerDriver.admitSourceTime(
+                barrier.sourceTimeMillis(), clocks.getEventTimeMillis(), wallMillis));
     clocks.setSourceTimeMillis(
         Math.max(clocks.getSourceTimeMillis(), forwarded.sourceTimeMillis()));
-    if (forwarded.sourceTimeMillis() != Long.MIN_VALUE) {
+    if (barrier.sourceTimeMillis() != Long.MIN_VALUE) {
       // Source time trails the time up to which the input has been read by the validity of an end.
       statistics.setBarrierLagMillis(
-          clocks.getJobTimeMillis()
-              - forwarded.sourceTimeMillis()
+          epoch.jobClock().convertToJobMillis(startNanos)
+              - barrier.sourceTimeMillis()
               - SplitLag.END_VALIDITY_NANOS / 1_000_000);
     }
     var outputs = output.writeBarrier(forwarded);
@@ -301,12 +319,12 @@ final class KeyedEpoch<O> {
     }
     heldEventDriver.setReadUpToNanos(readUpToNanos);
     isProgressPending = true;
+    inputWatermark = definition.eventTime().limitIdleAdvance(progress.eventTime(), clock);
     if (readUpToNanos == Progress.UNKNOWN_TIME && progress.eventTime().millis() == Long.MIN_VALUE) {
       return; // A sender that has not reported in this epoch must not cancel the pending
       // watermarks.
     }
-    long watermarkMillis =
-        watermarkGate.admitWatermark(progress.eventTime(), clock.getElapsedNanos());
+    long watermarkMillis = watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos());
     if (watermarkMillis > clocks.getEventTimeMillis()) {
       clocks.setEventTimeMillis(watermarkMillis);
       operator.advanceWatermark(watermarkMillis);
@@ -314,17 +332,28 @@ final class KeyedEpoch<O> {
     }
   }
 
-  private void forwardProgress(long watermarkMillis) {
-    if (!isProgressPending && watermarkMillis == forwardedWatermarkMillis) {
+  private void forwardProgress() {
+    long watermarkMillis = getOutputWatermarkMillis();
+    // Tasks resume one by one. The next stage's WatermarkGate waits for those that still seem idle.
+    boolean isIdle =
+        definition.eventTime().forwardsIdleness()
+            && inputWatermark.isIdle()
+            && watermarkMillis >= inputWatermark.millis()
+            && heldEvents.getWatermarkLimit() == Long.MAX_VALUE;
+    if (!isProgressPending
+        && isIdle == isOutputIdle
+        && watermarkMillis == forwardedWatermarkMillis) {
       return;
     }
     forwardedWatermarkMillis = watermarkMillis;
     isProgressPending = false;
-    // A stage with event time is never idle. Its tasks resume one by one, and the first would
-    // otherwise advance the next stage past the timer output of the others.
+    isOutputIdle = isIdle;
+    operator.setOutputIdle(isIdle);
     output.writeProgress(
         new Progress(
-            new Watermark(watermarkMillis, !definition.hasEventTime()),
+            isIdle
+                ? new Watermark(watermarkMillis, true, inputWatermark.idleReadUpToNanos())
+                : new Watermark(watermarkMillis, !definition.eventTime().isDeclared()),
             isInputCaughtUp,
             heldEventDriver.limitReadUpToNanos(readUpToNanos)));
     if (isInputCaughtUp && !isCaughtUp) {
@@ -334,11 +363,15 @@ final class KeyedEpoch<O> {
   }
 
   /**
-   * Output of held events must not be late for the next stage, whose event time therefore waits.
+   * Output of held events and due timers must not be late for the next stage, whose event time
+   * therefore waits.
    */
   private long getOutputWatermarkMillis() {
+    long firedMillis =
+        Math.min(
+            clocks.getEventTimeMillis(),
+            Math.max(operator.getNextEventTimerMillis(), Long.MIN_VALUE + 1) - 1);
     return Math.max(
-        forwardedWatermarkMillis,
-        Math.min(clocks.getEventTimeMillis(), heldEvents.getWatermarkLimit()));
+        forwardedWatermarkMillis, Math.min(firedMillis, heldEvents.getWatermarkLimit()));
   }
 }

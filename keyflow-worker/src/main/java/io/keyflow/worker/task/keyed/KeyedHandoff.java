@@ -1,6 +1,7 @@
 package io.keyflow.worker.task.keyed;
 
 import io.keyflow.operators.KeyedOperator;
+import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.state.DetachedKeyGroup;
@@ -57,7 +58,7 @@ final class KeyedHandoff {
   void passBarrier(StageWatermark barrierClocks) {
     outgoingKeyGroups.stream()
         .forEach(keyGroup -> operator.retireKeyGroup(keyGroup, barrierCheckpointId.getAsLong()));
-    mergeClocks(barrierClocks);
+    clocks = JobTime.mergeClocks(clocks, barrierClocks);
     hasPassedBarrier = true;
   }
 
@@ -70,7 +71,7 @@ final class KeyedHandoff {
   void addKeyGroups(List<DetachedKeyGroup> keyGroups, StageWatermark senderClocks) {
     keyGroups.forEach(keyGroup -> missingKeyGroups.clear(keyGroup.getKeyGroup()));
     arrivedKeyGroups.addAll(keyGroups);
-    mergeClocks(senderClocks);
+    clocks = JobTime.mergeClocks(clocks, senderClocks);
   }
 
   boolean isReady() {
@@ -87,14 +88,5 @@ final class KeyedHandoff {
   /** Frees the key groups that have not been adopted. */
   void close() {
     arrivedKeyGroups.forEach(DetachedKeyGroup::close);
-  }
-
-  private void mergeClocks(StageWatermark other) {
-    clocks =
-        clocks.toBuilder()
-            .setEventTimeMillis(Math.max(clocks.getEventTimeMillis(), other.getEventTimeMillis()))
-            .setSourceTimeMillis(
-                Math.max(clocks.getSourceTimeMillis(), other.getSourceTimeMillis()))
-            .build();
   }
 }

@@ -10,6 +10,7 @@ import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.operators.ViewReader;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
+import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
@@ -20,7 +21,6 @@ import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.FailureSettings;
 import io.keyflow.worker.task.HeldEventHandler;
 import io.keyflow.worker.task.HeldEventMessages;
-import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.TaskOutput;
 import java.util.BitSet;
@@ -37,15 +37,11 @@ import org.jspecify.annotations.Nullable;
  * that attempt's restore checkpoint.
  */
 public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler {
-  /**
-   * What the tasks of one stage share.
-   *
-   * @param hasEventTime whether any source upstream of the stage declares event time
-   */
+  /** What the tasks of one stage share. */
   public record Definition<O>(
       StageNode<O> stage,
       int stageIndex,
-      boolean hasEventTime,
+      StageEventTime eventTime,
       KeyedOperatorFactory<O> operators,
       int taskCount,
       ShuffleConfig shuffle,
@@ -93,12 +89,12 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
     return statistics;
   }
 
-  /** Returns the schedules of the attempt that has {@code jobClock}, and discards any others. */
-  AttemptSchedules selectSchedules(JobClock jobClock) {
-    if (schedules == null || !schedules.jobClock().equals(jobClock)) {
+  /** Returns the schedules of {@code attempt}, and discards any others. */
+  AttemptSchedules selectSchedules(AttemptId attempt) {
+    if (schedules == null || !schedules.attempt().equals(attempt)) {
       schedules =
           new AttemptSchedules(
-              jobClock,
+              attempt,
               new WatermarkGate(),
               new HeldEventDriver(operator.getHeldEvents(), definition.clock()));
     }

@@ -60,6 +60,10 @@ final class SourceEpoch<T> {
   private final RetainedBatches retainedBatches;
   private final CatchUpTracker catchUp;
   private final SplitFailures splitFailures;
+
+  /** One task of a source with event time does. */
+  private final boolean checksSplitList;
+
   private Watermark eventTime;
   private TaskOutput<T> output;
   private SourcePoller<T> poller;
@@ -105,6 +109,12 @@ final class SourceEpoch<T> {
     }
     splitFailures = new SplitFailures(definition.node().name(), splits.size());
     splits.forEach(split -> splitsById.put(split.getId(), split));
+    checksSplitList =
+        definition.node().eventTime() != null
+            && splits.stream().anyMatch(split -> epoch.splits().isFirstOfSource(split.getNumber()));
+    if (!checksSplitList) {
+      task.getUnassignedSplits().releaseEnumerator();
+    }
     this.channelsByStage = channelsByStage;
     Rounds rounds =
         channelsByStage.isEmpty() ? null : channelsByStage.values().iterator().next().getRounds();
@@ -300,14 +310,15 @@ final class SourceEpoch<T> {
       return;
     }
     List<SplitPosition> positions = listPositions();
-    long sourceTime = Barrier.NO_INPUT;
+    long jobTime = epoch.jobClock().convertToJobMillis(clock.getElapsedNanos());
+    long sourceTime = jobTime;
     for (SplitState split : splits) {
       sourceTime = Math.min(sourceTime, split.getSourceTimeMillis(epoch.jobClock()));
     }
     eventTime = computeEventTime();
     writeProgress();
     flushOutput();
-    var barrier = new Barrier(checkpointId, baseCheckpointId, sourceTime);
+    var barrier = new Barrier(checkpointId, baseCheckpointId, sourceTime, jobTime);
     epoch
         .listener()
         .onSnapshot(new TaskSnapshot.OfSource(barrier, output.writeBarrier(barrier), positions));
@@ -436,9 +447,17 @@ final class SourceEpoch<T> {
       isBacklogRead = true;
       status.setBacklogReadNanos(clock.getElapsedNanos());
     }
+    status.setEventTimeWaitCause(
+        checksSplitList ? task.getUnassignedSplits().findWaitCause() : null);
     boolean wasCaughtUp = isCaughtUp;
     isCaughtUp |= catchUp.hasRegainedPositions();
-    output.writeProgress(new Progress(eventTime, isCaughtUp, lag.readUpToNanos()));
+    output.writeProgress(
+        new Progress(
+            checksSplitList
+                ? eventTime.mergeWith(task.getUnassignedSplits().pollWatermark(epoch.splits()))
+                : eventTime,
+            isCaughtUp,
+            lag.readUpToNanos()));
     if (isCaughtUp && !wasCaughtUp) {
       epoch.listener().onCaughtUp();
     }

@@ -19,6 +19,7 @@ public final class SourceStatus {
   private final AtomicLong recordCount = new AtomicLong();
   private final Map<Class<?>, Long> logNanosByFailureType = new HashMap<>();
   private volatile @Nullable String recordFailure;
+  private volatile @Nullable String eventTimeWaitCause;
   private volatile SourceLag lag = SourceLag.NONE;
   private volatile @Nullable Exception readFailure;
   private volatile long backlogReadNanos;
@@ -66,6 +67,14 @@ public final class SourceStatus {
               .setMessage(message)
               .build());
     }
+    String waitCause = eventTimeWaitCause;
+    if (waitCause != null && !isCatchingUp) {
+      return Optional.of(
+          WaitCondition.newBuilder()
+              .setKind(WaitCondition.Kind.KIND_SOURCE_LAG)
+              .setMessage("Source '%s': %s".formatted(sourceName, waitCause))
+              .build());
+    }
     return Optional.ofNullable(lag.blockingSplit())
         .filter(_ -> isCatchingUp)
         .map(
@@ -96,6 +105,10 @@ public final class SourceStatus {
           offset,
           failure);
     }
+  }
+
+  void setEventTimeWaitCause(@Nullable String cause) {
+    eventTimeWaitCause = cause;
   }
 
   void addRecords(int count) {

@@ -63,6 +63,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
 
   private final Definition<T> definition;
   private final SourceStatus status;
+  private final UnassignedSplits unassignedSplits;
   private final RetainedBatches retainedBatches;
   private final RetainedBatches prefetchedBatches;
 
@@ -89,6 +90,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
 
   public SourceTask(Definition<T> definition) {
     this.definition = definition;
+    this.unassignedSplits = new UnassignedSplits(definition);
     this.retainedBatches =
         new RetainedBatches(
             definition.config().replayBufferSize().bytes(), definition.replayBufferBytes());
@@ -256,6 +258,10 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
         });
   }
 
+  UnassignedSplits getUnassignedSplits() {
+    return unassignedSplits;
+  }
+
   RetainedBatches getReplayBuffer() {
     return retainedBatches;
   }
@@ -338,6 +344,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
 
   @Override
   public void onStop() {
+    unassignedSplits.releaseEnumerator();
     retainedBatches.clear();
     discardPrefetch();
     closeReader();
@@ -387,6 +394,7 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
     oldestJob = null;
     status.setLag(SourceLag.NONE);
     status.setRecordFailure(null);
+    status.setEventTimeWaitCause(null);
     status.setReadFailure(null);
   }
 

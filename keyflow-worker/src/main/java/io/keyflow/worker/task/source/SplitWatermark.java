@@ -37,11 +37,13 @@ final class SplitWatermark {
   /** Periods of half the jump delay: events in four of them span at least the whole delay. */
   private static final int LIVE_PERIOD_COUNT = 4;
 
+  private static final int MIN_LIVE_JUMP_PERIOD_COUNT = 2;
+
   /** Shorter durations are left out of positions, which keeps those of busy splits small. */
   private static final long MIN_STORED_DURATION_NANOS = MILLISECONDS.toNanos(100);
 
   /** Precedes every reading of a monotonic clock, also after a shift to another worker's clock. */
-  private static final long NEVER_CONFIRMED_NANOS = Long.MIN_VALUE / 4;
+  static final long NEVER_CONFIRMED_NANOS = Long.MIN_VALUE / 4;
 
   private final long maxDisorderMillis;
   private final long maxSkewMillis;
@@ -102,6 +104,13 @@ final class SplitWatermark {
       liveEventExcess++;
       latestLiveMillis = timestamp;
       silenceMillis = NANOSECONDS.toMillis(sampleNanos - headNanos);
+      // A backfill that pauses cannot contradict a jump to the present, so that needs lasting
+      // input.
+      if (livePeriodCount < MIN_LIVE_JUMP_PERIOD_COUNT
+          && previousHeadMillis >= MAX_SECONDS_TIMESTAMP
+          && timestamp > previousHeadMillis + maxStepMillis + maxDisorderMillis + silenceMillis) {
+        return;
+      }
     } else {
       liveEventExcess--;
     }

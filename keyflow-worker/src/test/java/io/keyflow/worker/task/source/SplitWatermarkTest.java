@@ -68,6 +68,15 @@ class SplitWatermarkTest {
   }
 
   @Test
+  void ignoresOneCurrentRecordInALongPauseOfABackfill() {
+    readUntilTrusted(BACKLOG_START);
+    addEvent(getWallMillis());
+    pollFor(10 * JUMP_DELAY, _ -> {});
+
+    assertThat(getWatermark()).isEqualTo(BACKLOG_START - DISORDER - 1);
+  }
+
+  @Test
   void neverTrustsAnEventTimeThatIsAheadOfItsRecord() {
     readUntilTrusted(BACKLOG_START);
 

@@ -1,0 +1,23 @@
+package io.keyflow.worker.shuffle;
+
+/**
+ * What a task asks of all tasks upstream, on all workers. Each constant includes those before it.
+ * Shuffle frames carry the ordinals.
+ */
+public enum PauseRequest {
+  NONE,
+  /** The state memory is full. Timers may be what frees it. */
+  SOURCES,
+  /** The held events are at their limit. */
+  TIMERS,
+  /** The output quota is exhausted, so held events wait too. */
+  RETRIES;
+
+  public boolean includesRequest(PauseRequest other) {
+    return compareTo(other) >= 0;
+  }
+
+  public PauseRequest mergeWith(PauseRequest other) {
+    return includesRequest(other) ? this : other;
+  }
+}

@@ -1,0 +1,114 @@
+package io.keyflow.worker.task.source;
+
+import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.runtime.Clock;
+import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.task.SplitCatalog;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stands for the splits of a source that no worker reads yet, such as an added partition. They
+ * count as one idle split that was empty when the source last listed none of them, so no watermark
+ * passes their events (K7).
+ *
+ * <p>Thread ownership: the source task's thread. One listing at a time runs on the executor.
+ */
+final class UnassignedSplits {
+  private static final Logger LOG = LoggerFactory.getLogger(UnassignedSplits.class);
+
+  /**
+   * A stage allows a second for the validity of a split's end. A listing needs only a tenth, for a
+   * server that learns of a new split after a producer.
+   */
+  private static final long UNUSED_MARGIN_NANOS = 900_000_000;
+
+  private static final int IDLE_TIME_PER_LISTING_TIME = 3;
+
+  /** The leader usually assigns a new split sooner. */
+  private static final long REPORT_DELAY_NANOS = 15_000_000_000L;
+
+  private final SourceTask.Definition<?> definition;
+  private final Clock clock;
+  private @Nullable SplitEnumerator enumerator;
+  private CompletableFuture<@Nullable Void> listing = CompletableFuture.completedFuture(null);
+  private volatile long nextListingNanos = Long.MIN_VALUE;
+  private volatile long emptyNanos = SplitWatermark.NEVER_CONFIRMED_NANOS;
+  private volatile long waitStartNanos;
+  private volatile @Nullable String waitCause;
+
+  UnassignedSplits(SourceTask.Definition<?> definition) {
+    this.definition = definition;
+    clock = definition.clock();
+  }
+
+  /** Starts a listing if one is due, and returns the watermark from those that have ended. */
+  Watermark pollWatermark(SplitCatalog assignedSplits) {
+    if (listing.isDone() && clock.getElapsedNanos() >= nextListingNanos) {
+      listing =
+          CompletableFuture.runAsync(() -> listSplits(assignedSplits), definition.decodeExecutor());
+    }
+    return new Watermark(Long.MIN_VALUE, true, emptyNanos + UNUSED_MARGIN_NANOS);
+  }
+
+  /** Returns why watermarks have been waiting for long, or null. */
+  @Nullable String findWaitCause() {
+    String cause = waitCause;
+    return cause != null && clock.getElapsedNanos() - waitStartNanos >= REPORT_DELAY_NANOS
+        ? cause
+        : null;
+  }
+
+  /** Closes the enumerator after the listing in progress. The next listing creates another. */
+  void releaseEnumerator() {
+    if (!listing.isDone() || enumerator != null) {
+      listing = listing.thenRunAsync(this::closeEnumerator, definition.decodeExecutor());
+    }
+  }
+
+  private void listSplits(SplitCatalog assignedSplits) {
+    long startNanos = clock.getElapsedNanos();
+    if (waitCause == null) {
+      waitStartNanos = startNanos;
+    }
+    try {
+      if (enumerator == null) {
+        enumerator = definition.connector().createEnumerator();
+      }
+      SplitId.Builder id = SplitId.newBuilder().setSource(definition.node().name());
+      waitCause =
+          enumerator.discoverSplits().stream()
+              .filter(split -> assignedSplits.getNumber(id.setSplit(split.splitId()).build()) < 0)
+              .findFirst()
+              .map(
+                  split ->
+                      "Event time waits for partition '%s', which is not assigned yet"
+                          .formatted(split.splitId()))
+              .orElse(null);
+      if (waitCause == null) {
+        emptyNanos = startNanos;
+      }
+    } catch (IOException | RuntimeException e) {
+      waitCause = "Event time waits for a list of the partitions: " + e;
+      closeEnumerator();
+    }
+    long durationNanos = clock.getElapsedNanos() - startNanos;
+    nextListingNanos =
+        startNanos
+            + Math.max(
+                definition.config().watermarkInterval().toNanos(),
+                enumerator == null ? 0 : (1 + IDLE_TIME_PER_LISTING_TIME) * durationNanos);
+  }
+
+  private void closeEnumerator() {
+    try (SplitEnumerator _ = enumerator) {
+      enumerator = null;
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Cannot close the enumerator of source '{}'", definition.node().name(), e);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.keyflow.worker.dataflow;
+
+import static io.keyflow.worker.dataflow.CountingJob.countEvents;
+import static io.keyflow.worker.dataflow.CountingJob.readEvents;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.EventStream;
+import io.keyflow.api.time.EventTime;
+import io.keyflow.api.time.LatePolicy;
+import io.keyflow.worker.dataflow.CountingJob.Event;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A watermark makes no punctual event late, and waits for no idle input (K7). */
+class DataflowLatenessTest {
+  private static final String KEY = TestCluster.KEYS.getFirst();
+  private static final EventTime<Event> EVENT_TIME =
+      EventTime.of(Event::time, Duration.ofMillis(100));
+  private static final Map<String, String> SETTINGS = Map.of("source.time-jump-delay", "500ms");
+
+  private final TestCluster cluster = new TestCluster(1, 1);
+
+  @AfterEach
+  void closeCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void waitsForAnAddedPartitionThatIsNotAssignedYet() {
+    cluster.startJob(
+        job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)), 2, SETTINGS);
+    cluster.advanceMillis(1000);
+    cluster.source.addSplit();
+    cluster.source.appendRecord(1, formatEvent(1000));
+    cluster.source.appendRecord(0, formatEvent(1500));
+    cluster.advanceMillis(16_000);
+    assertThat(cluster.workers.getFirst().dataflow.getWaitConditions(false))
+        .asString()
+        .contains("not assigned yet");
+
+    cluster.takeCheckpoint();
+    cluster.startAttempt(cluster.workers);
+    cluster.advanceMillis(3000);
+    cluster.takeCheckpoint();
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(2);
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis()).isEqualTo(899);
+  }
+
+  @Test
+  void advancesWhileIdleByTheGreatestDisorderOfItsSources() {
+    cluster.addSecondSource();
+    cluster.startJob(
+        job ->
+            countPunctualEvents(
+                readEvents(job)
+                    .withEventTime(EVENT_TIME.withIdleAdvance())
+                    .mergeWith(
+                        job.readJson("table", Event.class)
+                            .withEventTime(
+                                EventTime.of(Event::time, Duration.ofMinutes(10))
+                                    .withIdleAdvance()))),
+        2,
+        SETTINGS);
+    cluster.advanceMillis(1000);
+    cluster.source.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+    cluster.advanceMillis(35_000);
+    cluster.table.appendRecord(0, formatEvent(cluster.events.getWallMillis() - 20_000));
+    cluster.advanceMillis(1000);
+
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(2);
+  }
+
+  @Test
+  void passesAnUpstreamStageWhoseSourceIsIdle() {
+    cluster.addSecondSource();
+    cluster.startJob(
+        job ->
+            countPunctualEvents(
+                countEvents(
+                        "corrections",
+                        job.readJson("table", Event.class).withEventTime(EVENT_TIME),
+                        Event::key)
+                    .mergeWith(readEvents(job).withEventTime(EVENT_TIME))),
+        2,
+        SETTINGS);
+    for (int second = 0; second < 40; second++) {
+      cluster.advanceMillis(1000);
+      (second % 20 == 0 ? cluster.table : cluster.source)
+          .appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+    }
+    cluster.advanceMillis(1000);
+    cluster.takeCheckpoint();
+
+    assertThat(cluster.readCount(1, KEY)).isEqualTo(40);
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
+        .isGreaterThan(cluster.events.getWallMillis() - 5000);
+  }
+
+  private static void countPunctualEvents(EventStream<Event> events) {
+    countEvents("punctual", events, Event::key).withLatePolicy(LatePolicy.DROP);
+  }
+
+  private static String formatEvent(long time) {
+    return new Event(KEY, "", time).toJson();
+  }
+}
