@@ -37,6 +37,7 @@ final class RegistryClient {
   static final int NOT_FOUND = 404;
 
   private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final int MAX_REPLY_BYTES = 16 << 20;
   private static final int MAX_REQUEST_COUNT = 256;
@@ -126,8 +127,27 @@ final class RegistryClient {
         && (exchange.reply().isCompletedExceptionally()
             || exchange.reply().resultNow().status() == NOT_FOUND)) {
       exchanges.remove(request);
+    } else if (exchange.reply().isDone()
+        && System.nanoTime() - exchange.startNanos() > REFRESH_NANOS) {
+      refreshReply(request, exchange);
     }
     return exchange;
+  }
+
+  /**
+   * Callers cache a usable reply, so one that asks again may have found it unusable. The old reply
+   * stays meanwhile, because a caller can need several before it succeeds.
+   */
+  private synchronized void refreshReply(Request request, Exchange old) {
+    exchanges.put(request, new Exchange(old.reply(), System.nanoTime()));
+    CompletableFuture<Reply> reply = startRequest(request, urlIndex.get(), urls.size());
+    var _ =
+        reply.thenRun(
+            () -> {
+              synchronized (this) {
+                exchanges.replace(request, new Exchange(reply, System.nanoTime()));
+              }
+            });
   }
 
   private static boolean isExpired(Exchange exchange) {
@@ -157,6 +177,13 @@ final class RegistryClient {
         .orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .whenComplete((_, _) -> isResponsive = true)
         .thenCompose(RegistryClient::convertResponse)
+        .thenApply(
+            reply -> {
+              if (reply.status() == NOT_FOUND) {
+                urlIndex.set((index + 1) % urls.size()); // This replica may be behind.
+              }
+              return reply;
+            })
         .exceptionallyCompose(
             failure ->
                 attemptCount > 1

@@ -178,7 +178,7 @@ public final class SchemaRegistry {
         .id();
   }
 
-  /** Returns the ID of the latest version that {@code subject} had at the first call. */
+  /** Returns the ID of the latest version that {@code subject} had recently. */
   public int fetchLatestSchemaId(String subject) {
     return sendRequest(getSubjectPath(subject) + "/versions/latest", null)
         .parseBody(IdBody.class)

@@ -5,6 +5,7 @@ import static io.keyflow.testsupport.connector.FormatCalls.encodeValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.DecodeException;
@@ -14,6 +15,7 @@ import io.keyflow.api.format.ValueEncoder;
 import io.keyflow.testsupport.connector.FakeSchemaRegistry;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +80,27 @@ class SchemaRegistryTest {
   }
 
   @Test
+  void leavesAReplicaThatLacksTheSchema() throws IOException {
+    try (var behind = new FakeSchemaRegistry()) {
+      waitForUsableReply(SchemaRegistry.of(behind.getUrl() + "," + server.getUrl()));
+    }
+  }
+
+  @Test
+  void requestsAnUnusableReplyAgain() {
+    server.forceStatus(200);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> registry.fetchSchema(100_001, "AVRO"))
+                    .hasMessageContaining("invalid reply"));
+
+    server.forceStatus(0);
+    waitForUsableReply(registry);
+  }
+
+  @Test
   void unknownSchemaIsNoDataErrorButAMissingPrefixIs() {
     assertThatThrownBy(
             () ->
@@ -108,6 +131,13 @@ class SchemaRegistryTest {
   private void assertOutage(SchemaRegistry client) {
     assertThatThrownBy(() -> createFormat(client).createDecoder().decode(record, 0, record.length))
         .hasCauseInstanceOf(ConnectException.class);
+  }
+
+  private static void waitForUsableReply(SchemaRegistry client) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .until(() -> client.fetchSchema(100_001, "AVRO").text().equals("text"));
   }
 
   private void waitForSchema(SchemaRegistry client) {

@@ -1,5 +1,7 @@
 package io.keyflow.connectors.file;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.keyflow.api.connector.PositionVerifier;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
@@ -10,8 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -64,8 +70,12 @@ public final class JsonLinesSource implements Source {
 
   private List<SplitPosition> discoverSplits(List<String> omissions) throws IOException {
     List<SplitPosition> splits = new ArrayList<>();
+    Set<Object> fileKeys = new HashSet<>();
     for (Path filePath : listFiles()) {
       try (var file = new JsonLinesFile(filePath)) {
+        if (!fileKeys.add(requireNonNullElse(file.getVersion().fileKey(), filePath))) {
+          continue; // A link to a file that is already listed.
+        }
         Optional<String> identity = file.computeIdentity();
         if (identity.isPresent()) {
           splits.add(new SplitPosition(FileNames.getSplitId(filePath), identity.get(), 0));
@@ -84,7 +94,14 @@ public final class JsonLinesSource implements Source {
       return List.of(path);
     }
     try (Stream<Path> entries = Files.list(path)) {
-      return entries.filter(JsonLinesSource::isInputFile).sorted().toList();
+      Map<Boolean, List<Path>> filesByIsLink =
+          entries
+              .filter(JsonLinesSource::isInputFile)
+              .sorted()
+              .collect(Collectors.partitioningBy(Files::isSymbolicLink));
+      return Stream.of(false, true)
+          .flatMap(isLink -> filesByIsLink.getOrDefault(isLink, List.of()).stream())
+          .toList();
     }
   }
 

@@ -101,6 +101,14 @@ class FileRotationTest implements RecordHandler {
   }
 
   @Test
+  void readsAFileOnceAlthoughLinksReferToIt() throws IOException {
+    writeFile("day1", HEADER, 20);
+    Files.createSymbolicLink(directory.resolve("current"), Path.of("day1"));
+    Files.createLink(directory.resolve("latest"), directory.resolve("day1"));
+    assertEventsAreReadOnce();
+  }
+
+  @Test
   void readsANewFileBesideOneThatHasOnlyTheHeader() throws IOException {
     writeFile("day1", HEADER, 0);
     readDirectory();
