@@ -319,6 +319,12 @@ public final class SimulatedSource {
     }
 
     @Override
+    public long[] fetchWrittenEndOffsets() throws IOException {
+      checkAvailable();
+      return Arrays.stream(assignedSplits).mapToLong(SimulatedSource.this::getEndOffset).toArray();
+    }
+
+    @Override
     public long estimateLagRecords(int splitIndex) {
       return isLagKnown ? getKnownEndOffset(splitIndex) - getPosition(splitIndex) : -1;
     }

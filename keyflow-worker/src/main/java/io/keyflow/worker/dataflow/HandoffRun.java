@@ -2,12 +2,12 @@ package io.keyflow.worker.dataflow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.backup.PlannedPromotion;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.BackupTarget;
-import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.AttemptId;
@@ -26,6 +26,7 @@ import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -195,6 +196,7 @@ final class HandoffRun implements Handoff {
   /** Ends the streams and the reports. What the tasks hold, their next plan replaces. */
   void abandon() {
     isClosed = true;
+    tasks.getTables().endHandoff();
     streams.close();
     if (!hasSentBarrier()) {
       next.tracker().ignoreProgress();
@@ -210,11 +212,10 @@ final class HandoffRun implements Handoff {
   private void reportIfPrepared(Condition condition) {
     conditions.add(condition);
     if (conditions.contains(Condition.SEEDED) && conditions.contains(Condition.CONNECTED)) {
-      List<WaitCondition> tableFailures = tasks.getTables().listWaitConditions();
-      if (previous == null && !tableFailures.isEmpty()) {
+      Optional<String> tableFailure = tasks.getTables().findLocalFailure();
+      if (previous == null && tableFailure.isPresent()) {
         // Its tasks would stop the input of the whole job (K9).
-        listener.onFailure(
-            share.getWorker().getIncarnation(), tableFailures.getFirst().getMessage());
+        listener.onFailure(share.getWorker().getIncarnation(), tableFailure.get());
       } else {
         listener.onCopied();
       }
@@ -239,7 +240,7 @@ final class HandoffRun implements Handoff {
     if (--missingSnapshotCount == 0) {
       streams.sendPromotions(
           barrierInput.addAllWatermarks(barrierClocksByStage.values()).build(),
-          tasks.getTables().getVersions());
+          tasks.getTables().startHandoff(KeyGroupSets.decode(share.getKeyGroups())));
     }
   }
 

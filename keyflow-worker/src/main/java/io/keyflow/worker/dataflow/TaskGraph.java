@@ -252,7 +252,9 @@ public final class TaskGraph implements Dataflow {
 
   @Override
   public ViewReader createViewReader(int stageIndex, int taskIndex) {
-    return tasks.stages().get(stageIndex).get(taskIndex).createViewReader();
+    return tasks
+        .getTables()
+        .guardViewReader(tasks.stages().get(stageIndex).get(taskIndex).createViewReader());
   }
 
   @Override

@@ -6,11 +6,21 @@ import io.keyflow.api.codec.ByteWriter;
 public final class RecordBatch implements StreamElement {
   private final ByteWriter buffer;
   private final int sizeBytes;
+  private long tableRequirementNumber;
 
   /** Takes ownership of {@code buffer}. */
   RecordBatch(ByteWriter buffer) {
     this.buffer = buffer;
     this.sizeBytes = buffer.getPosition();
+  }
+
+  /** In the input of a keyed task, returns the {@link TableSynchronizer#getRequirementNumber}. */
+  public long getTableRequirementNumber() {
+    return tableRequirementNumber;
+  }
+
+  void setTableRequirementNumber(long number) {
+    tableRequirementNumber = number;
   }
 
   ByteWriter getBuffer() {

@@ -23,7 +23,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.ToDoubleFunction;
@@ -41,6 +43,9 @@ import org.slf4j.LoggerFactory;
  * <p>The table is loaded again, into a new copy, if the source has lost records or if it has been
  * unreadable for so long that compaction may have removed unread tombstones.
  *
+ * <p>Tombstones are kept up to a limit, because they hide older records in other splits. A copy
+ * that has removed some reads the tombstones a second time before it is published.
+ *
  * <p>Thread ownership: its own thread, except for the volatile fields.
  */
 final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
@@ -51,6 +56,11 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   private static final long MIN_EMPTY_POLL_NANOS = 10_000_000;
   private static final long RETRY_NANOS = 200_000_000;
 
+  /** After this time without progress, a refresh is reported and a decoder's failure deferred. */
+  private static final long STALL_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final int MAX_SIZE_PER_TOMBSTONE_LIMIT = 4;
+
   /** Far below Kafka's default {@code delete.retention.ms} of one day. */
   private static final long RELOAD_NANOS = Duration.ofMinutes(5).toNanos();
 
@@ -59,12 +69,18 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   private final SourceConfig config;
   private final Clock clock;
   private final List<ResumePosition> positions = new ArrayList<>();
+  private final Map<String, Long> startOffsetsBySplit = new HashMap<>();
+
+  /** Before these offsets, only tombstones are applied. */
+  private final Map<String, Long> rereadEndOffsetsBySplit = new HashMap<>();
+
   private final TableOffsets offsets = new TableOffsets();
   private final AtomicBoolean isRefreshRequested = new AtomicBoolean();
   private volatile Tasklet.@Nullable Handle handle;
   private volatile @Nullable SourceReader reader;
   private volatile @Nullable TableRows<V> rows;
   private volatile @Nullable String failure;
+  private volatile @Nullable RuntimeException deferredFailure;
   private volatile long readUpToNanos = NEVER;
   private @Nullable SplitEnumerator enumerator;
   private @Nullable RuntimeException decoderFailure;
@@ -76,6 +92,10 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   private long nextRefreshNanos = NEVER;
   private long nextLoadNanos = NEVER;
   private long nextWarningNanos = NEVER;
+  private long lastProgressNanos;
+  private long nextDecodeNanos = NEVER;
+  private long decoderFailureNanos = NEVER;
+  private boolean hasRemovedTombstones;
   private boolean isPublished;
   private boolean needsSeek;
 
@@ -123,6 +143,11 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     return failure;
   }
 
+  /** Returns what a lookup of some row throws because its decoder has not succeeded yet. */
+  @Nullable RuntimeException getDeferredFailure() {
+    return deferredFailure;
+  }
+
   /** Makes a refresh begin after this call. */
   void requestRefresh() {
     isRefreshRequested.set(true);
@@ -155,7 +180,9 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
         startRefresh(openReader);
       }
       int recordCount = pollRecords(openReader);
+      decodeDeferredRows();
       finishRefreshIfRead(openReader);
+      reportStall(openReader, recordCount);
       if (isPublished) {
         offsets.setLowerBounds(positions);
       }
@@ -186,7 +213,11 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     }
     Set<String> knownIds =
         positions.stream().map(split -> split.position().splitId()).collect(Collectors.toSet());
+    boolean hasDeletedRecords = false;
     for (SplitPosition split : enumerator.discoverSplits()) {
+      hasDeletedRecords |=
+          split.offset() > startOffsetsBySplit.getOrDefault(split.splitId(), Long.MAX_VALUE);
+      startOffsetsBySplit.merge(split.splitId(), split.offset(), Math::max);
       if (!knownIds.contains(split.splitId())) {
         positions.add(ResumePosition.of(split));
         needsSeek = true;
@@ -196,7 +227,11 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
       rows = new TableRows<>(table);
     }
     seekIfNeeded(openReader);
-    endOffsets = openReader.fetchEndOffsets();
+    endOffsets = openReader.fetchWrittenEndOffsets();
+    if (hasDeletedRecords) {
+      requireNonNull(rows).removeRecordsBefore(startOffsetsBySplit);
+    }
+    lastProgressNanos = clock.getElapsedNanos();
     nextRefreshNanos = refreshStartNanos + config.maxTableLag().toNanos() / REFRESHES_PER_MAX_LAG;
   }
 
@@ -210,9 +245,16 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   private int pollRecords(SourceReader openReader) throws IOException {
     seekIfNeeded(openReader);
     decoderFailure = null;
+    requireNonNull(rows)
+        .setDefersFailures(
+            decoderFailureNanos != NEVER
+                && clock.getElapsedNanos() - decoderFailureNanos >= STALL_NANOS);
     int recordCount =
         openReader.poll(hasReadEndOffsets(openReader) ? Duration.ZERO : POLL_TIMEOUT, this);
     if (decoderFailure != null) {
+      if (decoderFailureNanos == NEVER) {
+        decoderFailureNanos = clock.getElapsedNanos();
+      }
       throw decoderFailure;
     }
     for (int index = 0; index < positions.size(); index++) {
@@ -224,14 +266,70 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
                   positions.get(index).position().withOffset(openReader.getPosition(index)))));
     }
     if (requireNonNull(rows).getSizeBytes() > config.maxTableSize().bytes()) {
-      // A new copy lacks the tombstones that compaction has removed, so it may fit.
+      // A new copy lacks the records that compaction has removed, so it may fit.
       nextLoadNanos = isPublished ? NEVER : clock.getElapsedNanos() + RELOAD_NANOS;
       discardCopy();
       throw new IOException(
           "Its rows exceed source.max-table-size, which is %d bytes"
               .formatted(config.maxTableSize().bytes()));
     }
+    limitTombstones();
     return recordCount;
+  }
+
+  private void limitTombstones() {
+    TableRows<V> copy = requireNonNull(rows);
+    if (copy.getTombstoneBytes() <= config.maxTableSize().bytes() / MAX_SIZE_PER_TOMBSTONE_LIMIT) {
+      return;
+    }
+    if (isPublished && positions.size() > 1) {
+      discardCopy();
+    } else {
+      copy.removeTombstones();
+      hasRemovedTombstones = positions.size() > 1;
+    }
+  }
+
+  private void rereadTombstones() {
+    requireNonNull(rows).removeTombstones();
+    hasRemovedTombstones = false;
+    for (int index = 0; index < positions.size(); index++) {
+      SplitPosition position = positions.get(index).position();
+      rereadEndOffsetsBySplit.put(position.splitId(), position.offset());
+      positions.set(
+          index,
+          ResumePosition.of(
+              position.withOffset(requireNonNull(startOffsetsBySplit.get(position.splitId())))));
+      requireNonNull(endOffsets)[index] = position.offset();
+    }
+    needsSeek = true;
+  }
+
+  private void decodeDeferredRows() {
+    TableRows<V> copy = rows;
+    if (copy != null && clock.getElapsedNanos() >= nextDecodeNanos) {
+      deferredFailure = copy.decodeDeferredRows().orElse(null);
+      nextDecodeNanos = clock.getElapsedNanos() + RETRY_NANOS;
+    }
+  }
+
+  private void reportStall(SourceReader openReader, int recordCount) {
+    long[] ends = endOffsets;
+    if (recordCount > 0) {
+      lastProgressNanos = clock.getElapsedNanos();
+    } else if (ends != null && clock.getElapsedNanos() - lastProgressNanos >= STALL_NANOS) {
+      IntStream.range(0, ends.length)
+          .filter(index -> openReader.getPosition(index) < ends[index])
+          .findFirst()
+          .ifPresent(
+              index ->
+                  reportFailure(
+                      "Offsets %d to %d of partition '%s' are not readable yet. Check whether a producer has an open transaction"
+                          .formatted(
+                              openReader.getPosition(index),
+                              ends[index] - 1,
+                              positions.get(index).position().splitId())));
+    }
   }
 
   private boolean hasReadEndOffsets(SourceReader openReader) {
@@ -242,14 +340,21 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   }
 
   private void finishRefreshIfRead(SourceReader openReader) {
-    if (hasReadEndOffsets(openReader)) {
+    if (!hasReadEndOffsets(openReader)) {
+      return;
+    }
+    if (hasRemovedTombstones) {
+      rereadTombstones();
+    } else {
       endOffsets = null;
+      decoderFailureNanos = NEVER;
       failure = null;
       if (!isPublished) {
         offsets.resetBounds(positions);
       }
       isPublished = true;
-      table.publishRows(requireNonNull(rows));
+      table.publishRows(TableViewReader.countLookups(requireNonNull(rows)));
+      offsets.setLowerBounds(positions);
       readUpToNanos = refreshStartNanos;
     }
   }
@@ -261,15 +366,20 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     isPublished = false;
     needsSeek = true;
     positions.clear();
+    hasRemovedTombstones = false;
+    startOffsetsBySplit.clear();
+    rereadEndOffsetsBySplit.clear();
   }
 
-  private void handleFailure(Exception cause) {
-    String message =
-        "Cannot read table '%s': %s"
-            .formatted(table.getName(), cause instanceof IOException ? cause.getMessage() : cause);
+  private void reportFailure(String cause) {
+    String message = "Cannot read table '%s': %s".formatted(table.getName(), cause);
     logWarning(message);
     failure = message;
     table.getFirstLoad().complete(false);
+  }
+
+  private void handleFailure(Exception cause) {
+    reportFailure(String.valueOf(cause instanceof IOException ? cause.getMessage() : cause));
     endOffsets = null;
     // The step in between polls the splits that are readable.
     nextRefreshNanos =
@@ -324,16 +434,17 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     if (isPublished) {
       offsets.raiseUpperBound(positions.get(splitIndex), offset);
     }
+    String splitId = positions.get(splitIndex).position().splitId();
     try {
+      if (offset < rereadEndOffsetsBySplit.getOrDefault(splitId, 0L)) {
+        if (value == null) {
+          requireNonNull(rows).reapplyTombstone(splitId, offset, timestamp, attributes);
+        }
+        return;
+      }
       String error =
           requireNonNull(rows)
-              .applyRecord(
-                  positions.get(splitIndex).position().splitId(),
-                  offset,
-                  timestamp,
-                  value,
-                  attributes,
-                  readFailure);
+              .applyRecord(splitId, offset, timestamp, value, attributes, readFailure);
       if (error != null) {
         logWarning(error);
       }

@@ -6,6 +6,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -23,15 +24,24 @@ final class TableOffsets {
   private volatile Map<Split, Long> lowerBounds = Map.of();
   private volatile Map<Split, Long> upperBounds = new ConcurrentHashMap<>();
 
+  private final AtomicLong changeCount = new AtomicLong();
+
+  /** Returns a number that rises after the upper bounds change, before the rows do. */
+  long getChangeCount() {
+    return changeCount.get();
+  }
+
   /** Call it before a new copy becomes visible. */
   void resetBounds(List<ResumePosition> positions) {
     lowerBounds = Map.of();
     upperBounds = new ConcurrentHashMap<>(indexOffsets(positions));
+    changeCount.incrementAndGet();
   }
 
   /** Call it before the record becomes visible. */
   void raiseUpperBound(ResumePosition split, long recordOffset) {
     upperBounds.merge(new Split(split), recordOffset + 1, Math::max);
+    changeCount.incrementAndGet();
   }
 
   /** Call it once all records before {@code positions} are visible. */

@@ -1,5 +1,6 @@
 package io.keyflow.worker.dataflow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.JobBuilder;
@@ -8,19 +9,28 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.api.format.Formats;
 import io.keyflow.api.metrics.JobCounter;
+import io.keyflow.operators.ViewReader;
+import io.keyflow.routing.KeyGroups;
 import io.keyflow.worker.dataflow.CountingJob.Event;
+import io.keyflow.worker.shuffle.TaskPartitioner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reference tables (K9) and the job's metrics. Each event adds the weight that its row has. */
 class DataflowTableTest {
   private static final String KEY = TestCluster.KEYS.getFirst();
 
+  private static final long OVERFLOWING_WEIGHT = -1;
+  private static final long UNDECODABLE_WEIGHT = -2;
+
   @AutoClose private final TestCluster cluster = new TestCluster(1, 1);
   private boolean isDecoderFailing;
+  private int missingRowCount;
 
   DataflowTableTest() {
     cluster.table.addSplit();
@@ -167,6 +177,132 @@ class DataflowTableTest {
     assertThat(describeWaitConditions()).contains("source.max-table-size");
   }
 
+  @Test
+  void rowWhoseDecoderThrowsAnErrorIsInvalid() {
+    cluster.table.appendKeyedRecord(0, "other", Long.toString(OVERFLOWING_WEIGHT));
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+  }
+
+  @Test
+  void recordThatCannotBeDecodedYetAffectsOnlyItsKey() {
+    cluster.table.appendKeyedRecord(0, "other", Long.toString(UNDECODABLE_WEIGHT));
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    cluster.advanceMillis(70_000);
+    assertSumAfterEvent(1);
+    assertThat(describeWaitConditions()).contains("at offset 0 yet", "no registry");
+
+    cluster.table.appendKeyedRecord(0, "other", "2");
+    assertSumAfterEvent(2);
+    assertThat(describeWaitConditions()).doesNotContain("no registry");
+  }
+
+  @Test
+  void firstEventWaitsForACommittedRowBehindAnOpenTransaction() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    cluster.table.stallSplit(0);
+    cluster.table.appendKeyedRecord(0, "row", "10");
+    startJob(Map.of());
+    cluster.advanceMillis(5000);
+    assertSumAfterEvent(0);
+    assertThat(describeWaitConditions()).contains("open transaction");
+
+    cluster.table.resumeSplit(0);
+    assertSumAfterEvent(20);
+  }
+
+  @Test
+  void viewOfTheNextOwnerWaitsForARowThatThePreviousOneHasShown() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    TestWorker receiver = cluster.workers.getLast();
+    var handoff = new TestHandoff(cluster, receiver);
+    cluster.tableOutages.getLast().activateFor(Duration.ofSeconds(3));
+    updateRow(0, "10");
+    handoff.switchOwnership();
+
+    assertThat(readWeightView(receiver, KEY)).isEqualTo("BUSY");
+    assertThat(cluster.readCount(0, KEY)).as("a view without a lookup").isEqualTo(1);
+    cluster.advanceMillis(4000);
+    assertThat(readWeightView(receiver, KEY)).isEqualTo("10");
+  }
+
+  @Test
+  void viewOfThePreviousOwnerShowsNoRowThatTheNextOneMayLack() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    TestCluster.KEYS.forEach(
+        key -> cluster.source.appendRecord(0, new Event(key, "row", 0).toJson()));
+    cluster.advanceMillis(1000);
+    TestWorker sender = cluster.workers.getFirst();
+    String key =
+        TestCluster.KEYS.stream()
+            .filter(candidate -> sender.readCount(0, candidate) == 1)
+            .findFirst()
+            .orElseThrow();
+    new TestHandoff(cluster, cluster.workers.getLast()).switchOwnership();
+
+    assertThat(readWeightView(sender, key)).isEqualTo("1");
+    updateRow(0, "10");
+    assertThat(readWeightView(sender, key)).isEqualTo("BUSY");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void tombstonesDoNotCountAgainstTheLimitAndStillHideOlderRecords(int tombstoneSplit) {
+    for (int count = 0; count < 5000; count++) {
+      cluster.table.appendKeyedRecord(0, "row", "1");
+    }
+    cluster.advanceMillis(100);
+    if (tombstoneSplit > 0) {
+      cluster.table.addSplit();
+    }
+    cluster.table.appendKeyedRecord(tombstoneSplit, "row", null);
+    appendDeletedRows(tombstoneSplit, "early-");
+    startJob(Map.of("source.max-table-size", "10000B"));
+    assertSumAfterEvent(0);
+    assertThat(sumMeters("keyflow.job.counter")).as("events without a row").isEqualTo(1);
+
+    appendDeletedRows(tombstoneSplit, "late-");
+    updateRow(tombstoneSplit, "7");
+    cluster.advanceMillis(1000);
+    assertSumAfterEvent(7);
+    assertThat(describeWaitConditions()).doesNotContain("source.max-table-size");
+  }
+
+  @Test
+  void runningWorkerDropsARowThatRetentionHasDeleted() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    cluster.table.setStartOffset(0, 1);
+    cluster.advanceMillis(11_000);
+    assertSumAfterEvent(1);
+  }
+
+  private void appendDeletedRows(int split, String keyPrefix) {
+    for (int index = 0; index < 200; index++) {
+      cluster.table.appendKeyedRecord(split, keyPrefix + index, "1");
+      cluster.table.appendKeyedRecord(split, keyPrefix + index, null);
+    }
+  }
+
+  /** Returns the value, or the name of another result. */
+  private static String readWeightView(TestWorker worker, String key) {
+    int keyGroup = KeyGroups.getKeyGroup(key);
+    byte[] keyBytes = key.getBytes(UTF_8);
+    ViewReader reader =
+        worker.dataflow.createViewReader(
+            0, TaskPartitioner.getTaskIndex(keyGroup, worker.dataflow.getKeyedTaskCount()));
+    ViewReader.Result result = reader.readPage(1, keyGroup, keyBytes, keyBytes.length, 0);
+    return result == ViewReader.Result.FOUND
+        ? new String(reader.getJsonArray(), 0, reader.getJsonLength(), UTF_8)
+        : result.name();
+  }
+
   private void startJob(Map<String, String> settings) {
     cluster.startJob(this::defineJob, 2, settings);
   }
@@ -179,7 +315,10 @@ class DataflowTableTest {
             Formats.json(Codecs.LONG)
                 .map(
                     weight -> {
-                      if (isDecoderFailing) {
+                      if (weight == OVERFLOWING_WEIGHT) {
+                        throw new StackOverflowError();
+                      }
+                      if (isDecoderFailing || weight == UNDECODABLE_WEIGHT) {
                         throw new IllegalStateException("no registry");
                       }
                       return weight;
@@ -195,14 +334,17 @@ class DataflowTableTest {
         .keyBy(Event.class, Event::key)
         .<Void>process(
             "sum",
-            (event, context) ->
-                context
-                    .get(CountingJob.COUNT)
-                    .set(
-                        context.get(CountingJob.COUNT).getOrDefault(0L)
-                            + weights.get(event.second())))
+            (event, context) -> {
+              missingRowCount += weights.get(event.second()) == null ? 1 : 0;
+              context
+                  .get(CountingJob.COUNT)
+                  .set(
+                      context.get(CountingJob.COUNT).getOrDefault(0L)
+                          + weights.get(event.second()));
+            })
         .withState(CountingJob.COUNT)
-        .withView("sum", CountingJob.COUNT);
+        .withView("sum", CountingJob.COUNT)
+        .withView("weight", Codecs.LONG, _ -> weights.get("row"));
   }
 
   private void updateRow(int split, String value) {
