@@ -60,11 +60,13 @@ public final class InputPositions {
   }
 
   /**
-   * Returns {@code durable} with the splits that the log has gained since, unless one was renamed.
+   * Returns {@code durable} with the log's positions, which are the same except for the splits that
+   * were added or renamed since.
    */
   public static InputPosition addDiscoveredSplits(InputPosition durable, InputPosition logged) {
-    InputPosition merged = addMissingSplits(durable, logged);
-    return merged.getSplitsCount() == logged.getSplitsCount() ? merged : durable;
+    InputPosition.Builder input = durable.toBuilder().clearSplits();
+    logged.getSplitsList().forEach(split -> input.addSplits(split.toBuilder().clearRegainOffset()));
+    return input.build();
   }
 
   /** Makes the {@code restored} positions remember how far the {@code replaced} ones got (R2). */

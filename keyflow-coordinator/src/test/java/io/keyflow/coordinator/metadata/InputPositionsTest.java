@@ -16,7 +16,18 @@ class InputPositionsTest {
   @Test
   void doesNotListARenamedSplitTwice() {
     assertThat(InputPositions.addDiscoveredSplits(createInput("a"), createInput("a.1")))
-        .isEqualTo(createInput("a"));
+        .isEqualTo(createInput("a.1"));
+  }
+
+  @Test
+  void doesNotGiveTheOffsetOfARenamedSplitToTheNewSplitWithItsName() {
+    InputPosition.Builder durable = createInput("a").toBuilder();
+    durable.getSplitsBuilder(0).setNextOffset(70);
+    InputPosition.Builder logged = createInput("a.1", "a").toBuilder();
+    logged.getSplitsBuilder(0).setNextOffset(70);
+
+    assertThat(InputPositions.addDiscoveredSplits(durable.build(), logged.build()))
+        .isEqualTo(logged.build());
   }
 
   private static InputPosition createInput(String... splitNames) {

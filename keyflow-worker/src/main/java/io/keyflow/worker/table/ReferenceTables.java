@@ -203,7 +203,7 @@ public final class ReferenceTables implements TableSynchronizer {
                     Stream.ofNullable(loader.getFailure()),
                     Stream.ofNullable(loader.getDeferredFailure())
                         .filter(isDeferredFailureListed)
-                        .map(Throwable::getMessage)));
+                        .map(failure -> String.valueOf(failure.getMessage()))));
   }
 
   private TableVersions.Builder addUpperBounds(TableVersions.Builder versions) {
