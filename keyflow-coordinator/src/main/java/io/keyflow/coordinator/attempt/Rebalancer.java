@@ -201,7 +201,7 @@ final class Rebalancer {
         .forEach(joiner -> joinDeadlineNanosByMachine.put(getMachine(joiner), nowNanos));
     Set<WorkerSession> stableWorkers = Set.copyOf(stable);
     Set<String> incompleteMachines =
-        membership.getStandbys().stream()
+        membership.listLiveNonMembers().stream()
             .filter(
                 worker ->
                     !stableWorkers.contains(worker)

@@ -99,6 +99,11 @@ public final class Membership implements LeaderComponent {
     return standbys;
   }
 
+  /** Returns the standbys, and the other non-members that are suspected but have not failed. */
+  public List<WorkerSession> listLiveNonMembers() {
+    return sessions.values().stream().filter(worker -> !isMember(worker) && worker.isConnected() && !worker.getLiveness().getState().isFailed()).toList();
+  }
+
   /** Returns the standbys that run {@code job}, have proved their store and are not draining. */
   public List<WorkerSession> getAvailableStandbys(JobDescriptor job) {
     return standbys.stream()
