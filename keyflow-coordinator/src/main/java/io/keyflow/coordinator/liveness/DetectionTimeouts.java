@@ -13,7 +13,7 @@ final class DetectionTimeouts {
   private static final double PROBE_DELAY_RENEWAL_INTERVALS = 2.5;
 
   /** By default a probe is sent every 25 ms, which is also the resolution of a machine's gaps. */
-  private static final double PROBES_PER_TIMEOUT = 7.4;
+  private static final double PROBES_PER_TIMEOUT = 8.6;
 
   /** Above this, the probe timeout grows with the square root of the worker count. */
   private static final double MAX_UNSCALED_WORKER_COUNT = 256;

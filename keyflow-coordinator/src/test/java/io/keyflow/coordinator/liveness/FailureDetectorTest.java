@@ -108,7 +108,7 @@ public class FailureDetectorTest {
 
     network.rejectProbesFrom(coordinator.getHost());
 
-    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(310));
+    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(340));
   }
 
   @Test
@@ -122,7 +122,7 @@ public class FailureDetectorTest {
     sendHeartbeatsFor(Duration.ofSeconds(10));
     worker.loseMachine();
 
-    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(310));
+    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(340));
   }
 
   @Test
@@ -167,7 +167,7 @@ public class FailureDetectorTest {
 
     sendHeartbeatsFor(Duration.ofMinutes(10).plusSeconds(1));
 
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(310));
+    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(340));
   }
 
   @Test
@@ -176,7 +176,7 @@ public class FailureDetectorTest {
 
     interruptMachine(ofMillis(700));
     interruptMachine(ofMillis(700));
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(620));
+    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(680));
 
     interruptMachine(ofMillis(700));
     assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(1050));
@@ -202,7 +202,7 @@ public class FailureDetectorTest {
     events.runFor(ofMillis(280));
     sendHeartbeats();
 
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(310));
+    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(340));
   }
 
   @Test
@@ -225,12 +225,12 @@ public class FailureDetectorTest {
       recordHeartbeat(WORKER.toBuilder().setIncarnation(incarnation).build(), 1);
       if (incarnation == 200) {
         events.runFor(RENEWAL_INTERVAL);
-        assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(310));
+        assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(340));
       }
     }
     events.runFor(RENEWAL_INTERVAL);
 
-    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(495));
+    assertThat(detector.getMachineLossTimeout()).isEqualTo(ofMillis(555));
   }
 
   @Test

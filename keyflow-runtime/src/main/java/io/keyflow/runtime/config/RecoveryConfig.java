@@ -7,7 +7,7 @@ import java.time.Duration;
 /** The {@code recovery} section. No value here affects safety. */
 public record RecoveryConfig(
     @Setting(
-            defaultValue = "185ms",
+            defaultValue = "215ms",
             description =
                 "How long a silent worker's machine may leave connection requests unanswered before a new attempt starts without the worker. They begin after 2.5 times `lease.renewal-interval`. Grows with the worker count and after near misses.")
         Duration probeTimeout,
