@@ -18,6 +18,9 @@ final class WitnessClock {
   /** A reading that seems to be older proves nothing: the witness's clock may have stopped too. */
   private static final long MAX_READING_AGE_NANOS = 100_000_000;
 
+  /** A longer stop of the local clock waits for the next grant, which adds it to the lag (Q3). */
+  private static final long MAX_UNMEASURED_STOP_NANOS = 350_000_000;
+
   private static final long NOT_RECEIVED = Long.MAX_VALUE;
 
   private long baseReadingNanos;
@@ -47,6 +50,7 @@ final class WitnessClock {
     }
     long localReadingNanos = baseArrivalNanos + elapsedNanos;
     return localReadingNanos + Math.ceilDiv(elapsedNanos, DRIFT_DIVISOR) < term.deadlineNanos()
-        && nowNanos - localReadingNanos <= MAX_READING_AGE_NANOS;
+        && nowNanos - localReadingNanos <= MAX_READING_AGE_NANOS
+ && localReadingNanos - nowNanos <= MAX_UNMEASURED_STOP_NANOS;
   }
 }

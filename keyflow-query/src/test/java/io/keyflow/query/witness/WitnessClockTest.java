@@ -46,6 +46,15 @@ class WitnessClockTest {
     }
   }
 
+  @Test
+  void confirmsNothingAfterALongStopWithinALongerLease() {
+    var term = new LeaseTerm(50 * MILLISECOND, 2050 * MILLISECOND);
+    var _ = clock.applyReading(0, 0, LeaseTerm.NONE);
+
+    assertThat(clock.applyReading(60 * MILLISECOND, 60 * MILLISECOND, term)).isTrue();
+    assertThat(clock.applyReading(1500 * MILLISECOND, 61 * MILLISECOND, term)).isFalse();
+  }
+
   private boolean applyReading(long readingMillis, long localMillis, long requestMillis) {
     return clock.applyReading(
         ORIGIN_NANOS + readingMillis * MILLISECOND,
