@@ -1,5 +1,8 @@
 package io.keyflow.tests.simulation;
 
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.WaitReason;
@@ -171,16 +174,22 @@ class HealthScenarioTest extends SimulationScenario {
   @Test
   void stopsRemovingWorkersWhenSlownessFollowsKeyGroups() {
     startCluster(4);
+    int keyGroup = getKeyGroups(getWorker(0)).nextSetBit(0);
 
     getWorker(0).getSlowdown().activateFor(PERMANENT);
     driver.waitUntilServing(2);
-    getWorker(1).getSlowdown().activateFor(PERMANENT);
+    SimulatedWorker newOwner = cluster.getMembers().stream().filter(member -> getKeyGroups(member).get(keyGroup)).findFirst().orElseThrow();
+    newOwner.getSlowdown().activateFor(PERMANENT);
     runForSeconds(40);
 
     assertThat(getAssignmentCount()).isEqualTo(2);
     assertThat(waitForReason(WaitReason.Code.UNHEALTHY_WORKER).message())
-        .contains("worker-1", "followed");
+        .contains(newOwner.getName(), "followed");
     assertNoRollback();
+  }
+
+  private BitSet getKeyGroups(SimulatedWorker worker) {
+    return KeyGroupSets.decode(AssignmentUpdates.indexByIncarnation(cluster.getMetadata().getAttempt().getAssignment()).get(worker.getIncarnation()).getKeyGroups());
   }
 
   @Test

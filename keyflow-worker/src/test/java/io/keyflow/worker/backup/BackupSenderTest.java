@@ -1,5 +1,9 @@
 package io.keyflow.worker.backup;
 
+import io.keyflow.worker.task.BackupFeed.TaskChanges;
+import io.keyflow.state.SnapshotBlock;
+import io.keyflow.state.StateSnapshot;
+import io.keyflow.protocol.assignment.KeyGroupSets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.protocol.NodeAddress;
@@ -56,6 +60,36 @@ class BackupSenderTest {
 
     events.runFor(Duration.ofSeconds(2));
     assertThat(sender.getFailedHolders()).containsExactly(HOLDER.getIncarnation());
+  }
+
+  /** M1. The key group has left and returned without a plan or a barrier in between. */
+  @Test
+  void seedsAKeyGroupAgainWhoseChangesWereInterrupted() {
+    var keyGroups = new BitSet();
+    keyGroups.set(0);
+    var target = BackupTarget.newBuilder().setHolder(HOLDER).setKeyGroups(KeyGroupSets.encode(keyGroups)).build();
+    startHolderThatConfirmsNothing();
+    sender.startAttempt(ATTEMPT, CheckpointId.INITIAL, List.of());
+    sender.inheritBackups(new CheckpointId(1), List.of(target));
+    sendEmptyChanges(2, new BitSet(), keyGroups);
+    events.runFor(Duration.ofMillis(250));
+    assertThat(sender.describeBackups(keyGroups)).containsExactly(target);
+
+    sendEmptyChanges(3, keyGroups, new BitSet());
+
+    assertThat(sender.describeBackups(keyGroups)).isEmpty();
+    assertThat(sender.getUnseededKeyGroups(0)).isEqualTo(keyGroups);
+  }
+
+  private void sendEmptyChanges(long checkpointId, BitSet interruptedKeyGroups, BitSet adoptedKeyGroups) {
+    var changes = new StateSnapshot() {
+      @Override
+      public List<SnapshotBlock> getBlocks() { return List.of(); }
+
+      @Override
+      public void close() {}
+    };
+    sender.sendChanges(ATTEMPT, new TaskChanges(new CheckpointId(checkpointId), 0, interruptedKeyGroups, adoptedKeyGroups, changes));
   }
 
   private void replicateCheckpoint(long checkpointId) {

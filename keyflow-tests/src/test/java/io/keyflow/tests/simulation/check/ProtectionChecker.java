@@ -47,6 +47,10 @@ final class ProtectionChecker {
     interruptionNanosByOwner.put(owner, events.getNowNanos());
   }
 
+  void recordAssignment(Assignment assignment) {
+    assignment.getWorkersList().forEach(share -> workers.put(share.getWorker().getIncarnation(), share.getWorker()));
+  }
+
   void recordAttempt() {
     protectionByPart.clear();
   }
@@ -55,11 +59,13 @@ final class ProtectionChecker {
   boolean checkCheckpoint(ReplicatedCheckpoint checkpoint, Assignment assignment) {
     List<WorkerDescriptor> owners =
         assignment.getWorkersList().stream().map(WorkerAssignment::getWorker).toList();
-    owners.forEach(worker -> workers.put(worker.getIncarnation(), worker));
     Set<Long> participants =
         checkpoint.getHoldingsList().stream()
             .map(Holding::getIncarnation)
             .collect(Collectors.toSet());
+    // A worker that has left and joined again has no output from before.
+    Map<String, Protection> previousByPart = Map.copyOf(protectionByPart);
+    protectionByPart.clear();
     boolean hasInheritedBackup = false;
     for (Holding holding : checkpoint.getHoldingsList()) {
       WorkerDescriptor owner = workers.get(holding.getIncarnation());
@@ -67,7 +73,8 @@ final class ProtectionChecker {
       for (Map.Entry<String, List<WorkerDescriptor>> part :
           indexHolders(holding, participants).entrySet()) {
         var current = new Protection(owner, computeLevel(owner, part.getValue()));
-        Protection previous = protectionByPart.put(part.getKey(), current);
+        protectionByPart.put(part.getKey(), current);
+        Protection previous = previousByPart.get(part.getKey());
         if (previous != null) {
           events.checkInvariant(
               current.level().compareTo(previous.level()) >= 0

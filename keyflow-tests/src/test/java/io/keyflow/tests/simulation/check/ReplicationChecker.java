@@ -122,6 +122,7 @@ public final class ReplicationChecker {
   }
 
   public void checkCommit(ClusterMetadata next) {
+    protection.recordAssignment(next.getAttempt().getAssignment());
     assignmentsByEpoch.put(
         MetadataQueries.getEpoch(next).value(), next.getAttempt().getAssignment());
     if (next.getAttempt().getNumber() != committed.getAttempt().getNumber()) {

@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A model of what Raft guarantees: one order of committed entries, and commits only by the leader
  * of the latest term while it reaches a majority. A deposed leader learns that late, and a failed
- * append may still commit. Ratis and the start-up gate have their own tests with real disks and
+ * append may still commit. A starting member takes no part until it has reached all others (C6). Ratis and the start-up gate have their own tests with real disks and
  * sockets.
  */
 public final class SimulatedConsensus {
@@ -110,6 +110,7 @@ public final class SimulatedConsensus {
   }
 
   private void replicateOrElect() {
+    members.values().forEach(Member::pollPeers);
     if (leader != null && leader.leaderTerm == term && leader.hasQuorum()) {
       restartElectionTimeout();
       leader.replicateEntries();
@@ -157,6 +158,7 @@ public final class SimulatedConsensus {
     private Supplier<CompletableFuture<byte[]>> viewSupplier;
     private int appliedCount;
     private boolean isCaughtUp;
+    private boolean hasPolledPeers;
     private long leaderTerm;
 
     Member(SimulatedProcess process, ReplicatedStateMachine stateMachine) {
@@ -237,7 +239,7 @@ public final class SimulatedConsensus {
           events.drawMillis(10, 150),
           () -> {
             Member peer = members.get(peerName);
-            if (requestTerm == term && leaderTerm == term && canReach(peer)) {
+            if (requestTerm == term && leaderTerm == term && canReplicateTo(peer)) {
               leaderTerm = 0;
               thread.execute(listener::onLeadershipLost);
               startTerm(peer);
@@ -270,7 +272,7 @@ public final class SimulatedConsensus {
     private void replicateEntries() {
       if (leaderTerm == term) {
         members.values().stream()
-            .filter(this::canReach)
+            .filter(this::canReplicateTo)
             .forEach(member -> member.applyEntries(() -> {}));
       }
     }
@@ -304,7 +306,15 @@ public final class SimulatedConsensus {
     }
 
     private boolean hasQuorum() {
-      return members.values().stream().anyMatch(this::canReach);
+      return members.values().stream().anyMatch(this::canReplicateTo);
+    }
+
+    private void pollPeers() {
+      hasPolledPeers = hasPolledPeers || members.values().stream().allMatch(member -> member.equals(this) || canReach(member));
+    }
+
+    private boolean canReplicateTo(Member other) {
+      return hasPolledPeers && other.hasPolledPeers && canReach(other);
     }
 
     private boolean canReach(Member other) {
