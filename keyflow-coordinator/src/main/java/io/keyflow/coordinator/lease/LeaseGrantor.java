@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.lease;
 
+import java.util.concurrent.TimeUnit;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.HeartbeatReceipt;
@@ -157,7 +158,7 @@ public final class LeaseGrantor {
             replySender);
     if (!grantIfAllowed(request)) {
       pendingRequests.put(session, request);
-      replySender.accept(HEARTBEAT_RECEIPT);
+      replySender.accept(CoordinatorMessage.newBuilder().setHeartbeatReceipt(HeartbeatReceipt.newBuilder().setClockReading(createClockReading(request))).build());
     }
   }
 
@@ -227,16 +228,22 @@ public final class LeaseGrantor {
         .accept(
             CoordinatorMessage.newBuilder()
                 .setLeaseGrant(
-                    LeaseGrant.newBuilder()
-                        .setHeartbeatSequence(request.sequence())
+                    createClockReading(request)
                         .setDurationNanos(durationNanos)
                         .setIncarnation(request.incarnation())
                         .setAttempt(request.attempt())
-                        .setUptimeNanos(request.receiptNanos() - startNanos)
-                        .setCoordinatorName(name)
                         .setCoordinatorCount(coordinatorCount))
                 .build());
     return true;
+  }
+
+  private LeaseGrant.Builder createClockReading(Request request) {
+    return LeaseGrant.newBuilder()
+        .setHeartbeatSequence(request.sequence())
+        .setCoordinatorName(name)
+        .setUptimeNanos(request.receiptNanos() - startNanos)
+        .setProcessId(startNanos)
+        .setWallMillis(clock.getWallMillis() - TimeUnit.NANOSECONDS.toMillis(clock.getElapsedNanos() - request.receiptNanos()));
   }
 
   private long computeExpiryNanos(long fromNanos, long durationNanos) {

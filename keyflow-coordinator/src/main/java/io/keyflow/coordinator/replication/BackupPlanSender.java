@@ -39,6 +39,7 @@ final class BackupPlanSender {
     @Nullable BackupSet droppedBackups;
 
     long lastIdBeforeDrop;
+    boolean isEarlierPlanKnown;
     int unlistedCopyCount;
     int unlistedRequiredCopyCount;
 
@@ -113,6 +114,10 @@ final class BackupPlanSender {
         listedByOwner.getOrDefault(worker.getIncarnation(), List.of());
     boolean isOutdated =
         plan.placementVersion != placementVersion || !plan.listedBackups.equals(listed);
+    if (!plan.isEarlierPlanKnown && worker.isConnected()) {
+      adoptEarlierPlan(worker, plan, listed);
+      isOutdated = true;
+    }
     if (plan.droppedBackups != null && listedCheckpointId > plan.lastIdBeforeDrop) {
       plan.droppedBackups = null;
       isOutdated = true;
@@ -129,7 +134,22 @@ final class BackupPlanSender {
       worker.sendMessage(
           CoordinatorMessage.newBuilder()
               .setBackupPlan(
-                  BackupPlan.newBuilder().setAttempt(attempt.value()).addAllTargets(plan.targets)));
+                  BackupPlan.newBuilder().setAttempt(attempt.value()).setEpoch(context.getEpoch().value()).addAllTargets(plan.targets)));
+    }
+  }
+
+  /** Continues from the plan of an earlier leader, which the checkpoint may not reflect yet. */
+  private void adoptEarlierPlan(WorkerSession worker, WorkerPlan plan, List<ReplicationAcknowledgement.Backup> listed) {
+    plan.isEarlierPlanKnown = true;
+    BackupPlan earlier = worker.getReport().getEarlierBackupPlan();
+    if (earlier.getAttempt() != attempt.value() || !membership.isMember(worker)) {
+      return;
+    }
+    plan.targets = earlier.getTargetsList();
+    // The plan of an earlier epoch lacks the copies that the worker has inherited since.
+    if (earlier.getEpoch() == context.getEpoch().value()) {
+      plan.droppedBackups = BackupSet.fromBackups(listed).subtract(BackupSet.fromTargets(plan.targets));
+      plan.lastIdBeforeDrop = context.getMetadata().getLastCheckpointId();
     }
   }
 

@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation;
 
+import io.keyflow.tests.simulation.fault.FaultKind;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -72,6 +73,27 @@ class WitnessScenarioTest extends SimulationScenario {
     assertThat(latencies.getCount()).isGreaterThan(answerCount);
     assertNoRollback();
     driver.verifyFinalState();
+  }
+
+  /** Q3. The stop is shorter than the lease, or no coordinator's uptime spans it. */
+  @ParameterizedTest
+  @CsvSource({"2s, false", "350ms, true"})
+  void lagIncludesAPauseThatTheUptimesDoNotShowInTime(String leaseTimeout, boolean restartsCoordinators) {
+    startCluster(1, 1, Map.of("lease.timeout", leaseTimeout));
+    LongSummaryStatistics latencies = startQueries(getWorker(0), true);
+    runForSeconds(1);
+    var injector = new FaultInjector(cluster);
+
+    injector.pauseVirtualMachine(0, ofMillis(1800));
+    getWorker(0).getSlowdown().activateFor(ofSeconds(5));
+    if (restartsCoordinators) {
+      injector.injectFault(FaultKind.RESTART_COORDINATORS, Duration.ZERO);
+    }
+    long answerCount = latencies.getCount();
+    runForSeconds(5);
+
+    assertThat(latencies.getCount()).isGreaterThan(answerCount);
+    assertNoRollback();
   }
 
   /** The resumed workers reach other workers, but no coordinator tells them of the new attempt. */

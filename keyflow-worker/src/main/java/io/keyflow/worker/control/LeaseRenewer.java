@@ -230,6 +230,9 @@ final class LeaseRenewer {
   }
 
   private void applyReply(CoordinatorMessage reply) {
+    if (reply.hasHeartbeatReceipt()) {
+      lease.applyClockReading(reply.getHeartbeatReceipt().getClockReading());
+    }
     LeaseGrant grant = reply.getLeaseGrant();
     long attempt = lease.getRequestedAttempt();
     if (grant.getIncarnation() != incarnation || grant.getAttempt() != attempt) {

@@ -1,5 +1,6 @@
 package io.keyflow.worker.control;
 
+import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
@@ -77,6 +78,8 @@ public final class WorkerController {
   private final WorkerQueryBackend queryBackend;
   private final DrainRequest drain = new DrainRequest();
   private final CompletableFuture<@Nullable Void> termination = new CompletableFuture<>();
+  private BackupPlan backupPlan = BackupPlan.getDefaultInstance();
+  private boolean isBackupPlanReported;
   private boolean isStopped;
 
   private long nextStatisticsNanos;
@@ -234,6 +237,7 @@ public final class WorkerController {
     switch (message.getBodyCase()) {
       case LEADER_ANNOUNCEMENT -> {
         checkpoints.onLeaderAnnounced();
+        isBackupPlanReported = true;
         reports.sendReport();
       }
       case REJECTION -> {
@@ -256,7 +260,11 @@ public final class WorkerController {
       case OWNERSHIP_UPDATE -> ownership.applyOwnership(message.getOwnershipUpdate());
       case STORE_PROOF -> storeProof.applyCommand(message.getStoreProof());
       case PROBE_SOURCES -> sourceProbes.requestProbes();
-      case BACKUP_PLAN -> dataflow.getBackups().applyPlan(message.getBackupPlan());
+      case BACKUP_PLAN -> {
+        backupPlan = message.getBackupPlan();
+        isBackupPlanReported = false;
+        dataflow.getBackups().applyPlan(backupPlan);
+      }
       case LEASE_GRANT, DATAGRAM_SESSION, HEARTBEAT_RECEIPT, BODY_NOT_SET -> {}
     }
   }
@@ -338,6 +346,9 @@ public final class WorkerController {
         .addAllWaitConditions(queryBackend.getWaitConditions())
         .setLeaseHeld(lifecycle.holdsLease())
         .setDrainRequested(drain.isRequested());
+    if (isBackupPlanReported) {
+      report.setEarlierBackupPlan(backupPlan);
+    }
     if (clock.getElapsedNanos() >= Math.max(nextStatisticsNanos, statisticsDelayEndNanos)) {
       nextStatisticsNanos = clock.getElapsedNanos() + STATISTICS_INTERVAL_NANOS;
       report.setStatistics(metrics.sampleStatistics(lifecycle.getProgress().attempt));

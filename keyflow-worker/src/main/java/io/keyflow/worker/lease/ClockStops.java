@@ -1,5 +1,6 @@
 package io.keyflow.worker.lease;
 
+import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,7 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Finds the periods in which this machine's clock was stopped, from the coordinators' uptimes in
- * their grants. After a stop that outlasts the lease, no answer precedes the next grant (L11), so
+ * their replies. After a stop of over 350 ms, no answer precedes the next grant (L11), so
  * {@code lag_ms} can include the stop (Q3).
  *
  * <p>Thread ownership: the liveness thread. Any thread may call {@link #sumStopsSince}.
@@ -24,8 +25,12 @@ final class ClockStops {
   /** Running peers replace a worker whose clock stops for longer. */
   private static final long MAX_PEER_ERROR_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** A coordinator read {@code uptimeNanos} between the two local times. */
-  record Reading(long sequence, long requestNanos, long uptimeNanos, long replyNanos) {}
+  /** A coordinator read {@code uptimeNanos} and {@code wallMillis} between the two local times. */
+  record Reading(long sequence, long requestNanos, long processId, long uptimeNanos, long wallMillis, long replyNanos) {
+    long computeNanosSince(Reading earlier) {
+      return processId == earlier.processId ? uptimeNanos - earlier.uptimeNanos : Math.max(uptimeNanos, TimeUnit.MILLISECONDS.toNanos(wallMillis - earlier.wallMillis));
+    }
+  }
 
   /**
    * A peer that kept running converts its times with the clock offset from before the stop. So a
@@ -44,7 +49,7 @@ final class ClockStops {
     }
     readingsByCoordinator.put(coordinator, reading);
 
-    long elapsedNanos = reading.uptimeNanos() - previous.uptimeNanos();
+    long elapsedNanos = reading.computeNanosSince(previous);
     long maxLocalNanos = reading.replyNanos() - previous.requestNanos();
     if (elapsedNanos > maxLocalNanos + maxLocalNanos / DRIFT_DIVISOR + MIN_STOP_NANOS) {
       long minLocalNanos = reading.requestNanos() - previous.replyNanos();

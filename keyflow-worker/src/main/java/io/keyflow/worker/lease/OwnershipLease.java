@@ -89,18 +89,23 @@ public final class OwnershipLease {
     return lastSequence;
   }
 
+  /** Compares the coordinator's clock in {@code reply} with the local one, and extends no lease. */
+  public void applyClockReading(LeaseGrant reply) {
+    long sequence = reply.getHeartbeatSequence();
+    if (isTracked(sequence)) {
+      clockStops.addReading(
+        reply.getCoordinatorName(),
+        new ClockStops.Reading(
+            sequence, getRequestNanos(sequence), reply.getProcessId(), reply.getUptimeNanos(), reply.getWallMillis(), clock.getElapsedNanos()));
+    }
+  }
+
   public void applyGrant(LeaseGrant grant) {
-    long sequence = grant.getHeartbeatSequence();
-    long firstTrackedSequence =
-        Math.max(firstSequenceOfAttempt, lastSequence - TRACKED_REQUEST_COUNT + 1);
-    if (sequence < firstTrackedSequence || sequence > lastSequence) {
+    if (!isTracked(grant.getHeartbeatSequence())) {
       return;
     }
-    long requestNanos = requestTimesNanos[(int) (sequence % TRACKED_REQUEST_COUNT)];
-    clockStops.addReading(
-        grant.getCoordinatorName(),
-        new ClockStops.Reading(
-            sequence, requestNanos, grant.getUptimeNanos(), clock.getElapsedNanos()));
+    applyClockReading(grant);
+    long requestNanos = getRequestNanos(grant.getHeartbeatSequence());
     grantsByCoordinator.merge(
         grant.getCoordinatorName(),
         new Grant(requestNanos, requestNanos + grant.getDurationNanos()),
@@ -147,6 +152,14 @@ public final class OwnershipLease {
     return current.attempt == attempt
         && clock.getElapsedNanos() < current.term.deadlineNanos()
         && attempt == currentAttempt;
+  }
+
+  private boolean isTracked(long sequence) {
+    return sequence >= Math.max(firstSequenceOfAttempt, lastSequence - TRACKED_REQUEST_COUNT + 1) && sequence <= lastSequence;
+  }
+
+  private long getRequestNanos(long sequence) {
+    return requestTimesNanos[(int) (sequence % TRACKED_REQUEST_COUNT)];
   }
 
   /** A renewal counts even if a longer grant outlasts it, or shortening a lease would be a gap. */
