@@ -141,6 +141,17 @@
         <executions>
           <execution>
             <goals><goal>integration-test</goal><goal>verify</goal></goals>
+            <configuration>
+              <excludedGroups>${test.excludedTags},exclusive</excludedGroups>
+            </configuration>
+          </execution>
+          <execution>
+            <id>exclusive</id>
+            <goals><goal>integration-test</goal></goals>
+            <configuration>
+              <groups>exclusive</groups>
+              <forkCount>1</forkCount>
+            </configuration>
           </execution>
         </executions>
       </plugin>

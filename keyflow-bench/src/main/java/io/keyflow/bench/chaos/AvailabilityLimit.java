@@ -1,5 +1,6 @@
 package io.keyflow.bench.chaos;
 
+import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
 
@@ -47,6 +48,13 @@ public enum AvailabilityLimit {
     long limitStartMillis =
         this == UNTIL_REPAIRED ? Math.max(startMillis, faultEndMillis) : startMillis;
     return endMillis - limitStartMillis - duration.toMillis();
+  }
+
+  /** Describes the violation if a fault that needs no recovery has changed the attempt. */
+  Optional<String> findNeedlessRollback(long initialAttempt, long finalAttempt) {
+    return (this == NO_KEY || this == FAULTY_KEY) && finalAttempt != initialAttempt
+        ? Optional.of("The job rolled back needlessly, from attempt %d to %d.".formatted(initialAttempt, finalAttempt))
+        : Optional.empty();
   }
 
   /** Returns the text of the column "Refused keys" in docs/guarantees.md. */

@@ -57,7 +57,7 @@ public final class ChaosRun {
   private final Duration availabilitySlack;
   private final Violations violations;
 
-  /** {@code availabilitySlack} is added to each {@link AvailabilityLimit}. */
+  /** {@code availabilitySlack} is added to each {@link AvailabilityLimit}. If positive, it also permits the rollbacks that an overloaded machine causes. */
   public ChaosRun(
       TestCluster cluster,
       ChaosEnvironment environment,
@@ -122,6 +122,7 @@ public final class ChaosRun {
 
   private void executeStep(ChaosStep step, CommandLoad commands, AvailabilityRecord availability)
       throws IOException, InterruptedException {
+    long initialAttempt = cluster.getAdmin().waitForLeader().attempt();
     var injector = new ChaosInjector(cluster, environment, commands, new Random(step.seed()));
     try {
       for (ChaosStep.TimedFault timedFault : step.faults()) {
@@ -141,15 +142,17 @@ public final class ChaosRun {
     ClusterStatus status = waitUntilHealthy();
     long healthyMillis = LoadClock.getMillis();
     waitUntilAnswered(availability, healthyMillis);
+    AvailabilityLimit limit = AvailabilityLimit.combineLimits(
+                step.faults().stream().map(ChaosStep.TimedFault::fault).toList());
     AvailabilityRecord.Result result =
         availability.finishPeriod(
-            AvailabilityLimit.combineLimits(
-                step.faults().stream().map(ChaosStep.TimedFault::fault).toList()),
+            limit,
             availabilitySlack,
             undoneMillis,
             LoadClock.getMillis());
     result
         .violation()
+        .or(() -> limit.findNeedlessRollback(initialAttempt, status.attempt()).filter(_ -> availabilitySlack.isZero()))
         .ifPresent(
             text ->
                 violations.addViolation(

@@ -51,4 +51,12 @@ class AvailabilityLimitTest {
   private static AvailabilityLimit combineLimits(ChaosFault... faults) {
     return AvailabilityLimit.combineLimits(List.of(faults));
   }
+
+  @Test
+  void reportsARollbackOnlyForFaultsThatNeedNoRecovery() {
+    assertThat(AvailabilityLimit.NO_KEY.findNeedlessRollback(1, 2)).isPresent();
+    assertThat(AvailabilityLimit.FAULTY_KEY.findNeedlessRollback(1, 2)).isPresent();
+    assertThat(AvailabilityLimit.NO_KEY.findNeedlessRollback(2, 2)).isEmpty();
+    assertThat(AvailabilityLimit.QUICK_RECOVERY.findNeedlessRollback(1, 2)).isEmpty();
+  }
 }

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("long")
 class ChaosIT {
-  /** The tests must pass on an overloaded machine. The simulation checks the limits instead. */
+  /** Other tests overload the machine. {@link AvailabilityLimitsIT} checks the limits. */
   private static final String NO_TIME_LIMIT = "--availability-slack=1h";
 
   @Test

@@ -96,6 +96,21 @@ class WitnessScenarioTest extends SimulationScenario {
     assertNoRollback();
   }
 
+  /** Q3. Most workers are paused, so none is replaced, and their first stage has a backlog. */
+  @Test
+  void lagOnARunningMachineIncludesThePauseOfAnother() {
+    startCluster(4, 3, Map.of());
+    events.scheduleRepeatedly(() -> ofMillis(50), cluster::probeAllKeys);
+
+    cluster.getWorkers().subList(0, 3).forEach(worker -> worker.getSlowdown().activateFor(ofSeconds(9)));
+    runForSeconds(3);
+    new FaultInjector(cluster).pauseVirtualMachine(0, ofSeconds(3));
+    runForSeconds(6);
+
+    assertNoRollback();
+    driver.verifyFinalState();
+  }
+
   /** The resumed workers reach other workers, but no coordinator tells them of the new attempt. */
   private void pauseFirstMachine(Duration duration) {
     Duration totalDuration = duration.plus(ofSeconds(1));

@@ -15,11 +15,11 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>Thread ownership: the liveness thread. Any thread may call {@link #sumStopsSince}.
  */
-final class ClockStops {
+public final class ClockStops {
   /** Two clocks may diverge by one part in this many, and by the constant below. */
-  private static final int DRIFT_DIVISOR = 20;
+  public static final int DRIFT_DIVISOR = 20;
 
-  private static final long MIN_STOP_NANOS = Duration.ofMillis(20).toNanos();
+  public static final long MIN_STOP_NANOS = Duration.ofMillis(20).toNanos();
   private static final int MAX_STOP_COUNT = 16;
 
   /** Running peers replace a worker whose clock stops for longer. */
@@ -53,16 +53,12 @@ final class ClockStops {
     long maxLocalNanos = reading.replyNanos() - previous.requestNanos();
     if (elapsedNanos > maxLocalNanos + maxLocalNanos / DRIFT_DIVISOR + MIN_STOP_NANOS) {
       long minLocalNanos = reading.requestNanos() - previous.replyNanos();
-      long durationNanos = elapsedNanos - minLocalNanos;
-      addStop(
-          coordinator,
-          new Stop(
-              reading.replyNanos() + Math.min(durationNanos, MAX_PEER_ERROR_NANOS), durationNanos));
+      addStop(coordinator, reading.replyNanos(), elapsedNanos - minLocalNanos);
     }
   }
 
   /** Returns an upper bound on the time that the local clock has missed since {@code timeNanos}. */
-  long sumStopsSince(long timeNanos) {
+  public long sumStopsSince(long timeNanos) {
     if (timeNanos > lastAffectedNanos) {
       return 0;
     }
@@ -77,15 +73,19 @@ final class ClockStops {
         .orElse(0);
   }
 
-  private void addStop(String coordinator, Stop stop) {
-    List<Stop> stops = new ArrayList<>(stopsByCoordinator.getOrDefault(coordinator, List.of()));
+  /** Records a stop that the clock of {@code node} has shown. One stop can show in several parts. */
+  public void addStop(String node, long nowNanos, long durationNanos) {
+    List<Stop> stops = new ArrayList<>(stopsByCoordinator.getOrDefault(node, List.of()));
+    boolean isContinued = !stops.isEmpty() && stops.getLast().affectedUntilNanos() >= nowNanos;
+    long totalNanos = durationNanos + (isContinued ? stops.removeLast().durationNanos() : 0);
+    var stop = new Stop(nowNanos + Math.min(totalNanos, MAX_PEER_ERROR_NANOS), totalNanos);
     stops.add(stop);
     if (stops.size() > MAX_STOP_COUNT) {
       long oldestNanos = stops.removeFirst().durationNanos();
       Stop next = stops.getFirst();
       stops.set(0, new Stop(next.affectedUntilNanos(), oldestNanos + next.durationNanos()));
     }
-    stopsByCoordinator.put(coordinator, List.copyOf(stops));
+    stopsByCoordinator.put(node, List.copyOf(stops));
     lastAffectedNanos = Math.max(lastAffectedNanos, stop.affectedUntilNanos());
   }
 }

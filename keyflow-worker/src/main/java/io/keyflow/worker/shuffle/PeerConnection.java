@@ -49,13 +49,13 @@ final class PeerConnection implements ConnectionHandler {
   private final Context context;
   private final Listener listener;
   private final List<Transfer> deferredTransfers = new ArrayList<>();
+  private final PeerClock peerClock = new PeerClock();
   private long deferredBytes;
   private @Nullable Connection connection;
   private long peerIncarnation = UNKNOWN_INCARNATION;
   private boolean isEstablished;
   private boolean isClosed;
   private long lastReceiveNanos;
-  private long clockOffsetNanos;
   private long unansweredSinceNanos = NO_REQUEST;
 
   PeerConnection(Context context, Listener listener) {
@@ -80,12 +80,8 @@ final class PeerConnection implements ConnectionHandler {
     return peerIncarnation;
   }
 
-  /**
-   * Returns a lower bound on the peer's monotonic clock minus this worker's. It is too low by the
-   * transit time of the latest message, so a time that it converts never moves into the future.
-   */
-  long getClockOffsetNanos() {
-    return clockOffsetNanos;
+  PeerClock getPeerClock() {
+    return peerClock;
   }
 
   /** Returns whether nothing has arrived for {@code durationNanos}. */
@@ -98,11 +94,12 @@ final class PeerConnection implements ConnectionHandler {
   }
 
   void sendMessage(ShuffleMessage message) {
+    long nowNanos = context.clock().getElapsedNanos();
     ByteBuf frame =
         context
             .codec()
             .encodeMessage(message)
-            .writeLong(context.clock().getElapsedNanos())
+            .writeLong(nowNanos).writeLong(peerClock.computeMinOffsetNanos(nowNanos))
             .writeLong(context.roundClock().getOffsetNanos());
     context.sentMessageBytes().record(frame.readableBytes());
     requireNonNull(connection).send(frame);
@@ -161,7 +158,7 @@ final class PeerConnection implements ConnectionHandler {
     if (isClosed) {
       return;
     }
-    int messageBytes = frame.readableBytes() - 2 * Long.BYTES;
+    int messageBytes = frame.readableBytes() - 3 * Long.BYTES;
     if (messageBytes < 0) {
       throw new IOException("Truncated shuffle frame");
     }
@@ -170,8 +167,9 @@ final class PeerConnection implements ConnectionHandler {
       throw new IOException("Expected exactly one shuffle handshake, as the first message");
     }
     lastReceiveNanos = context.clock().getElapsedNanos();
-    clockOffsetNanos = frame.readLong() - lastReceiveNanos;
-    context.roundClock().advanceOffset(clockOffsetNanos + frame.readLong());
+    long peerNanos = frame.readLong();
+    peerClock.addReading(peerNanos, frame.readLong(), lastReceiveNanos);
+    context.roundClock().advanceOffset(peerNanos - lastReceiveNanos + frame.readLong());
     unansweredSinceNanos = NO_REQUEST;
     switch (message) {
       case Transfer transfer -> listener.onTransfer(this, transfer);

@@ -49,11 +49,15 @@ public final class AnswerChecker {
   private final NavigableMap<Long, AttemptHistory> attempts = new TreeMap<>();
   private final NavigableMap<Long, OwnershipChecker> owners = new TreeMap<>();
   private final Map<List<String>, Answer> latestAnswers = new HashMap<>();
-  private final NavigableMap<Long, Long> clockStopMillisByEnd = new TreeMap<>();
   private final SourceConfig config;
   private final Map<Integer, Long> checkpointedOffsets = new HashMap<>();
 
   private boolean hasWallClockJumped;
+  private boolean isHandoffInProgress;
+
+  /** Whether a small lag has shown that every present reader has passed an end of its splits. */
+  private boolean areSplitsConfirmed;
+
   private long activatedAttempt;
   private long durableCheckpointId;
   private long answerCount;
@@ -71,15 +75,6 @@ public final class AnswerChecker {
 
   public long getActivatedAttemptNumber() {
     return activatedAttempt;
-  }
-
-  /**
-   * The lag of input that passes between machines can omit the time for which one's clock was
-   * stopped.
-   */
-  public void recordClockStop(Duration duration) {
-    clockStopMillisByEnd.merge(
-        events.getWallMillis() + duration.toMillis(), duration.toMillis(), Math::max);
   }
 
   public long getAnswerCount() {
@@ -104,6 +99,8 @@ public final class AnswerChecker {
 
   public void recordCommit(ClusterMetadata metadata, CheckpointContent latestCheckpoint) {
     Attempt attempt = metadata.getAttempt();
+    isHandoffInProgress = metadata.hasHandoff();
+    areSplitsConfirmed &= !isHandoffInProgress && attempts.containsKey(attempt.getNumber());
     owners
         .computeIfAbsent(attempt.getNumber(), _ -> new OwnershipChecker(events))
         .recordCommit(metadata);
@@ -162,7 +159,8 @@ public final class AnswerChecker {
             : attempt.getLatestCheckpoint(getActivatedOwners().isOwner(incarnation, key)));
   }
 
-  public void checkAnswer(long incarnation, ReadStart start, Answer answer) {
+  /** The answer's lag must hold at the true time {@code timeMillis}. */
+  public void checkAnswer(long incarnation, ReadStart start, Answer answer, long timeMillis) {
     answerCount++;
     events.checkInvariant(
         answer.attempt() == activatedAttempt,
@@ -179,7 +177,7 @@ public final class AnswerChecker {
                 && answer.totals().count() >= previous.totals().count()),
         () -> "P5: %s followed %s".formatted(answer, previous));
 
-    checkLag(start, answer);
+    checkLag(start, answer, timeMillis);
     checkRequiredInput(start, answer);
     Totals maximum = sumEvents(answer, _ -> true);
     events.checkInvariant(
@@ -216,14 +214,12 @@ public final class AnswerChecker {
   }
 
   /** The lag does not cover held source records. */
-  private void checkLag(ReadStart start, Answer answer) {
+  private void checkLag(ReadStart start, Answer answer, long timeMillis) {
     AttemptHistory attempt = getActivatedAttempt();
-    boolean isLagConfirmed = answer.lagMillis() < config.catchUpLag().toMillis();
+    boolean isLagConfirmed = areSplitsConfirmed || answer.lagMillis() < config.catchUpLag().toMillis();
+    areSplitsConfirmed = isLagConfirmed && !isHandoffInProgress && activatedAttempt == attempts.lastKey();
     long maxInputMillis =
-        subtractClockStops(
-            events.getWallMillis()
-                - (long) (answer.lagMillis() * MAX_CLOCK_RATE_RATIO)
-                - LAG_RESOLUTION_MILLIS);
+        timeMillis - (long) (answer.lagMillis() * MAX_CLOCK_RATE_RATIO) - LAG_RESOLUTION_MILLIS;
     long minimumCount =
         sumEvents(
                 answer,
@@ -239,14 +235,6 @@ public final class AnswerChecker {
         () ->
             "Q3: %s is staler than its lag, expected at least %d events"
                 .formatted(answer, minimumCount));
-  }
-
-  private long subtractClockStops(long timeMillis) {
-    long resultMillis = timeMillis;
-    for (Map.Entry<Long, Long> stop : clockStopMillisByEnd.descendingMap().entrySet()) {
-      resultMillis -= stop.getKey() >= resultMillis ? stop.getValue() : 0;
-    }
-    return resultMillis;
   }
 
   private Totals sumEvents(Answer answer, Predicate<InputEvent> filter) {

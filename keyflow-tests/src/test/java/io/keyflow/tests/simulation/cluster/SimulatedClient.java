@@ -108,6 +108,7 @@ public final class SimulatedClient {
         view,
         key,
         cluster.getAnswerChecker().getActivatedAttemptNumber(),
+        cluster.getEvents().getWallMillis(),
         isWitness ? OptionalLong.of(clock.readAsWitnessOf(serverClock)) : OptionalLong.empty());
   }
 

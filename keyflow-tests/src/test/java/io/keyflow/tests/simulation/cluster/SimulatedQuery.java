@@ -12,4 +12,5 @@ record SimulatedQuery(
     String view,
     String key,
     long activatedAttempt,
+    long sendMillis,
     OptionalLong clientReadingNanos) {}

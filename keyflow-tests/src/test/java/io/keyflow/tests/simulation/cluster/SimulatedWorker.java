@@ -53,6 +53,7 @@ public final class SimulatedWorker {
   private final SimulatedQueryServer queryServer;
   private Duration recordCost = RECORD_COST;
   private boolean isProbing;
+  private long clockStopEndMillis;
   private long clockStopNanos = -1;
   private long everyCallHangsUntilNanos;
 
@@ -124,7 +125,7 @@ public final class SimulatedWorker {
             getMachineIndex() + 1L,
             controller.getQueryBackend(),
             query ->
-                readAndCheck(serverReader, query.view(), query.key(), query.activatedAttempt()));
+                readAndCheck(serverReader, query.view(), query.key(), query.activatedAttempt(), query.sendMillis()));
   }
 
   public int getIndex() {
@@ -198,6 +199,7 @@ public final class SimulatedWorker {
   public void stopClockFor(Duration duration) {
     process.getClock().stopFor(duration);
     clockStopNanos = process.getClock().getElapsedNanos();
+    clockStopEndMillis = Math.max(clockStopEndMillis, cluster.getEvents().getWallMillis() + duration.toMillis());
   }
 
   /** Sends a query that no router redirects and no partition delays. */
@@ -242,7 +244,7 @@ public final class SimulatedWorker {
     boolean isAnswered =
         process.isAlive()
             && readAndCheck(
-                    probeReader, view, key, cluster.getAnswerChecker().getActivatedAttemptNumber())
+                    probeReader, view, key, cluster.getAnswerChecker().getActivatedAttemptNumber(), cluster.getEvents().getWallMillis())
                 .isPresent();
     isProbing = false;
     return isAnswered;
@@ -259,7 +261,7 @@ public final class SimulatedWorker {
   }
 
   private Optional<ReadResult> readAndCheck(
-      BackendReader reader, String view, String key, long attemptAtSend) {
+      BackendReader reader, String view, String key, long attemptAtSend, long sendMillis) {
     byte[] keyBytes = key.getBytes(UTF_8);
     ReadResult result = new ReadResult();
     AnswerChecker.ReadStart start = cluster.getAnswerChecker().startRead(incarnation, view, key);
@@ -295,7 +297,9 @@ public final class SimulatedWorker {
                 result.getAttempt(),
                 result.getVersion(),
                 result.getLagMillis(),
-                Totals.parseJson(result.getJson(), 0, result.getJsonLength())));
+                Totals.parseJson(result.getJson(), 0, result.getJsonLength())),
+            // To a client, a stop after it has sent its query is a delay of the reply.
+            sendMillis < clockStopEndMillis ? sendMillis : cluster.getEvents().getWallMillis());
     return Optional.of(result);
   }
 

@@ -302,10 +302,6 @@ public record FaultInjector(SimulatedCluster cluster) {
   public void pauseVirtualMachine(int machineIndex, Duration duration) {
     freezeMachine(machineIndex, duration);
 
-    if (cluster.getWorkers().stream()
-        .anyMatch(worker -> worker.getMachineIndex() != machineIndex)) {
-      cluster.getAnswerChecker().recordClockStop(duration);
-    }
     cluster.getAnswerChecker().recordWallClockJump();
     for (SimulatedWorker worker : cluster.getWorkers()) {
       if (worker.getMachineIndex() == machineIndex) {
