@@ -14,6 +14,17 @@ public interface Clock {
   /** Returns epoch milliseconds. The value can jump, so no safety decision may depend on it. */
   long getWallMillis();
 
+  /**
+   * Returns epoch milliseconds on which the nodes of a cluster agree, even if one's wall clock is
+   * wrong. A time that passes from one worker to another uses them (Q3).
+   */
+  default long getClusterMillis() {
+    return getWallMillis();
+  }
+
+  /** Sets the present value of {@link #getClusterMillis}. A clock that tests control ignores it. */
+  default void setClusterMillis(long clusterMillis) {}
+
   /** Returns the calling thread's CPU time. By default a thread counts as always running. */
   default long getThreadCpuNanos() {
     return getElapsedNanos();
@@ -24,11 +35,11 @@ public interface Clock {
     return 0;
   }
 
-  /** Returns the monotonic time of a wall-clock time. A future time counts as the present. */
-  default long convertToElapsedNanos(long wallMillis) {
+  /** Returns the monotonic time of a {@link #getClusterMillis}. A future time counts as the present. */
+  default long convertToElapsedNanos(long clusterMillis) {
     // The limit keeps the differences between monotonic times within the range of a long.
     long ageMillis =
-        Math.clamp(getWallMillis() - wallMillis, 0, Duration.ofDays(36_500).toMillis());
+        Math.clamp(getClusterMillis() - clusterMillis, 0, Duration.ofDays(36_500).toMillis());
     return getElapsedNanos() - TimeUnit.MILLISECONDS.toNanos(ageMillis);
   }
 }

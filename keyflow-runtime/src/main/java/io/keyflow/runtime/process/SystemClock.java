@@ -3,7 +3,7 @@ package io.keyflow.runtime.process;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.SynchronizedClock;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -13,7 +13,7 @@ import java.lang.invoke.MethodHandle;
  * The operating system's clocks. Elapsed time does not come from {@link System#nanoTime}, which
  * stops while the machine is suspended and would extend a lease (invariant L5).
  */
-public final class SystemClock implements Clock {
+public final class SystemClock extends SynchronizedClock {
   private static final int LINUX_CLOCK_BOOTTIME = 7;
   private static final int MACOS_CLOCK_MONOTONIC = 6;
   private static final int LINUX_CLOCK_THREAD_CPUTIME = 3;

@@ -1,10 +1,10 @@
 package io.keyflow.testsupport.runtime;
 
-import io.keyflow.runtime.Clock;
+import io.keyflow.runtime.SynchronizedClock;
 import java.time.Duration;
 
 /** A process's clock, with its own origin, rate and wall clock offset. */
-public final class SimulatedClock implements Clock {
+public final class SimulatedClock extends SynchronizedClock {
   /** Two clocks then diverge by just under the default lease.max-clock-drift, 5%. */
   private static final double MAX_RATE_ERROR = 0.024;
 

@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation;
 
+import io.keyflow.coordinator.status.WaitReason;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
@@ -26,5 +27,24 @@ class ClockScenarioTest extends SimulationScenario {
     assertThat(cluster.getMetadata().getInput().getWatermarks(0).getJobTimeMillis())
         .isLessThanOrEqualTo(events.getWallMillis());
     driver.verifyFinalState();
+  }
+
+  /** Q3. The next stage's lag counts from the failure, whichever worker holds the key. */
+  @Test
+  void lagIncludesAKeyThatFailedUnderAFutureWallClockAndHasMoved() {
+    startCluster(1);
+    getWorker(0).getProcess().getClock().setWallOffset(Duration.ofHours(1));
+    runForSeconds(1);
+    cluster.getProducer().poisonKey(cluster.getProducer().getKeys().getFirst(), PERMANENT);
+    waitForReason(WaitReason.Code.HELD_EVENTS);
+    cluster.startWorker(1);
+    driver.waitUntilServing(2);
+    driver.waitForCheckpoint();
+
+    getWorker(0).getProcess().killProcess();
+    driver.waitUntilServing(3);
+    runForSeconds(1);
+
+    assertThat(driver.getStatus().lagMs()).isGreaterThan(5000);
   }
 }

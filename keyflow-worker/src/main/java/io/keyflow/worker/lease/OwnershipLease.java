@@ -48,6 +48,7 @@ public final class OwnershipLease {
   private final Map<String, Long> latestRequestNanosByCoordinator = new LinkedHashMap<>();
   private final GapHistory gaps = new GapHistory(GAP_WINDOW);
   private final ClockStops clockStops = new ClockStops();
+  private final ClockSynchronizer synchronizer;
   private long renewalRequestNanos;
   private long lastSequence;
   private long firstSequenceOfAttempt = 1;
@@ -59,6 +60,7 @@ public final class OwnershipLease {
 
   public OwnershipLease(Clock clock) {
     this.clock = clock;
+    this.synchronizer = new ClockSynchronizer(clock);
   }
 
   /**
@@ -93,10 +95,10 @@ public final class OwnershipLease {
   public void applyClockReading(LeaseGrant reply) {
     long sequence = reply.getHeartbeatSequence();
     if (isTracked(sequence)) {
-      clockStops.addReading(
-        reply.getCoordinatorName(),
-        new ClockStops.Reading(
-            sequence, getRequestNanos(sequence), reply.getProcessId(), reply.getUptimeNanos(), reply.getWallMillis(), clock.getElapsedNanos()));
+      var reading = new ClockStops.Reading(
+            sequence, getRequestNanos(sequence), reply.getProcessId(), reply.getUptimeNanos(), reply.getWallMillis(), clock.getElapsedNanos());
+      clockStops.addReading(reply.getCoordinatorName(), reading);
+      synchronizer.addReading(reply.getCoordinatorName(), reading);
     }
   }
 

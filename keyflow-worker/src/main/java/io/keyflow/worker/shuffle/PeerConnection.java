@@ -80,8 +80,8 @@ final class PeerConnection implements ConnectionHandler {
     return peerIncarnation;
   }
 
-  PeerClock getPeerClock() {
-    return peerClock;
+  long getClockOffsetNanos() {
+    return peerClock.computeMinOffsetNanos(lastReceiveNanos);
   }
 
   /** Returns whether nothing has arrived for {@code durationNanos}. */

@@ -81,7 +81,7 @@ public final class AnswerChecker {
     return answerCount;
   }
 
-  /** The lag of restored state depends on the wall clock until the replay has passed an end. */
+  /** The lag of restored state depends on the coordinators' wall clocks until the replay has passed an end. */
   public void recordWallClockJump() {
     hasWallClockJumped = true;
   }

@@ -164,7 +164,9 @@ public record FaultInjector(SimulatedCluster cluster) {
       case RESET_CONNECTIONS -> node.resetConnections(0.4);
       case PACKET_LOSS -> network.getPacketLoss().activateFor(duration);
       case WALL_CLOCK_JUMP -> {
-        cluster.getAnswerChecker().recordWallClockJump();
+        if (node.getHost().startsWith("coordinator")) {
+          cluster.getAnswerChecker().recordWallClockJump();
+        }
         node.getClock().setWallOffset(Duration.ofHours(events.getRandom().nextInt(-48, 49)));
         events.schedule(duration, () -> node.getClock().setWallOffset(Duration.ZERO));
       }

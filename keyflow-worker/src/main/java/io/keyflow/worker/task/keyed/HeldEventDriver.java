@@ -48,7 +48,7 @@ final class HeldEventDriver {
     heldEvents.setReadUpTo(
         readUpToNanos == Progress.UNKNOWN_TIME
             ? 0
-            : clock.getWallMillis()
+            : clock.getClusterMillis()
                 - Progress.computeLagMillis(readUpToNanos, clock.getElapsedNanos()),
         readUpToNanos);
   }

@@ -152,7 +152,7 @@ final class CatchUpTracker {
 
   /** Returns the splits' positions, with what a later attempt needs to know of their lag. */
   List<SplitPosition> createPositions() {
-    long wallMillis = clock.getWallMillis();
+    long wallMillis = clock.getClusterMillis();
     long nowNanos = clock.getElapsedNanos();
     List<SplitPosition> positions = new ArrayList<>();
     for (TrackedSplit split : splits) {

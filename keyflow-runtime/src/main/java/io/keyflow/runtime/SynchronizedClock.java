@@ -1,0 +1,20 @@
+package io.keyflow.runtime;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+/** A clock that continues the latest {@link #setClusterMillis} with its monotonic time. */
+public abstract class SynchronizedClock implements Clock {
+  private static final long UNKNOWN = Long.MIN_VALUE;
+
+  private volatile long offsetMillis = UNKNOWN;
+
+  @Override
+  public final long getClusterMillis() {
+    return offsetMillis == UNKNOWN ? getWallMillis() : offsetMillis + NANOSECONDS.toMillis(getElapsedNanos());
+  }
+
+  @Override
+  public final void setClusterMillis(long clusterMillis) {
+    offsetMillis = clusterMillis - NANOSECONDS.toMillis(getElapsedNanos());
+  }
+}
