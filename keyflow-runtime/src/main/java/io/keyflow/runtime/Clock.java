@@ -35,7 +35,9 @@ public interface Clock {
     return 0;
   }
 
-  /** Returns the monotonic time of a {@link #getClusterMillis}. A future time counts as the present. */
+  /**
+   * Returns the monotonic time of a {@link #getClusterMillis}. A future time counts as the present.
+   */
   default long convertToElapsedNanos(long clusterMillis) {
     // The limit keeps the differences between monotonic times within the range of a long.
     long ageMillis =

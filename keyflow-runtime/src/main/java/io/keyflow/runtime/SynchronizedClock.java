@@ -10,7 +10,9 @@ public abstract class SynchronizedClock implements Clock {
 
   @Override
   public final long getClusterMillis() {
-    return offsetMillis == UNKNOWN ? getWallMillis() : offsetMillis + NANOSECONDS.toMillis(getElapsedNanos());
+    return offsetMillis == UNKNOWN
+        ? getWallMillis()
+        : offsetMillis + NANOSECONDS.toMillis(getElapsedNanos());
   }
 
   @Override

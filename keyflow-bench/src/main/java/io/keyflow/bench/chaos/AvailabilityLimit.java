@@ -1,8 +1,8 @@
 package io.keyflow.bench.chaos;
 
-import java.util.Optional;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Which keys a fault may make unavailable, and for how long. docs/guarantees.md states these
@@ -53,7 +53,9 @@ public enum AvailabilityLimit {
   /** Describes the violation if a fault that needs no recovery has changed the attempt. */
   Optional<String> findNeedlessRollback(long initialAttempt, long finalAttempt) {
     return (this == NO_KEY || this == FAULTY_KEY) && finalAttempt != initialAttempt
-        ? Optional.of("The job rolled back needlessly, from attempt %d to %d.".formatted(initialAttempt, finalAttempt))
+        ? Optional.of(
+            "The job rolled back needlessly, from attempt %d to %d."
+                .formatted(initialAttempt, finalAttempt))
         : Optional.empty();
   }
 

@@ -57,7 +57,10 @@ public final class ChaosRun {
   private final Duration availabilitySlack;
   private final Violations violations;
 
-  /** {@code availabilitySlack} is added to each {@link AvailabilityLimit}. If positive, it also permits the rollbacks that an overloaded machine causes. */
+  /**
+   * {@code availabilitySlack} is added to each {@link AvailabilityLimit}. If positive, it also
+   * permits the rollbacks that an overloaded machine causes.
+   */
   public ChaosRun(
       TestCluster cluster,
       ChaosEnvironment environment,
@@ -142,17 +145,18 @@ public final class ChaosRun {
     ClusterStatus status = waitUntilHealthy();
     long healthyMillis = LoadClock.getMillis();
     waitUntilAnswered(availability, healthyMillis);
-    AvailabilityLimit limit = AvailabilityLimit.combineLimits(
-                step.faults().stream().map(ChaosStep.TimedFault::fault).toList());
+    AvailabilityLimit limit =
+        AvailabilityLimit.combineLimits(
+            step.faults().stream().map(ChaosStep.TimedFault::fault).toList());
     AvailabilityRecord.Result result =
-        availability.finishPeriod(
-            limit,
-            availabilitySlack,
-            undoneMillis,
-            LoadClock.getMillis());
+        availability.finishPeriod(limit, availabilitySlack, undoneMillis, LoadClock.getMillis());
     result
         .violation()
-        .or(() -> limit.findNeedlessRollback(initialAttempt, status.attempt()).filter(_ -> availabilitySlack.isZero()))
+        .or(
+            () ->
+                limit
+                    .findNeedlessRollback(initialAttempt, status.attempt())
+                    .filter(_ -> availabilitySlack.isZero()))
         .ifPresent(
             text ->
                 violations.addViolation(

@@ -61,7 +61,8 @@ public final class ChaosCommand implements Subcommand {
   @Option(
       names = "--availability-slack",
       paramLabel = "DURATION",
-      description = "Extends each limit on refused keys and permits needless rollbacks, for an overloaded machine. Default: 0s.")
+      description =
+          "Extends each limit on refused keys and permits needless rollbacks, for an overloaded machine. Default: 0s.")
   private Duration availabilitySlack = Duration.ZERO;
 
   @Override

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.lease;
 
-import java.util.concurrent.TimeUnit;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.HeartbeatReceipt;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -158,7 +158,11 @@ public final class LeaseGrantor {
             replySender);
     if (!grantIfAllowed(request)) {
       pendingRequests.put(session, request);
-      replySender.accept(CoordinatorMessage.newBuilder().setHeartbeatReceipt(HeartbeatReceipt.newBuilder().setClockReading(createClockReading(request))).build());
+      replySender.accept(
+          CoordinatorMessage.newBuilder()
+              .setHeartbeatReceipt(
+                  HeartbeatReceipt.newBuilder().setClockReading(createClockReading(request)))
+              .build());
     }
   }
 
@@ -243,7 +247,9 @@ public final class LeaseGrantor {
         .setCoordinatorName(name)
         .setUptimeNanos(request.receiptNanos() - startNanos)
         .setProcessId(startNanos)
-        .setWallMillis(clock.getWallMillis() - TimeUnit.NANOSECONDS.toMillis(clock.getElapsedNanos() - request.receiptNanos()));
+        .setWallMillis(
+            clock.getWallMillis()
+                - TimeUnit.NANOSECONDS.toMillis(clock.getElapsedNanos() - request.receiptNanos()));
   }
 
   private long computeExpiryNanos(long fromNanos, long durationNanos) {

@@ -101,7 +101,13 @@ public final class Membership implements LeaderComponent {
 
   /** Returns the standbys, and the other non-members that are suspected but have not failed. */
   public List<WorkerSession> listLiveNonMembers() {
-    return sessions.values().stream().filter(worker -> !isMember(worker) && worker.isConnected() && !worker.getLiveness().getState().isFailed()).toList();
+    return sessions.values().stream()
+        .filter(
+            worker ->
+                !isMember(worker)
+                    && worker.isConnected()
+                    && !worker.getLiveness().getState().isFailed())
+        .toList();
   }
 
   /** Returns the standbys that run {@code job}, have proved their store and are not draining. */

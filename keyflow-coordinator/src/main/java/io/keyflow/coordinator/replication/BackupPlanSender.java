@@ -134,12 +134,16 @@ final class BackupPlanSender {
       worker.sendMessage(
           CoordinatorMessage.newBuilder()
               .setBackupPlan(
-                  BackupPlan.newBuilder().setAttempt(attempt.value()).setEpoch(context.getEpoch().value()).addAllTargets(plan.targets)));
+                  BackupPlan.newBuilder()
+                      .setAttempt(attempt.value())
+                      .setEpoch(context.getEpoch().value())
+                      .addAllTargets(plan.targets)));
     }
   }
 
   /** Continues from the plan of an earlier leader, which the checkpoint may not reflect yet. */
-  private void adoptEarlierPlan(WorkerSession worker, WorkerPlan plan, List<ReplicationAcknowledgement.Backup> listed) {
+  private void adoptEarlierPlan(
+      WorkerSession worker, WorkerPlan plan, List<ReplicationAcknowledgement.Backup> listed) {
     plan.isEarlierPlanKnown = true;
     BackupPlan earlier = worker.getReport().getEarlierBackupPlan();
     if (earlier.getAttempt() != attempt.value() || !membership.isMember(worker)) {
@@ -148,7 +152,8 @@ final class BackupPlanSender {
     plan.targets = earlier.getTargetsList();
     // The plan of an earlier epoch lacks the copies that the worker has inherited since.
     if (earlier.getEpoch() == context.getEpoch().value()) {
-      plan.droppedBackups = BackupSet.fromBackups(listed).subtract(BackupSet.fromTargets(plan.targets));
+      plan.droppedBackups =
+          BackupSet.fromBackups(listed).subtract(BackupSet.fromTargets(plan.targets));
       plan.lastIdBeforeDrop = context.getMetadata().getLastCheckpointId();
     }
   }

@@ -52,13 +52,13 @@ public class FailureDetectorTest {
   }
 
   @Test
-  void suspectsLostMachineAfter150MillisAndGivesItUpAfter310() {
+  void suspectsLostMachineAfter150MillisAndGivesItUpAfter340() {
     sendHeartbeats();
 
     worker.loseMachine();
 
     assertThat(waitForState(LivenessState.SUSPECTED)).isEqualTo(ofMillis(150));
-    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(160));
+    assertThat(waitForState(LivenessState.MACHINE_LOST)).isEqualTo(ofMillis(190));
     assertThat(detector.findResponsiveWorkers()).isEmpty();
   }
 

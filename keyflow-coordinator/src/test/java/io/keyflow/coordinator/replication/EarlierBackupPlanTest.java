@@ -6,10 +6,10 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.BackupTarget;
 import io.keyflow.protocol.control.CoordinatorMessage;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class EarlierBackupPlanTest {
@@ -22,8 +22,13 @@ class EarlierBackupPlanTest {
     assertThat(worker.getTargets()).hasSize(2);
     var keyGroups = new BitSet();
     worker.getTargets().forEach(target -> keyGroups.or(KeyGroupSets.decode(target.getKeyGroups())));
-    BackupTarget soleHolder = worker.getTargets().getFirst().toBuilder().setKeyGroups(KeyGroupSets.encode(keyGroups)).setHoldsOutput(true).build();
-    worker.report.setEarlierBackupPlan(listPlans(worker).getLast().toBuilder().clearTargets().addTargets(soleHolder));
+    BackupTarget soleHolder =
+        worker.getTargets().getFirst().toBuilder()
+            .setKeyGroups(KeyGroupSets.encode(keyGroups))
+            .setHoldsOutput(true)
+            .build();
+    worker.report.setEarlierBackupPlan(
+        listPlans(worker).getLast().toBuilder().clearTargets().addTargets(soleHolder));
     leader.events.runFor(Duration.ofMillis(100));
     int planCount = listPlans(worker).size();
 
@@ -34,6 +39,7 @@ class EarlierBackupPlanTest {
   }
 
   private static List<BackupPlan> listPlans(ScriptedWorker worker) {
-    return worker.listReceived(CoordinatorMessage::hasBackupPlan, CoordinatorMessage::getBackupPlan);
+    return worker.listReceived(
+        CoordinatorMessage::hasBackupPlan, CoordinatorMessage::getBackupPlan);
   }
 }

@@ -51,6 +51,6 @@ final class WitnessClock {
     long localReadingNanos = baseArrivalNanos + elapsedNanos;
     return localReadingNanos + Math.ceilDiv(elapsedNanos, DRIFT_DIVISOR) < term.deadlineNanos()
         && nowNanos - localReadingNanos <= MAX_READING_AGE_NANOS
- && localReadingNanos - nowNanos <= MAX_UNMEASURED_STOP_NANOS;
+        && localReadingNanos - nowNanos <= MAX_UNMEASURED_STOP_NANOS;
   }
 }

@@ -1,8 +1,8 @@
 package io.keyflow.tests.simulation;
 
-import io.keyflow.coordinator.status.WaitReason;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;

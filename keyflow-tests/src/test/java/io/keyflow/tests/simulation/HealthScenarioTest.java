@@ -1,16 +1,16 @@
 package io.keyflow.tests.simulation;
 
-import io.keyflow.protocol.assignment.KeyGroupSets;
-import io.keyflow.protocol.assignment.AssignmentUpdates;
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.status.WorkerStatus;
+import io.keyflow.protocol.assignment.AssignmentUpdates;
+import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -178,7 +178,11 @@ class HealthScenarioTest extends SimulationScenario {
 
     getWorker(0).getSlowdown().activateFor(PERMANENT);
     driver.waitUntilServing(2);
-    SimulatedWorker newOwner = cluster.getMembers().stream().filter(member -> getKeyGroups(member).get(keyGroup)).findFirst().orElseThrow();
+    SimulatedWorker newOwner =
+        cluster.getMembers().stream()
+            .filter(member -> getKeyGroups(member).get(keyGroup))
+            .findFirst()
+            .orElseThrow();
     newOwner.getSlowdown().activateFor(PERMANENT);
     runForSeconds(40);
 
@@ -189,7 +193,10 @@ class HealthScenarioTest extends SimulationScenario {
   }
 
   private BitSet getKeyGroups(SimulatedWorker worker) {
-    return KeyGroupSets.decode(AssignmentUpdates.indexByIncarnation(cluster.getMetadata().getAttempt().getAssignment()).get(worker.getIncarnation()).getKeyGroups());
+    return KeyGroupSets.decode(
+        AssignmentUpdates.indexByIncarnation(cluster.getMetadata().getAttempt().getAssignment())
+            .get(worker.getIncarnation())
+            .getKeyGroups());
   }
 
   @Test

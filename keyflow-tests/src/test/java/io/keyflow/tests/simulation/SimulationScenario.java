@@ -20,7 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 
 /**
  * Base class of tests that script a simulated cluster with the default configuration. All times are
- * virtual. The system property {@code scenario.seed} selects the seed, and {@code scenario.trace} prints the events.
+ * virtual. The system property {@code scenario.seed} selects the seed, and {@code scenario.trace}
+ * prints the events.
  */
 abstract class SimulationScenario {
   static final Duration PERMANENT = Duration.ofDays(1);
@@ -31,7 +32,10 @@ abstract class SimulationScenario {
   /** Every recovery restores the durable checkpoint, as a fallback does. */
   static final Map<String, String> NO_BACKUPS = Map.of("checkpoint.backups", "false");
 
-  final EventQueue events = new EventQueue(Long.getLong("scenario.seed", 1), Boolean.getBoolean("scenario.trace") ? System.out::println : _ -> {});
+  final EventQueue events =
+      new EventQueue(
+          Long.getLong("scenario.seed", 1),
+          Boolean.getBoolean("scenario.trace") ? System.out::println : _ -> {});
   SimulatedCluster cluster;
   ClusterDriver driver;
 

@@ -1,6 +1,5 @@
 package io.keyflow.tests.simulation;
 
-import io.keyflow.tests.simulation.fault.FaultKind;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
+import io.keyflow.tests.simulation.fault.FaultKind;
 import io.keyflow.tests.simulation.workload.CountingJob;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
@@ -78,7 +78,8 @@ class WitnessScenarioTest extends SimulationScenario {
   /** Q3. The stop is shorter than the lease, or no coordinator's uptime spans it. */
   @ParameterizedTest
   @CsvSource({"2s, false", "350ms, true"})
-  void lagIncludesAPauseThatTheUptimesDoNotShowInTime(String leaseTimeout, boolean restartsCoordinators) {
+  void lagIncludesAPauseThatTheUptimesDoNotShowInTime(
+      String leaseTimeout, boolean restartsCoordinators) {
     startCluster(1, 1, Map.of("lease.timeout", leaseTimeout));
     LongSummaryStatistics latencies = startQueries(getWorker(0), true);
     runForSeconds(1);
@@ -102,7 +103,10 @@ class WitnessScenarioTest extends SimulationScenario {
     startCluster(4, 3, Map.of());
     events.scheduleRepeatedly(() -> ofMillis(50), cluster::probeAllKeys);
 
-    cluster.getWorkers().subList(0, 3).forEach(worker -> worker.getSlowdown().activateFor(ofSeconds(9)));
+    cluster
+        .getWorkers()
+        .subList(0, 3)
+        .forEach(worker -> worker.getSlowdown().activateFor(ofSeconds(9)));
     runForSeconds(3);
     new FaultInjector(cluster).pauseVirtualMachine(0, ofSeconds(3));
     runForSeconds(6);

@@ -1,6 +1,5 @@
 package io.keyflow.worker.control;
 
-import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
@@ -8,6 +7,7 @@ import io.keyflow.api.graph.StageNode;
 import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.AttemptPlan;
+import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.ClusterState;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.DrainState;

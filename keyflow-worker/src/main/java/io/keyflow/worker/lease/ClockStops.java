@@ -1,17 +1,17 @@
 package io.keyflow.worker.lease;
 
-import java.util.concurrent.TimeUnit;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the periods in which this machine's clock was stopped, from the coordinators' uptimes in
- * their replies. After a stop of over 350 ms, no answer precedes the next grant (L11), so
- * {@code lag_ms} can include the stop (Q3).
+ * their replies. After a stop of over 350 ms, no answer precedes the next grant (L11), so {@code
+ * lag_ms} can include the stop (Q3).
  *
  * <p>Thread ownership: the liveness thread. Any thread may call {@link #sumStopsSince}.
  */
@@ -26,9 +26,17 @@ public final class ClockStops {
   private static final long MAX_PEER_ERROR_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** A coordinator read {@code uptimeNanos} and {@code wallMillis} between the two local times. */
-  record Reading(long sequence, long requestNanos, long processId, long uptimeNanos, long wallMillis, long replyNanos) {
+  record Reading(
+      long sequence,
+      long requestNanos,
+      long processId,
+      long uptimeNanos,
+      long wallMillis,
+      long replyNanos) {
     long computeNanosSince(Reading earlier) {
-      return processId == earlier.processId ? uptimeNanos - earlier.uptimeNanos : Math.max(uptimeNanos, TimeUnit.MILLISECONDS.toNanos(wallMillis - earlier.wallMillis));
+      return processId == earlier.processId
+          ? uptimeNanos - earlier.uptimeNanos
+          : Math.max(uptimeNanos, TimeUnit.MILLISECONDS.toNanos(wallMillis - earlier.wallMillis));
     }
   }
 
@@ -73,7 +81,9 @@ public final class ClockStops {
         .orElse(0);
   }
 
-  /** Records a stop that the clock of {@code node} has shown. One stop can show in several parts. */
+  /**
+   * Records a stop that the clock of {@code node} has shown. One stop can show in several parts.
+   */
   public void addStop(String node, long nowNanos, long durationNanos) {
     List<Stop> stops = new ArrayList<>(stopsByCoordinator.getOrDefault(node, List.of()));
     boolean isContinued = !stops.isEmpty() && stops.getLast().affectedUntilNanos() >= nowNanos;

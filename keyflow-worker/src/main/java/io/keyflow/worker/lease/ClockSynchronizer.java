@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Sets {@link Clock#getClusterMillis} to the median of the coordinators' wall clocks. The local wall
- * clock breaks a tie.
+ * Sets {@link Clock#getClusterMillis} to the median of the coordinators' wall clocks. The local
+ * wall clock breaks a tie.
  *
  * <p>Thread ownership: the liveness thread.
  */
@@ -27,10 +27,12 @@ final class ClockSynchronizer {
   }
 
   void addReading(String coordinator, ClockStops.Reading reading) {
-    if (reading.replyNanos() - reading.requestNanos() > MAX_ROUND_TRIP_NANOS && offsetMillisByCoordinator.containsKey(coordinator)) {
+    if (reading.replyNanos() - reading.requestNanos() > MAX_ROUND_TRIP_NANOS
+        && offsetMillisByCoordinator.containsKey(coordinator)) {
       return;
     }
-    offsetMillisByCoordinator.put(coordinator, reading.wallMillis() - NANOSECONDS.toMillis(reading.requestNanos()));
+    offsetMillisByCoordinator.put(
+        coordinator, reading.wallMillis() - NANOSECONDS.toMillis(reading.requestNanos()));
     long elapsedMillis = NANOSECONDS.toMillis(clock.getElapsedNanos());
     List<Long> offsets = new ArrayList<>(offsetMillisByCoordinator.values());
     if (offsets.size() % 2 == 0) {

@@ -95,8 +95,14 @@ public final class OwnershipLease {
   public void applyClockReading(LeaseGrant reply) {
     long sequence = reply.getHeartbeatSequence();
     if (isTracked(sequence)) {
-      var reading = new ClockStops.Reading(
-            sequence, getRequestNanos(sequence), reply.getProcessId(), reply.getUptimeNanos(), reply.getWallMillis(), clock.getElapsedNanos());
+      var reading =
+          new ClockStops.Reading(
+              sequence,
+              getRequestNanos(sequence),
+              reply.getProcessId(),
+              reply.getUptimeNanos(),
+              reply.getWallMillis(),
+              clock.getElapsedNanos());
       clockStops.addReading(reply.getCoordinatorName(), reading);
       synchronizer.addReading(reply.getCoordinatorName(), reading);
     }
@@ -157,7 +163,8 @@ public final class OwnershipLease {
   }
 
   private boolean isTracked(long sequence) {
-    return sequence >= Math.max(firstSequenceOfAttempt, lastSequence - TRACKED_REQUEST_COUNT + 1) && sequence <= lastSequence;
+    return sequence >= Math.max(firstSequenceOfAttempt, lastSequence - TRACKED_REQUEST_COUNT + 1)
+        && sequence <= lastSequence;
   }
 
   private long getRequestNanos(long sequence) {

@@ -4,8 +4,8 @@ import io.keyflow.worker.lease.ClockStops;
 
 /**
  * Converts local times to the monotonic clock of one peer. Each frame gives a lower bound on the
- * offset between the clocks, and the peer's own bound gives an upper one. An offset above that shows
- * that the local clock was stopped, so that earlier times are older than they appear (Q3).
+ * offset between the clocks, and the peer's own bound gives an upper one. An offset above that
+ * shows that the local clock was stopped, so that earlier times are older than they appear (Q3).
  *
  * <p>Thread ownership: the exchange thread.
  */
@@ -33,7 +33,9 @@ final class PeerClock {
     readingNanos = nowNanos;
   }
 
-  /** Returns a lower bound on the peer's clock minus the local one, unless the former has stopped. */
+  /**
+   * Returns a lower bound on the peer's clock minus the local one, unless the former has stopped.
+   */
   long computeMinOffsetNanos(long nowNanos) {
     return offsetNanos == UNKNOWN ? UNKNOWN : offsetNanos - computeMaxDriftNanos(nowNanos);
   }
@@ -45,7 +47,8 @@ final class PeerClock {
   Progress convertProgress(Progress progress) {
     long timeNanos = progress.readUpToNanos();
     long stoppedNanos = timeNanos == Progress.UNKNOWN_TIME ? 0 : stops.sumStopsSince(timeNanos);
-    return new Progress(progress.eventTime(), progress.isCaughtUp(), timeNanos - stoppedNanos).shiftClock(offsetNanos);
+    return new Progress(progress.eventTime(), progress.isCaughtUp(), timeNanos - stoppedNanos)
+        .shiftClock(offsetNanos);
   }
 
   private long computeMaxDriftNanos(long nowNanos) {

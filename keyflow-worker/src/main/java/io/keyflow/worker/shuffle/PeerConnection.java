@@ -80,8 +80,8 @@ final class PeerConnection implements ConnectionHandler {
     return peerIncarnation;
   }
 
-  long getClockOffsetNanos() {
-    return peerClock.computeMinOffsetNanos(lastReceiveNanos);
+  PeerClock getPeerClock() {
+    return peerClock;
   }
 
   /** Returns whether nothing has arrived for {@code durationNanos}. */
@@ -99,7 +99,8 @@ final class PeerConnection implements ConnectionHandler {
         context
             .codec()
             .encodeMessage(message)
-            .writeLong(nowNanos).writeLong(peerClock.computeMinOffsetNanos(nowNanos))
+            .writeLong(nowNanos)
+            .writeLong(peerClock.computeMinOffsetNanos(nowNanos))
             .writeLong(context.roundClock().getOffsetNanos());
     context.sentMessageBytes().record(frame.readableBytes());
     requireNonNull(connection).send(frame);

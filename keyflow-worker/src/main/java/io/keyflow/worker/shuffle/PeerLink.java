@@ -182,7 +182,7 @@ final class PeerLink {
           messageBytes = 0;
         }
         if (element instanceof Progress progress) {
-          element = progress.shiftClock(connection.getClockOffsetNanos());
+          element = connection.getPeerClock().convertProgress(progress);
         }
         deliveries.add(new Delivery(outbound.channelId(), element));
         messageBytes += element.getSizeBytes();

@@ -1,12 +1,9 @@
 package io.keyflow.worker.backup;
 
-import io.keyflow.worker.task.BackupFeed.TaskChanges;
-import io.keyflow.state.SnapshotBlock;
-import io.keyflow.state.StateSnapshot;
-import io.keyflow.protocol.assignment.KeyGroupSets;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.backup.HolderMessage;
 import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.BackupTarget;
@@ -14,9 +11,12 @@ import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.runtime.transport.ConnectionHandler;
+import io.keyflow.state.SnapshotBlock;
+import io.keyflow.state.StateSnapshot;
 import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
+import io.keyflow.worker.task.BackupFeed.TaskChanges;
 import io.netty.buffer.ByteBuf;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,7 +67,11 @@ class BackupSenderTest {
   void seedsAKeyGroupAgainWhoseChangesWereInterrupted() {
     var keyGroups = new BitSet();
     keyGroups.set(0);
-    var target = BackupTarget.newBuilder().setHolder(HOLDER).setKeyGroups(KeyGroupSets.encode(keyGroups)).build();
+    var target =
+        BackupTarget.newBuilder()
+            .setHolder(HOLDER)
+            .setKeyGroups(KeyGroupSets.encode(keyGroups))
+            .build();
     startHolderThatConfirmsNothing();
     sender.startAttempt(ATTEMPT, CheckpointId.INITIAL, List.of());
     sender.inheritBackups(new CheckpointId(1), List.of(target));
@@ -81,15 +85,22 @@ class BackupSenderTest {
     assertThat(sender.getUnseededKeyGroups(0)).isEqualTo(keyGroups);
   }
 
-  private void sendEmptyChanges(long checkpointId, BitSet interruptedKeyGroups, BitSet adoptedKeyGroups) {
-    var changes = new StateSnapshot() {
-      @Override
-      public List<SnapshotBlock> getBlocks() { return List.of(); }
+  private void sendEmptyChanges(
+      long checkpointId, BitSet interruptedKeyGroups, BitSet adoptedKeyGroups) {
+    var changes =
+        new StateSnapshot() {
+          @Override
+          public List<SnapshotBlock> getBlocks() {
+            return List.of();
+          }
 
-      @Override
-      public void close() {}
-    };
-    sender.sendChanges(ATTEMPT, new TaskChanges(new CheckpointId(checkpointId), 0, interruptedKeyGroups, adoptedKeyGroups, changes));
+          @Override
+          public void close() {}
+        };
+    sender.sendChanges(
+        ATTEMPT,
+        new TaskChanges(
+            new CheckpointId(checkpointId), 0, interruptedKeyGroups, adoptedKeyGroups, changes));
   }
 
   private void replicateCheckpoint(long checkpointId) {

@@ -13,8 +13,10 @@ class ClockStopsTest {
   void countsAStopForTimesThatAPeerConvertedDuringIt(long timeSeconds, long expectedSeconds) {
     var stops = new ClockStops();
     long localNanos = SECONDS.toNanos(10);
-    stops.addReading("a", new ClockStops.Reading(1, localNanos, 1, SECONDS.toNanos(50), 0, localNanos));
-    stops.addReading("a", new ClockStops.Reading(2, localNanos, 1, SECONDS.toNanos(53), 0, localNanos));
+    stops.addReading(
+        "a", new ClockStops.Reading(1, localNanos, 1, SECONDS.toNanos(50), 0, localNanos));
+    stops.addReading(
+        "a", new ClockStops.Reading(2, localNanos, 1, SECONDS.toNanos(53), 0, localNanos));
 
     assertThat(stops.sumStopsSince(SECONDS.toNanos(timeSeconds)))
         .isEqualTo(SECONDS.toNanos(expectedSeconds));
@@ -22,10 +24,12 @@ class ClockStopsTest {
 
   @ParameterizedTest
   @CsvSource({"1, 50, 0", "2, 1, 7"})
-  void usesTheWallClockOnlyAcrossARestartOfTheCoordinator(long processId, long uptimeSeconds, long expectedSeconds) {
+  void usesTheWallClockOnlyAcrossARestartOfTheCoordinator(
+      long processId, long uptimeSeconds, long expectedSeconds) {
     var stops = new ClockStops();
     stops.addReading("a", new ClockStops.Reading(1, 0, 1, SECONDS.toNanos(50), 1000, 0));
-    stops.addReading("a", new ClockStops.Reading(2, 0, processId, SECONDS.toNanos(uptimeSeconds), 8000, 0));
+    stops.addReading(
+        "a", new ClockStops.Reading(2, 0, processId, SECONDS.toNanos(uptimeSeconds), 8000, 0));
 
     assertThat(stops.sumStopsSince(0)).isEqualTo(SECONDS.toNanos(expectedSeconds));
   }

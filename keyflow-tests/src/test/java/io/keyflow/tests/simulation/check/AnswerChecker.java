@@ -12,12 +12,13 @@ import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.tests.simulation.workload.Totals;
 import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.worker.task.SourceConfig;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +56,8 @@ public final class AnswerChecker {
   private boolean hasWallClockJumped;
   private boolean isHandoffInProgress;
 
-  /** Whether a small lag has shown that every present reader has passed an end of its splits. */
-  private boolean areSplitsConfirmed;
+  /** The stages and keys whose lag has been small since the readers of the splits last changed. */
+  private final Set<List<String>> confirmedKeys = new HashSet<>();
 
   private long activatedAttempt;
   private long durableCheckpointId;
@@ -81,7 +82,10 @@ public final class AnswerChecker {
     return answerCount;
   }
 
-  /** The lag of restored state depends on the coordinators' wall clocks until the replay has passed an end. */
+  /**
+   * The lag of restored state depends on the coordinators' wall clocks until the replay has passed
+   * an end.
+   */
   public void recordWallClockJump() {
     hasWallClockJumped = true;
   }
@@ -100,7 +104,9 @@ public final class AnswerChecker {
   public void recordCommit(ClusterMetadata metadata, CheckpointContent latestCheckpoint) {
     Attempt attempt = metadata.getAttempt();
     isHandoffInProgress = metadata.hasHandoff();
-    areSplitsConfirmed &= !isHandoffInProgress && attempts.containsKey(attempt.getNumber());
+    if (isHandoffInProgress || !attempts.containsKey(attempt.getNumber())) {
+      confirmedKeys.clear();
+    }
     owners
         .computeIfAbsent(attempt.getNumber(), _ -> new OwnershipChecker(events))
         .recordCommit(metadata);
@@ -216,8 +222,12 @@ public final class AnswerChecker {
   /** The lag does not cover held source records. */
   private void checkLag(ReadStart start, Answer answer, long timeMillis) {
     AttemptHistory attempt = getActivatedAttempt();
-    boolean isLagConfirmed = areSplitsConfirmed || answer.lagMillis() < config.catchUpLag().toMillis();
-    areSplitsConfirmed = isLagConfirmed && !isHandoffInProgress && activatedAttempt == attempts.lastKey();
+    List<String> key = List.of(answer.stage(), answer.key());
+    boolean isLagConfirmed =
+        confirmedKeys.contains(key) || answer.lagMillis() < config.catchUpLag().toMillis();
+    if (isLagConfirmed && !isHandoffInProgress && activatedAttempt == attempts.lastKey()) {
+      confirmedKeys.add(key);
+    }
     long maxInputMillis =
         timeMillis - (long) (answer.lagMillis() * MAX_CLOCK_RATE_RATIO) - LAG_RESOLUTION_MILLIS;
     long minimumCount =

@@ -48,7 +48,9 @@ final class ProtectionChecker {
   }
 
   void recordAssignment(Assignment assignment) {
-    assignment.getWorkersList().forEach(share -> workers.put(share.getWorker().getIncarnation(), share.getWorker()));
+    assignment
+        .getWorkersList()
+        .forEach(share -> workers.put(share.getWorker().getIncarnation(), share.getWorker()));
   }
 
   void recordAttempt() {

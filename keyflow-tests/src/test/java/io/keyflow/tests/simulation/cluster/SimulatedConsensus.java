@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A model of what Raft guarantees: one order of committed entries, and commits only by the leader
  * of the latest term while it reaches a majority. A deposed leader learns that late, and a failed
- * append may still commit. A starting member takes no part until it has reached all others (C6). Ratis and the start-up gate have their own tests with real disks and
- * sockets.
+ * append may still commit. A starting member takes no part until it has reached all others (C6).
+ * Ratis and the start-up gate have their own tests with real disks and sockets.
  */
 public final class SimulatedConsensus {
   private static final Duration REPLICATION_INTERVAL = Duration.ofMillis(50);
@@ -310,7 +310,10 @@ public final class SimulatedConsensus {
     }
 
     private void pollPeers() {
-      hasPolledPeers = hasPolledPeers || members.values().stream().allMatch(member -> member.equals(this) || canReach(member));
+      hasPolledPeers =
+          hasPolledPeers
+              || members.values().stream()
+                  .allMatch(member -> member.equals(this) || canReach(member));
     }
 
     private boolean canReplicateTo(Member other) {

@@ -125,7 +125,12 @@ public final class SimulatedWorker {
             getMachineIndex() + 1L,
             controller.getQueryBackend(),
             query ->
-                readAndCheck(serverReader, query.view(), query.key(), query.activatedAttempt(), query.sendMillis()));
+                readAndCheck(
+                    serverReader,
+                    query.view(),
+                    query.key(),
+                    query.activatedAttempt(),
+                    query.sendMillis()));
   }
 
   public int getIndex() {
@@ -199,7 +204,8 @@ public final class SimulatedWorker {
   public void stopClockFor(Duration duration) {
     process.getClock().stopFor(duration);
     clockStopNanos = process.getClock().getElapsedNanos();
-    clockStopEndMillis = Math.max(clockStopEndMillis, cluster.getEvents().getWallMillis() + duration.toMillis());
+    clockStopEndMillis =
+        Math.max(clockStopEndMillis, cluster.getEvents().getWallMillis() + duration.toMillis());
   }
 
   /** Sends a query that no router redirects and no partition delays. */
@@ -244,7 +250,11 @@ public final class SimulatedWorker {
     boolean isAnswered =
         process.isAlive()
             && readAndCheck(
-                    probeReader, view, key, cluster.getAnswerChecker().getActivatedAttemptNumber(), cluster.getEvents().getWallMillis())
+                    probeReader,
+                    view,
+                    key,
+                    cluster.getAnswerChecker().getActivatedAttemptNumber(),
+                    cluster.getEvents().getWallMillis())
                 .isPresent();
     isProbing = false;
     return isAnswered;
