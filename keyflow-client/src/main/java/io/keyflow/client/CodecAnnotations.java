@@ -2,26 +2,29 @@ package io.keyflow.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.JsonNames;
 import io.keyflow.codec.SealedType;
 import java.lang.reflect.RecordComponent;
-import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.jsontype.NamedType;
-import tools.jackson.databind.type.TypeFactory;
-import tools.jackson.databind.util.StdConverter;
 
 /** Presents the codecs' annotations to Jackson. A constant's {@code toString} is a further name. */
 final class CodecAnnotations extends JacksonAnnotationIntrospector {
@@ -83,8 +86,7 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
   }
 
   @Override
-  public @Nullable Object findDeserializationConverter(
-      MapperConfig<?> config, Annotated annotated) {
+  public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
     if (annotated instanceof AnnotatedParameter parameter
         && parameter.getDeclaringClass().isRecord()) {
       RecordComponent[] components =
@@ -93,11 +95,33 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
         RecordComponent component = components[parameter.getIndex()];
         ConvertedField field = ConvertedField.findConverter(component);
         if (field != null) {
-          return new WireConverter(field, component.getGenericType());
+          return new WireConverter(field);
         }
       }
     }
-    return super.findDeserializationConverter(config, annotated);
+    return super.findDeserializer(config, annotated);
+  }
+
+  /** The job writes every component of a record, whatever other libraries are told to omit. */
+  @Override
+  public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
+    return !listComponentNames(member.getDeclaringClass()).contains(member.getName())
+        && super.hasIgnoreMarker(config, member);
+  }
+
+  @Override
+  public JsonIgnoreProperties.Value findPropertyIgnoralByName(
+      MapperConfig<?> config, Annotated annotated) {
+    return annotated.getRawType().isRecord()
+        ? JsonIgnoreProperties.Value.empty()
+        : super.findPropertyIgnoralByName(config, annotated);
+  }
+
+  private static List<String> listComponentNames(Class<?> type) {
+    return Stream.ofNullable(type.getRecordComponents())
+        .flatMap(Arrays::stream)
+        .map(RecordComponent::getName)
+        .toList();
   }
 
   /** Jackson's own annotations take precedence. */
@@ -110,28 +134,17 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
         : null;
   }
 
-  private static final class WireConverter extends StdConverter<Object, Object> {
+  private static final class WireConverter extends ValueDeserializer<Object> {
     private final ConvertedField field;
-    private final Type componentType;
 
-    WireConverter(ConvertedField field, Type componentType) {
+    WireConverter(ConvertedField field) {
       this.field = field;
-      this.componentType = componentType;
     }
 
     @Override
-    public Object convert(Object wireValue) {
-      return field.converter().fromWire(wireValue);
-    }
-
-    @Override
-    public JavaType getInputType(TypeFactory types) {
-      return types.constructType(field.wireType().getType());
-    }
-
-    @Override
-    public JavaType getOutputType(TypeFactory types) {
-      return types.constructType(componentType);
+    public Object deserialize(JsonParser parser, DeserializationContext context) {
+      JavaType wireType = context.getTypeFactory().constructType(field.wireType().getType());
+      return field.converter().fromWire(context.readValue(parser, wireType));
     }
   }
 }

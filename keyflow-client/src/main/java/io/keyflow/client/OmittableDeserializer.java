@@ -9,6 +9,8 @@ import tools.jackson.databind.BeanProperty;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.deser.impl.TypeWrappedDeserializer;
+import tools.jackson.databind.jsontype.TypeDeserializer;
 
 /** Keeps an absent property and an explicit null apart. */
 final class OmittableDeserializer extends ValueDeserializer<Omittable<?>> {
@@ -23,8 +25,12 @@ final class OmittableDeserializer extends ValueDeserializer<Omittable<?>> {
   public ValueDeserializer<?> createContextual(
       DeserializationContext context, BeanProperty property) {
     JavaType contentType = context.getContextualType().containedTypeOrUnknown(0);
+    ValueDeserializer<?> value = context.findContextualValueDeserializer(contentType, property);
+    TypeDeserializer variants = context.findTypeDeserializer(contentType);
     return new OmittableDeserializer(
-        context.findContextualValueDeserializer(contentType, property));
+        variants == null
+            ? value
+            : new TypeWrappedDeserializer(variants.forProperty(property), value));
   }
 
   @Override

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.BeanProperty;
+import tools.jackson.databind.DatabindException;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
@@ -120,7 +121,9 @@ final class ScalarDeserializer extends DelegatingDeserializer {
       DeserializationContext context, @Nullable BeanProperty property) {
     var contextual = (ScalarDeserializer) super.createContextual(context, property);
     JsonFormat.Value format = findFormatOverrides(context, property, type);
-    return format.hasPattern() || format.hasShape() ? contextual.getDelegatee() : contextual;
+    return format.hasPattern() || format.hasShape()
+        ? new WithFormat(contextual, contextual.getDelegatee())
+        : contextual;
   }
 
   @Override
@@ -179,6 +182,33 @@ final class ScalarDeserializer extends DelegatingDeserializer {
       return decodeToken(codec, parser.getString(), parser.hasToken(JsonToken.VALUE_STRING));
     } catch (DecodeException e) {
       return context.reportInputMismatch(owner, "%s", e.getMessage());
+    }
+  }
+
+  /** Also reads the codec's form, because a job ignores {@link JsonFormat} in its own records. */
+  private static final class WithFormat extends DelegatingDeserializer {
+    private final ScalarDeserializer codecReader;
+
+    WithFormat(ScalarDeserializer codecReader, ValueDeserializer<?> delegate) {
+      super(delegate);
+      this.codecReader = codecReader;
+    }
+
+    @Override
+    protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
+      return new WithFormat(codecReader, delegate);
+    }
+
+    @Override
+    public Object deserialize(JsonParser parser, DeserializationContext context) {
+      if (!parser.hasToken(JsonToken.VALUE_STRING)) {
+        return super.deserialize(parser, context);
+      }
+      try {
+        return super.deserialize(parser, context);
+      } catch (DatabindException e) {
+        return codecReader.deserialize(parser, context);
+      }
     }
   }
 

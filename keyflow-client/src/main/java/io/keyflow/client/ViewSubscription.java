@@ -54,7 +54,7 @@ final class ViewSubscription<T> implements Subscription, QueryListener {
       if (!isClosed) {
         call.run();
       }
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       System.getLogger(AnswerListener.class.getName())
           .log(System.Logger.Level.ERROR, "A subscription's listener failed", e);
     }

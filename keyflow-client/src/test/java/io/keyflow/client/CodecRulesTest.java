@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codecs;
@@ -132,6 +134,27 @@ class CodecRulesTest {
       Year year,
       Object extension) {}
 
+  static final class ProofAsList implements FieldConverter<Proof, List<Proof>> {
+    @Override
+    public List<Proof> fromWire(Proof proof) {
+      return List.of(proof);
+    }
+
+    @Override
+    public Proof toWire(List<Proof> proofs) {
+      return proofs.get(0);
+    }
+  }
+
+  record OmittableProof(Omittable<Proof> proof) {}
+
+  record ConvertedProof(@ConvertWith(ProofAsList.class) List<Proof> proofs) {}
+
+  record WithIgnored(@JsonIgnore String note) {}
+
+  @JsonIgnoreProperties("note")
+  record WithIgnoredProperties(String note) {}
+
   record Containers(
       Map<String, Set<Status>> groups,
       Pair<Instant, Omittable<UUID>> pair,
@@ -176,6 +199,11 @@ class CodecRulesTest {
             Duration.ofMinutes(90),
             Year.of(2027),
             Map.of("a", List.of(true, "b"))),
+        new OmittableProof(Omittable.of(new Photo(1))),
+        new ConvertedProof(List.of(new Photo(1))),
+        new WithIgnored("fragile"),
+        new WithIgnoredProperties("fragile"),
+        new Formatted(LocalDate.EPOCH, 12),
         new Names("a", "b", true, 1, "c", "d", "e", "f", "g", "h", "i"),
         new Optionals(null, Optional.empty(), Omittable.absent(), Omittable.of(null)),
         new Optionals(

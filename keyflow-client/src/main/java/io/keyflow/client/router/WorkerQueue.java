@@ -175,6 +175,8 @@ final class WorkerQueue {
         suspendWith(read, "is unavailable: " + cause);
         router.onWorkerUnreachable(address);
       } else {
+        // A node with another certificate authority or token may have taken the address.
+        router.onWorkerUnreachable(address);
         router.rejectQuery(read.getQuery(), cause);
         sendWaitingReads();
       }

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: confined to its event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Write and close failures reach this handler.
+@ChannelHandler.Sharable // Each address of the host gets a new channel.
 final class NodeConnection extends ChannelInboundHandlerAdapter {
   private static final byte[] WITNESS = "KF.WITNESS".getBytes(US_ASCII);
 
@@ -59,17 +62,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   void open(Endpoint node, Connector connector) {
     sendCommand(new ReplyHandler(reply -> {}, this::close), connector.getHelloCommand());
     offerClock();
-    HostResolver.resolveHost(node.host())
-        .thenAcceptBothAsync(
-            connector.prepareTls(node),
-            (addresses, tls) -> connect(addresses, node.port(), tls, connector),
-            eventLoop)
-        .exceptionallyAsync(
-            failure -> {
-              closeAfterException(failure);
-              return null;
-            },
-            eventLoop);
+    prepareConnection(node, HostResolver.resolveHost(node.host()), connector);
   }
 
   PushSubscriptions getKeySubscriptions() {
@@ -159,22 +152,47 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
         CommandEncoder.encodeLong(System.nanoTime()));
   }
 
+  private void prepareConnection(
+      Endpoint node, CompletableFuture<List<InetAddress>> lookup, Connector connector) {
+    lookup
+        .thenAcceptBothAsync(
+            connector.prepareTls(node),
+            (addresses, tls) -> connect(addresses, node, tls, connector),
+            eventLoop)
+        .exceptionallyAsync(
+            failure -> {
+              closeAfterException(failure);
+              return null;
+            },
+            eventLoop);
+  }
+
+  /** Tries the addresses in order, until one accepts the connection. */
   private void connect(
-      List<InetAddress> addresses, int port, Optional<SslHandler> tls, Connector connector) {
+      List<InetAddress> addresses, Endpoint node, Optional<SslHandler> tls, Connector connector) {
     if (addresses.isEmpty()) {
       close("the host name cannot be resolved", true);
     } else if (!closed) {
-      var address = new InetSocketAddress(addresses.get(0), port);
-      silence.setRemoteAddress(address);
+      var address = new InetSocketAddress(addresses.get(0), node.port());
+      List<InetAddress> remaining = addresses.subList(1, addresses.size());
+      // The monitor would end the whole connection before the connect timeout.
+      if (remaining.isEmpty()) {
+        silence.setRemoteAddress(address);
+      }
       ChannelFuture connecting = connector.connect(eventLoop, address, tls, this);
       channel = connecting.channel();
-      connecting.addListener(
-          result -> {
-            if (!result.isSuccess()) {
-              // Netty reports a failure to create the socket on another thread.
-              eventLoop.execute(() -> closeAfterException(result.cause()));
+      Runnable resultHandler =
+          () -> {
+            if (connecting.isSuccess()) {
+              silence.setRemoteAddress(address);
+            } else if (remaining.isEmpty()) {
+              closeAfterException(connecting.cause());
+            } else if (!closed) {
+              prepareConnection(node, CompletableFuture.completedFuture(remaining), connector);
             }
-          });
+          };
+      // Netty reports a failure to create the socket on another thread.
+      connecting.addListener(result -> eventLoop.execute(resultHandler));
     }
   }
 

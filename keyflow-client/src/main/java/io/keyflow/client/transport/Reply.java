@@ -50,6 +50,8 @@ final class Reply {
 
   boolean isRetryableError() {
     String text = getText();
-    return text.startsWith("TRYAGAIN") || text.startsWith("CLUSTERDOWN");
+    return text.startsWith("TRYAGAIN")
+        || text.startsWith("CLUSTERDOWN")
+        || text.startsWith("MOVED");
   }
 }

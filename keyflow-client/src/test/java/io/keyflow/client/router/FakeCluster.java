@@ -34,6 +34,7 @@ final class FakeCluster implements QueryTransport, Timers {
     boolean ready = true;
     boolean silent;
     boolean refusingConnections;
+    boolean untrusted;
     int readCount;
     int watchCount;
     int lookupCount;
@@ -174,7 +175,9 @@ final class FakeCluster implements QueryTransport, Timers {
   }
 
   private void deliverRequest(Node node, FailureListener listener, Runnable reply) {
-    if (!node.silent) {
+    if (node.untrusted) {
+      schedule(LATENCY_NANOS, () -> listener.onFailure("Untrusted certificate", false));
+    } else if (!node.silent) {
       schedule(
           LATENCY_NANOS,
           node.refusingConnections ? () -> listener.onFailure("Connection refused", true) : reply);

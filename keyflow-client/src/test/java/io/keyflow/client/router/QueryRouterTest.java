@@ -93,6 +93,19 @@ class QueryRouterTest {
   }
 
   @Test
+  void leavesAnAddressThatANodeOfAnotherAuthorityHasTaken() {
+    List.of(first, second, third).forEach(node -> node.untrusted = true);
+    cluster.startAttempt("cluster", 6, true, cluster.new Node("replacement"));
+    submitQuery(router, 1_000, FIRST_KEY);
+    cluster.advanceMillis(1_000);
+
+    Result result = submitQuery(router, 1_000, FIRST_KEY);
+    cluster.advanceMillis(1_000);
+
+    assertThat(result.attempts).containsExactly(6L);
+  }
+
+  @Test
   void reroutesReadInFlightWhenAnotherAnswerRevealsNewAttempt() {
     third.silent = true;
     Result result = submitQuery(router, 60_000, THIRD_KEY);

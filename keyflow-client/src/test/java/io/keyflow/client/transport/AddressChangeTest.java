@@ -86,6 +86,27 @@ class AddressChangeTest {
     }
   }
 
+  @Test
+  void connectsToTheSecondAddressOfAHostIfTheFirstRefuses() throws Exception {
+    String host = "seeds.keyflow.test";
+    Files.write(HOSTS_FILE, List.of("127.0.0.2 " + host, "127.0.0.1 " + host));
+    EventLoopGroup eventLoops = Connector.createEventLoops(1, Executors.defaultThreadFactory());
+    try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      server.setSoTimeout(Math.toIntExact(TIMEOUT.toMillis()));
+      EventLoop eventLoop = eventLoops.next();
+      eventLoop.execute(
+          () ->
+              new NodeConnection(eventLoop, () -> {}, worker -> {})
+                  .open(new Endpoint(host, server.getLocalPort()), new Connector(null, null)));
+
+      try (Socket connection = server.accept()) {
+        assertThat(connection.getInputStream().read()).isEqualTo('*');
+      }
+    } finally {
+      eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
   private static List<String> resolveHost(String host) {
     return HostResolver.resolveHost(host).join().stream().map(InetAddress::toString).toList();
   }

@@ -12,6 +12,21 @@ import org.junit.jupiter.api.Test;
 
 class NodeConnectionTest {
   @Test
+  void reportsARedirectAsRetryable() {
+    var channel = new EmbeddedChannel();
+    var connection = new NodeConnection(channel.eventLoop(), () -> {}, worker -> {});
+    channel.pipeline().addLast(new ReplyDecoder(), connection);
+    List<Boolean> retryableFlags = new ArrayList<>();
+    connection.sendCommand(
+        new ReplyHandler(reply -> {}, (cause, retryable) -> retryableFlags.add(retryable)),
+        "KF.SUBSCRIBE".getBytes(US_ASCII));
+
+    channel.writeInbound(Unpooled.copiedBuffer("-MOVED 3584 worker:7000\r\n", US_ASCII));
+
+    assertThat(retryableFlags).containsExactly(true);
+  }
+
+  @Test
   void waitsForReplyThatArrivesSlowly() {
     var channel = new EmbeddedChannel();
     var connection = new NodeConnection(channel.eventLoop(), () -> {}, worker -> {});
