@@ -2,6 +2,7 @@ package io.keyflow.coordinator.leader;
 
 import io.keyflow.protocol.metadata.MetadataCommand;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps at most one log write of a component in flight. The component learns the outcome only from
@@ -47,16 +48,19 @@ public final class CommandWriter {
         context
             .appendCommand(command)
             .whenComplete(
-                (_, failure) ->
-                    context.getLoop().execute(() -> finishWrite(failure == null, onCommitted)));
+                (_, failure) -> context.getLoop().execute(() -> finishWrite(failure, onCommitted)));
   }
 
-  private void finishWrite(boolean isCommitted, Runnable onCommitted) {
+  private void finishWrite(@Nullable Throwable failure, Runnable onCommitted) {
     isWriting = false;
-    if (isCommitted) {
+    if (failure == null) {
       onCommitted.run();
     } else {
-      retryNanos = context.getNowNanos() + RETRY_DELAY.toNanos();
+      Duration delay =
+          failure instanceof OversizedCommandException
+              ? OversizedCommandException.RETRY_DELAY
+              : RETRY_DELAY;
+      retryNanos = context.getNowNanos() + delay.toNanos();
     }
   }
 }

@@ -19,6 +19,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all components of one leadership term share.
@@ -34,6 +35,8 @@ public final class LeaderContext {
   private final ReplicatedLog log;
   private final ControlLoop loop;
   private ClusterMetadata metadata = ClusterMetadata.getDefaultInstance();
+  private @Nullable OversizedCommandException oversizedCommand;
+  private long oversizedCommandNanos;
   private StoreAccess storeAccess = StoreAccess.UNVERIFIED;
   private boolean isReplaced;
 
@@ -143,7 +146,23 @@ public final class LeaderContext {
   }
 
   CompletableFuture<Void> appendCommand(MetadataCommand.Builder command) {
-    return log.appendCommand(LogEntries.encodeCommand(command.setTerm(term).build()));
+    byte[] entry = LogEntries.encodeCommand(command.setTerm(term).build());
+    if (entry.length <= ReplicatedLog.MAX_COMMAND_BYTES) {
+      return log.appendCommand(entry);
+    }
+    oversizedCommand = new OversizedCommandException(command.getBodyCase().name(), entry.length);
+    oversizedCommandNanos = getNowNanos();
+    return CompletableFuture.failedFuture(oversizedCommand);
+  }
+
+  /** Describes a command that the log cannot take, as long as its component repeats it. */
+  Optional<String> describeOversizedCommand() {
+    return Optional.ofNullable(oversizedCommand)
+        .filter(
+            _ ->
+                getMillisSince(oversizedCommandNanos)
+                    < 3 * OversizedCommandException.RETRY_DELAY.toMillis())
+        .map(Throwable::getMessage);
   }
 
   Optional<String> describeSlowDisks() {

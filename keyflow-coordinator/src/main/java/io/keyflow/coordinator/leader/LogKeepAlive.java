@@ -4,6 +4,7 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Appends an empty command periodically. Ratis repairs a follower with an old disk only while the
@@ -36,9 +37,8 @@ public final class LogKeepAlive implements LeaderComponent {
 
   @Override
   public void collectWaitReasons(List<WaitReason> reasons) {
-    context
-        .describeSlowDisks()
-        .ifPresent(
+    Stream.concat(context.describeSlowDisks().stream(), context.describeOversizedCommand().stream())
+        .forEach(
             message -> reasons.add(new WaitReason(WaitReason.Code.UNHEALTHY_COORDINATOR, message)));
   }
 }

@@ -10,6 +10,9 @@ import java.util.concurrent.CompletableFuture;
  * whose appends do not commit step down.
  */
 public interface ReplicatedLog {
+  /** An entry of over 4 MiB, with its header, makes a Ratis leader step down. */
+  int MAX_COMMAND_BYTES = (4 << 20) - 1024;
+
   /**
    * Appends {@code command} on this member, without blocking and without forwarding it to another
    * member. Concurrent appends may commit in any order.
@@ -22,7 +25,7 @@ public interface ReplicatedLog {
 
   /**
    * Returns whether this member has a leader and has applied every entry that was committed before
-   * it started (C6). Does not block.
+   * it started (C6), and has not stopped applying. Does not block.
    */
   boolean isCaughtUp();
 

@@ -121,7 +121,10 @@ public final class SplitDiscovery implements LeaderComponent {
     }
     SplitChanges changes = getChanges();
     List<SplitPosition> added =
-        selectConfirmedSplits(changes.getMovesCount() == 0 ? changes.getAddedList() : List.of());
+        selectConfirmedSplits(
+            changes.getMovesCount() == 0
+                ? SplitBudget.selectFittingSplits(metadata.getInput(), changes.getAddedList())
+                : List.of());
     if (!added.isEmpty()) {
       writer.proposeCommand(
           MetadataCommand.newBuilder().setAddSplits(AddSplits.newBuilder().addAllSplits(added)));
@@ -137,6 +140,9 @@ public final class SplitDiscovery implements LeaderComponent {
               "New or renamed splits of source %s are not read, because the leader has another job or other sources than the workers. Restart all nodes with the same ones."
                   .formatted(sourceName)));
     }
+    describeExcessSplits()
+        .ifPresent(
+            message -> reasons.add(new WaitReason(WaitReason.Code.SOURCE_UNAVAILABLE, message)));
     findMatch()
         .flatMap(found -> found.getConflicts().stream().findFirst())
         .ifPresent(
@@ -163,6 +169,21 @@ public final class SplitDiscovery implements LeaderComponent {
   @Override
   public void close() {
     context.getEnvironment().getBlockingExecutor().execute(enumerator::close);
+  }
+
+  private Optional<String> describeExcessSplits() {
+    InputPosition input = context.getMetadata().getInput();
+    List<SplitPosition> added = getChanges().getAddedList();
+    int fittingCount = SplitBudget.selectFittingSplits(input, added).size();
+    return fittingCount == added.size()
+        ? Optional.empty()
+        : Optional.of(
+            "%d new splits of source %s, such as %s, are not read, because the positions of the job's splits would exceed %d bytes. Put their records into splits that are read."
+                .formatted(
+                    added.size() - fittingCount,
+                    sourceName,
+                    added.get(fittingCount).getId().getSplit(),
+                    SplitBudget.MAX_POSITION_BYTES));
   }
 
   /** Blocks. */

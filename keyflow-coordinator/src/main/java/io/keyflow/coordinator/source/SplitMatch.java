@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Matches stored positions with the splits that sources have now, by their data and not by their
@@ -130,9 +132,16 @@ public final class SplitMatch {
 
   private void matchOrphans(List<SplitPosition> unmatched) {
     Map<SplitPosition, List<SplitPosition>> candidatesBySplit = new LinkedHashMap<>();
+    Map<String, Map<Optional<String>, List<SplitPosition>>> orphanIndexesBySource = new HashMap<>();
     Map<SplitId, Integer> claimCounts = new LinkedHashMap<>();
     for (SplitPosition split : unmatched) {
-      List<SplitPosition> candidates = findCandidates(split);
+      var orphansByDataId =
+          orphanIndexesBySource.computeIfAbsent(
+              split.getId().getSource(),
+              _ ->
+                  orphans.values().stream()
+                      .collect(Collectors.groupingBy(orphan -> identifyData(split, orphan))));
+      List<SplitPosition> candidates = findCandidates(split, orphansByDataId);
       candidatesBySplit.put(split, candidates);
       candidates.forEach(candidate -> claimCounts.merge(candidate.getId(), 1, Integer::sum));
     }
@@ -186,19 +195,19 @@ public final class SplitMatch {
   }
 
   /** Returns the orphans that can have the data of {@code split}; those of its name if any. */
-  private List<SplitPosition> findCandidates(SplitPosition split) {
+  private List<SplitPosition> findCandidates(
+      SplitPosition split, Map<Optional<String>, List<SplitPosition>> orphansByDataId) {
     Optional<String> dataId = identifyData(split, split);
-    List<SplitPosition> candidates =
-        orphans.values().stream()
-            .filter(orphan -> canContinue(orphan, split))
-            .filter(
-                orphan ->
-                    dataId.isPresent()
-                        ? dataId.equals(identifyData(split, orphan))
-                        : !sources.containsKey(orphan.getId().getSource())
+    Stream<SplitPosition> matches =
+        dataId.isPresent()
+            ? orphansByDataId.getOrDefault(dataId, List.of()).stream()
+            : orphans.values().stream()
+                .filter(
+                    orphan ->
+                        !sources.containsKey(orphan.getId().getSource())
                             && hasSameName(orphan, split)
-                            && orphan.getIdentity().equals(split.getIdentity()))
-            .toList();
+                            && orphan.getIdentity().equals(split.getIdentity()));
+    List<SplitPosition> candidates = matches.filter(orphan -> canContinue(orphan, split)).toList();
     List<SplitPosition> namesakes =
         candidates.stream().filter(candidate -> hasSameName(candidate, split)).toList();
     return namesakes.isEmpty() ? candidates : namesakes;

@@ -49,6 +49,7 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
   final EventQueue events = new EventQueue();
   final List<ScriptedWorker> workers = new ArrayList<>();
   final SimulatedStore store = new SimulatedStore();
+  final SimulatedSource source = new SimulatedSource(events);
   final Coordinator coordinator;
   Duration commitDelay = Duration.ZERO;
 
@@ -68,7 +69,6 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
     values.putAll(settings);
     Sections sections = Settings.bind(Sections.class, values);
     var network = new SimulatedNetwork(events);
-    var source = new SimulatedSource(events);
     IntStream.range(0, workerCount).forEach(_ -> source.addSplit());
     coordinator =
         new Coordinator(

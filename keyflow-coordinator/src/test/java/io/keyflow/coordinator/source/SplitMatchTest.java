@@ -12,8 +12,10 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -144,6 +146,29 @@ class SplitMatchTest {
   void acceptsNewSplitsOfACustomSourceWhoseOldOnesHaveEnded() {
     assertThat(applyMatch("a/0/v1/70", Map.of("a", CUSTOM), "a/1/v1/0"))
         .isEqualTo(parsePositions("a/0/v1/70 a/1/v1/0"));
+  }
+
+  @Test
+  void doesNotCompareEachNewFileWithEachDeletedOne() {
+    var callCount = new AtomicInteger();
+    Source files =
+        new NamingSource(
+            (_, identity) -> {
+              callCount.incrementAndGet();
+              return Optional.of(identity);
+            });
+
+    SplitMatch match =
+        createMatch(listFiles("old", 1_000), Map.of("a", files), listFiles("new", 1_000));
+
+    assertThat(match.getChanges().getAddedCount()).isEqualTo(1_000);
+    assertThat(callCount).hasValueLessThan(10_000);
+  }
+
+  private static String listFiles(String prefix, int fileCount) {
+    return IntStream.range(0, fileCount)
+        .mapToObj(index -> "a/%1$s/%1$s/0".formatted(prefix + index))
+        .collect(Collectors.joining(" "));
   }
 
   private static List<SplitPosition> applyMatch(

@@ -1,0 +1,62 @@
+package io.keyflow.coordinator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.coordinator.leader.CommandWriter;
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.leader.LogKeepAlive;
+import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.metadata.AddSplits;
+import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.testsupport.runtime.SimulatedNetwork;
+import io.keyflow.testsupport.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LogEntrySizeTest {
+  private final LeaderFixture leader = new LeaderFixture(2, Map.of());
+
+  @Test
+  void addsOnlyTheSplitsThatFitInOneEntryAndNamesTheRest() {
+    IntStream.range(0, 30_000).forEach(_ -> leader.source.addSplit());
+
+    leader.waitUntil(() -> leader.getMetadata().getInput().getSplitsCount() > 2);
+
+    int omittedCount = 30_002 - leader.getMetadata().getInput().getSplitsCount();
+    assertThat(omittedCount).isBetween(1, 15_000);
+    assertThat(leader.getStatus().waitReasons())
+        .anyMatch(
+            reason -> reason.message().startsWith(omittedCount + " new splits of source input"));
+  }
+
+  @Test
+  void namesACommandThatExceedsTheLimitAndDoesNotAppendIt() {
+    var process =
+        new SimulatedProcess(leader.events, new SimulatedNetwork(leader.events), "writer");
+    var context =
+        new LeaderContext(1, null, null, process, leader, process.createScheduler("control"));
+    var split = SplitPosition.newBuilder().setIdentity("x".repeat(5 << 20));
+
+    new CommandWriter(context)
+        .proposeCommand(
+            MetadataCommand.newBuilder().setAddSplits(AddSplits.newBuilder().addSplits(split)));
+
+    leader.events.runFor(Duration.ofMillis(100));
+    assertThat(leader.getMetadata().getInput().getSplitsCount()).isEqualTo(2);
+    assertThat(listWaitReasons(context))
+        .anyMatch(reason -> reason.message().contains("ADD_SPLITS"));
+    leader.events.runFor(Duration.ofSeconds(5));
+    assertThat(listWaitReasons(context)).isEmpty();
+  }
+
+  private static List<WaitReason> listWaitReasons(LeaderContext context) {
+    List<WaitReason> reasons = new ArrayList<>();
+    new LogKeepAlive(context).collectWaitReasons(reasons);
+    return reasons;
+  }
+}
