@@ -28,6 +28,7 @@ final class ConverterCompiler {
         content.convert(input, output);
       };
     }
+    checkConverterName(path, stored, current);
     if (stored.kind() == Kind.FLOAT && current.kind() == Kind.DOUBLE) {
       // By its decimal text, so that a view shows the same number.
       return (input, output) ->
@@ -55,6 +56,28 @@ final class ConverterCompiler {
               "a value that contains a custom codec's %s cannot be converted. Keep its type."
                   .formatted(stored));
     };
+  }
+
+  /** Checks the converters at every level of two equal schemas. */
+  static void checkConverterNames(String path, Schema stored, Schema current) {
+    checkConverterName(path, stored, current);
+    for (int index = 0; index < stored.children().size(); index++) {
+      checkConverterNames(
+          stored.names().isEmpty() ? path : path + "." + stored.names().get(index),
+          stored.children().get(index),
+          current.children().get(index));
+    }
+  }
+
+  private static void checkConverterName(String path, Schema stored, Schema current) {
+    if (!stored.converterName().isEmpty()
+        && !current.converterName().isEmpty()
+        && !stored.converterName().equals(current.converterName())) {
+      throw new IncompatibleSchemaException(
+          path,
+          "converter %s became %s, which may interpret the stored values differently. Keep the converter and its class name."
+              .formatted(stored.converterName(), current.converterName()));
+    }
   }
 
   private static <T> ValueConverter createCopier(Codec<T> codec) {
@@ -207,11 +230,12 @@ final class ConverterCompiler {
     boolean isFormattedString = schema.kind() == Kind.STRING && !schema.names().isEmpty();
     if (Set.of(Kind.ENUM, Kind.UNION, Kind.JSON, Kind.OPAQUE).contains(schema.kind())
         || isFormattedString
-        || schema.isConverted()) {
+        || !schema.converterName().isEmpty()) {
       throw new IncompatibleSchemaException(
           path,
           "the added field has type %s, which has no default value. Make it @Nullable."
-              .formatted(schema.isConverted() ? schema + " with @ConvertWith" : schema));
+              .formatted(
+                  schema.converterName().isEmpty() ? schema : schema + " with @ConvertWith"));
     } else if (schema.kind() == Kind.RECORD) {
       for (int index = 0; index < schema.names().size(); index++) {
         writeDefaultValue(

@@ -15,6 +15,9 @@ public record JobSchema(List<StageSchema> stages) {
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_NESTING_DEPTH = 200;
 
+  /** Separates a kind from the name of its converter. Releases before 0.2.1 stored no such name. */
+  private static final String CONVERTER_SEPARATOR = ":";
+
   public JobSchema {
     stages = List.copyOf(stages);
   }
@@ -92,7 +95,11 @@ public record JobSchema(List<StageSchema> stages) {
   }
 
   private static void writeSchema(Schema schema, ByteWriter output) {
-    output.writeString(schema.kind().name());
+    output.writeString(
+        schema.kind().name()
+            + (schema.converterName().isEmpty()
+                ? ""
+                : CONVERTER_SEPARATOR + schema.converterName()));
     writeList(schema.names(), output, output::writeString);
     writeList(schema.children(), output, child -> writeSchema(child, output));
   }
@@ -102,10 +109,12 @@ public record JobSchema(List<StageSchema> stages) {
       throw new DecodeException(
           "The job schema is nested more than " + MAX_NESTING_DEPTH + " levels deep");
     }
+    String[] typeNames = input.readString().split(CONVERTER_SEPARATOR, 2);
     return new Schema(
-        Schema.Kind.valueOf(input.readString()),
+        Schema.Kind.valueOf(typeNames[0]),
         readList(input, input::readString),
-        readList(input, () -> readSchema(input, depth + 1)));
+        readList(input, () -> readSchema(input, depth + 1)),
+        typeNames.length == 1 ? "" : typeNames[1]);
   }
 
   private static <T> void writeList(

@@ -50,7 +50,7 @@ final class RenamedFields {
           collectFields(fieldNames, schema.children().get(index), fields);
         }
       }
-      default -> fields.put(names, schema);
+      default -> fields.put(names, new Schema(schema.kind(), schema.names(), schema.children()));
     }
   }
 }

@@ -75,7 +75,11 @@ public record StageMigration(boolean isIdentity, List<StateMigration> states) {
 
   private static @Nullable ValueConverter planKeys(
       String path, @Nullable Schema stored, @Nullable Schema current) {
-    if (stored == null || current == null || stored.equals(current)) {
+    if (stored == null || current == null) {
+      return null;
+    }
+    if (stored.equals(current)) {
+      ConverterCompiler.checkConverterNames(path, stored, current);
       return null;
     }
     if (!ConverterCompiler.isLossless(stored, current)) {

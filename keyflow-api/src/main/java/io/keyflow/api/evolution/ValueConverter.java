@@ -24,6 +24,7 @@ public interface ValueConverter {
    */
   static ValueConverter create(String path, Schema stored, Schema current) {
     if (stored.equals(current)) {
+      ConverterCompiler.checkConverterNames(path, stored, current);
       return (input, output) -> output.writeBytes(input.readBytes(input.getRemaining()));
     }
     return ConverterCompiler.compile(path, stored, current);

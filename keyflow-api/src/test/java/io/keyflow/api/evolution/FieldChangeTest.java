@@ -8,6 +8,7 @@ import io.keyflow.api.codec.ConvertWith;
 import io.keyflow.api.codec.FieldConverter;
 import io.keyflow.api.codec.Schema;
 import java.util.Currency;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,33 @@ class FieldChangeTest {
   void findsAConvertedFieldEqualToItsStoredSchema() {
     Schema schema = Codecs.of(RequiredCurrency.class).getSchema();
     assertThat(JobSchema.decodeSchema(JobSchema.encodeSchema(schema))).isEqualTo(schema);
+  }
+
+  static final class CountryCode implements FieldConverter<String, Currency> {
+    @Override
+    public Currency fromWire(String code) {
+      return Currency.getInstance(Locale.of("", code));
+    }
+
+    @Override
+    public String toWire(Currency currency) {
+      return currency.getCurrencyCode().substring(0, 2);
+    }
+  }
+
+  record OtherConverter(
+      int orderCount, long totalCents, @ConvertWith(CountryCode.class) Currency currency) {}
+
+  record OnlyOtherConverter(@ConvertWith(CountryCode.class) @Nullable Currency currency) {}
+
+  @ParameterizedTest
+  @ValueSource(classes = {OtherConverter.class, OnlyOtherConverter.class})
+  void refusesAnotherConverterWithTheSameWireType(Class<?> type) {
+    Schema stored =
+        JobSchema.decodeSchema(
+            JobSchema.encodeSchema(Codecs.of(RequiredCurrency.class).getSchema()));
+    assertThatThrownBy(() -> ValueConverter.create("totals", stored, Codecs.of(type).getSchema()))
+        .hasMessageContaining("totals.currency: converter CurrencyCode became CountryCode");
   }
 
   private static ValueConverter createConverter(Class<?> type) {

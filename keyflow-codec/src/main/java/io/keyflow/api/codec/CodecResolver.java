@@ -85,7 +85,7 @@ final class CodecResolver {
                       eraseType(codec),
                       converted.converter()::toWire,
                       converted.converter()::fromWire,
-                      /* isBuiltIn= */ false));
+                      converted.converter().getClass().getSimpleName()));
         }
         fields.add(new RecordField(component, eraseType(codec)));
       } catch (IllegalArgumentException e) {

@@ -8,7 +8,7 @@ import java.util.function.Function;
 /**
  * Represents the type {@code T} as the type {@code S}.
  *
- * @param isBuiltIn whether {@code T} is an immutable scalar, whose schema includes {@code
+ * @param converterName empty if {@code T} is an immutable scalar, whose schema includes {@code
  *     typeName}. Otherwise the job has supplied the conversion, and the schema is that of {@code S}
  */
 record ConvertingCodec<T, S>(
@@ -16,11 +16,11 @@ record ConvertingCodec<T, S>(
     Codec<S> scalarCodec,
     Function<T, S> toScalar,
     Function<S, T> fromScalar,
-    boolean isBuiltIn)
+    String converterName)
     implements Codec<T> {
   @Override
   public boolean hasImmutableValues() {
-    return isBuiltIn;
+    return converterName.isEmpty();
   }
 
   @Override
@@ -46,9 +46,9 @@ record ConvertingCodec<T, S>(
   @Override
   public Schema getSchema() {
     Schema scalar = scalarCodec.getSchema();
-    return isBuiltIn
+    return converterName.isEmpty()
         ? new Schema(scalar.kind(), List.of(typeName), List.of())
-        : new Schema(scalar.kind(), scalar.names(), scalar.children(), true);
+        : new Schema(scalar.kind(), scalar.names(), scalar.children(), converterName);
   }
 
   private T convertScalar(S scalar) {
@@ -58,7 +58,7 @@ record ConvertingCodec<T, S>(
       throw new DecodeException(
           "Expected a value of type %s, found %s"
                   .formatted(typeName, DecodeException.quoteText(scalar.toString()))
-              + (isBuiltIn ? "" : ": " + e.getMessage()),
+              + (converterName.isEmpty() ? "" : ": " + e.getMessage()),
           e);
     }
   }

@@ -118,7 +118,7 @@ final class ScalarTypes {
       Function<T, S> toScalar,
       Function<S, T> fromScalar) {
     CODECS.put(
-        type, new ConvertingCodec<>(name, codec, toScalar, fromScalar, /* isBuiltIn= */ true));
+        type, new ConvertingCodec<>(name, codec, toScalar, fromScalar, /* converterName= */ ""));
   }
 
   /** {@link UUID#fromString} would pad or truncate groups of another length. */

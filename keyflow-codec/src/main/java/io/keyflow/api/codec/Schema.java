@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
  *     an opaque type
  * @param children the field types of a record, the key and value types of a map, or the element
  *     type of another container
- * @param isConverted whether a {@link FieldConverter} interprets the binary form, and so may refuse
- *     its zero value. It is neither stored nor compared
+ * @param converterName the simple name of the {@link FieldConverter} that interprets the binary
+ *     form, or empty. It does not count for equality
  */
-public record Schema(Kind kind, List<String> names, List<Schema> children, boolean isConverted) {
+public record Schema(Kind kind, List<String> names, List<Schema> children, String converterName) {
   /** Type constructors. Checkpoints store these names. */
   public enum Kind {
     BOOLEAN,
@@ -46,7 +46,7 @@ public record Schema(Kind kind, List<String> names, List<Schema> children, boole
 
   /** Creates the schema of a type without a converter. */
   public Schema(Kind kind, List<String> names, List<Schema> children) {
-    this(kind, names, children, false);
+    this(kind, names, children, "");
   }
 
   /** Returns the schema of a scalar or container type. */

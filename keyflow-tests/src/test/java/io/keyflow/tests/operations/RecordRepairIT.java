@@ -121,12 +121,20 @@ class RecordRepairIT {
         1,
         1,
         Map.of(
-            "job.jar", jar.toString(),
-            "job.class-name", DependentCounterJob.class.getName(),
-            "job.parameters.source-failure-file", sourceFailureFile.toString(),
-            "job.parameters.stage-failure-file", stageFailureFile.toString(),
-            "sources.events", input.toUri().toString(),
-            "source.hold-delay", "1s"));
+            "job.jar",
+            jar.toString(),
+            "job.class-name",
+            DependentCounterJob.class.getName(),
+            "job.parameters.source-failure-file",
+            sourceFailureFile.toString(),
+            "job.parameters.stage-failure-file",
+            stageFailureFile.toString(),
+            "sources.events",
+            input.toUri().toString(),
+            "source.hold-delay",
+            "1s",
+            "source.max-held-size",
+            "2MiB"));
   }
 
   private void assertTextIsEscaped() throws Exception {

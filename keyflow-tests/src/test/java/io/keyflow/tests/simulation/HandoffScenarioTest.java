@@ -186,7 +186,7 @@ class HandoffScenarioTest extends SimulationScenario {
 
   @Test
   void movesHeldEventsAndHeldRecords() {
-    startServing(2, Map.of("source.hold-delay", "200ms"));
+    startServing(2, Map.of("source.hold-delay", "200ms", "source.max-held-size", "2MiB"));
     InputProducer producer = cluster.getProducer();
     Duration faultDuration = Duration.ofSeconds(30);
     producer.getKeys().subList(0, 8).forEach(key -> producer.poisonKey(key, faultDuration));
@@ -251,7 +251,7 @@ class HandoffScenarioTest extends SimulationScenario {
   /** After an abandoned call, the task's barrier waits until the poll has been read again. */
   @Test
   void sendsBarrierThatWaitedForAnAbandonedSourceCall() {
-    startServing(2, Map.of("checkpoint.interval", "60s"));
+    startServing(2, Map.of("checkpoint.interval", "60s", "source.max-held-size", "2MiB"));
     cluster.getSource().getOutage().activateFor(Duration.ofSeconds(1));
     SourceFunctionFaults faults = cluster.getProducer().getSourceFaults();
     String lastSplit =

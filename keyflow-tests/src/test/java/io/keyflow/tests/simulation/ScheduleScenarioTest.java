@@ -26,7 +26,8 @@ class ScheduleScenarioTest extends SimulationScenario {
 
   @Test
   void failingSourceRecordIsHeldDuringARollingRestart() {
-    startCluster(WORKER_COUNT, 1, Map.of("source.hold-delay", "30s"));
+    startCluster(
+        WORKER_COUNT, 1, Map.of("source.hold-delay", "30s", "source.max-held-size", "2MiB"));
     cluster.getProducer().getSourceFaults().getBadRecords().activateFor(PERMANENT);
 
     restartWorkersFor(Duration.ofSeconds(50));

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.workload.SourceFunctionFaults;
 import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Failures of the job's code in source tasks. */
 class SourceFailureScenarioTest extends SimulationScenario {
+  private static final Map<String, String> HELD_RECORDS = Map.of("source.max-held-size", "2MiB");
+
   @Test
   void waitsForADependencyWhileCheckpointsAndReadsContinue() {
-    startCluster(3);
+    startCluster(3, 1, HELD_RECORDS);
     getFaults().getOutage().activateFor(PERMANENT);
 
     assertThat(waitForReason(WaitReason.Code.SOURCE_RECORD_FAILING).message())
@@ -32,7 +35,7 @@ class SourceFailureScenarioTest extends SimulationScenario {
 
   @Test
   void keepsHeldRecordsAcrossAWorkerLoss() {
-    startCluster(3);
+    startCluster(3, 1, HELD_RECORDS);
     getFaults().getBadRecords().activateFor(PERMANENT);
     runForSeconds(15);
     driver.waitForCheckpoint();
@@ -53,7 +56,7 @@ class SourceFailureScenarioTest extends SimulationScenario {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void continuesTheAttemptWhileACallDoesNotReturn(int workerCount) {
-    startCluster(workerCount);
+    startCluster(workerCount, 1, HELD_RECORDS);
     long checkpointId = getLatestCheckpointId();
     long[] observed = new long[2];
     events.schedule(

@@ -13,12 +13,12 @@ public record SourceConfig(
     @Setting(
             defaultValue = "10s",
             description =
-                "A record for which a decoder or a stateless function fails blocks its partition for this long. It is then held, if later records succeed.")
+                "A record for which a decoder or a stateless function fails blocks its partition for this long. It is then held, if later records succeed and `source.max-held-size` allows it.")
         Duration holdDelay,
     @Setting(
-            defaultValue = "2MiB",
+            defaultValue = "0B",
             description =
-                "Limit of the job's held source records, divided evenly among its partitions. A record that does not fit blocks its partition. At most 3MiB.")
+                "Limit of the job's held source records, divided evenly among its partitions. A failing record that does not fit blocks its partition. A held one is applied out of order, and `lag_ms` omits it. At most 3MiB.")
         ByteSize maxHeldSize,
     @Setting(
             defaultValue = "700ms",

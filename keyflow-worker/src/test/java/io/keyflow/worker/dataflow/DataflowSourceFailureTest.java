@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
@@ -282,7 +283,29 @@ class DataflowSourceFailureTest {
     return responses.getFirst().getEventsList();
   }
 
+  @Test
+  void blocksThePartitionOfAFailingRecordByDefault() {
+    startJobWithExactSettings(1, Map.of());
+    isFailing = id -> id == 3;
+    appendEvents(0, 0, 6);
+    cluster.advanceMillis(30_000);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(3);
+    assertThat(cluster.members).allMatch(worker -> worker.dataflow.getLagMillis() >= 29_500);
+
+    isFailing = _ -> false;
+    cluster.advanceMillis(5000);
+    cluster.takeCheckpoint();
+    assertThat(listOutputIds()).isEqualTo(listIds(0, 6));
+  }
+
+  /** Starts a job that may hold records. */
   private void startJob(int partitionCount, Map<String, String> settings) {
+    Map<String, String> allSettings = new HashMap<>(settings);
+    allSettings.putIfAbsent("source.max-held-size", "2MiB");
+    startJobWithExactSettings(partitionCount, allSettings);
+  }
+
+  private void startJobWithExactSettings(int partitionCount, Map<String, String> settings) {
     Job job =
         builder -> {
           EventStream<Event> events =

@@ -185,7 +185,7 @@ final class FailedRecords<T> {
             describeFailure(retrier.getSplit(), head),
             retrier.hasCapacityFor(head)
                 ? ""
-                : ", because holding it would exceed the partition's share of source.max-held-size");
+                : ", because holding it out of order would exceed the partition's share of source.max-held-size");
   }
 
   private static String describeFailure(SplitState split, HeldRecord record) {
