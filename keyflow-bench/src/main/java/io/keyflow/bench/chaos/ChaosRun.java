@@ -38,13 +38,22 @@ public final class ChaosRun {
    */
   private static final Map<String, String> SETTINGS =
       Map.of(
-          "job.class-name", ChaosJob.class.getName(),
-          "query.max-connections", "400",
-          "checkpoint.interval", "500ms",
-          "recovery.join-delay", "300ms",
-          "recovery.max-restart-backoff", "2s",
-          "recovery.unhealthy-timeout", "2s",
-          "recovery.quarantine-duration", "1s");
+          "job.class-name",
+          ChaosJob.class.getName(),
+          "query.max-connections",
+          "400",
+          "source.max-held-size",
+          "2MiB",
+          "checkpoint.interval",
+          "500ms",
+          "recovery.join-delay",
+          "300ms",
+          "recovery.max-restart-backoff",
+          "2s",
+          "recovery.unhealthy-timeout",
+          "2s",
+          "recovery.quarantine-duration",
+          "1s");
 
   private static final long BASE_STATE_CAPACITY_BYTES = 64 << 20;
   private static final long STATE_CAPACITY_BYTES_PER_PARCEL = 4 << 10;

@@ -84,16 +84,6 @@ public final class Membership implements LeaderComponent {
     return joiners;
   }
 
-  /** Returns the job time that a joining worker continues, from the members' samples. */
-  public long estimateJobTimeMillis() {
-    return members.stream()
-        .filter(member -> member.getStatistics().getJobTimeMillis() != 0)
-        .mapToLong(
-            member -> member.getStatistics().getJobTimeMillis() + member.getStatisticsAgeMillis())
-        .max()
-        .orElse(context.getMetadata().getInput().getJobTimeMillis());
-  }
-
   /** Returns the connected, unsuspected workers that are not members. */
   public List<WorkerSession> getStandbys() {
     return standbys;
