@@ -72,7 +72,8 @@ public final class Replays {
     if (!record.getSink().isEmpty()) {
       json.addText("sink", record.getSink());
     }
-    json.addFlag("late", record.getLate());
+    if (!record.getSinkUri().isEmpty()) { json.addText("sink_uri", record.getSinkUri()); }
+json.addFlag("late", record.getLate());
     if (record.hasInputIndex()) {
       json.addNumber("input", record.getInputIndex());
     }

@@ -160,7 +160,7 @@ public final class CheckpointImport {
     CompleteCheckpoint.Builder completion =
         Manifests.createCompletion(manifest, Manifests.getName(manifest), 0);
     completion.getCheckpointBuilder().setAttempt(header.getAttempt());
-    importer.getRecordRemoval().ifPresent(completion::setRemoveRecords);
+    importer.amendCompletion(completion);
     return completion.setImportedJob(deployment.describeJob()).setMinAttempt(minAttempt).build();
   }
 

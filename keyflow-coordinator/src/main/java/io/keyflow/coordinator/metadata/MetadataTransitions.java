@@ -122,7 +122,8 @@ final class MetadataTransitions {
     }
     next.addCheckpoints(checkpoint).clearPendingCheckpointId().clearPendingCheckpointAttempt();
     OutputTransitions.setAsideReplayedOutput(current, checkpoint.getCheckpointId(), next);
-    if (command.hasRemoveRecords()) {
+    if (command.getDropsReflectedInput()) { next.setDroppedInputCheckpointId(checkpoint.getCheckpointId()); }
+if (command.hasRemoveRecords()) {
       OutputTransitions.removeRecords(command.getRemoveRecords(), next.getOutputBuilder());
     }
     if (command.hasImportedJob()) {

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.operation;
 
+import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.RemoveRecords;
@@ -25,8 +26,6 @@ public interface CheckpointImporter {
     return true;
   }
 
-  /** Returns the removal of the rejected records that {@link #importObjects} has moved. */
-  default Optional<RemoveRecords> getRecordRemoval() {
-    return Optional.empty();
-  }
+  /** Adds the effects of {@link #importObjects} on the log, which commit with the checkpoint. */
+default void amendCompletion(CompleteCheckpoint.Builder completion) {}
 }

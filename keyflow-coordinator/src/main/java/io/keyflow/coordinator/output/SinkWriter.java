@@ -162,7 +162,7 @@ final class SinkWriter implements AutoCloseable {
         (index, record) -> {
           String cause = causesByIndex.get(index);
           if (cause != null && previews.size() < MAX_PREVIEW_COUNT) {
-            ByteWriter json = formatRecord(cause, record);
+            ByteWriter json = formatRecord(manifest, cause, record);
             byte[] key = record.key();
             byte[] value = record.value();
             previews.add(
@@ -201,7 +201,7 @@ final class SinkWriter implements AutoCloseable {
           (index, record) -> {
             String cause = omitted.get(index);
             if (cause != null) {
-              ByteWriter json = formatRecord(cause, record);
+              ByteWriter json = formatRecord(manifest, cause, record);
               lines.writeLine(json.getArray(), json.getPosition());
             }
           });
@@ -209,8 +209,9 @@ final class SinkWriter implements AutoCloseable {
     }
   }
 
-  private ByteWriter formatRecord(String cause, TopicRecord<byte[], byte[]> record) {
+  private ByteWriter formatRecord(Manifest manifest, String cause, TopicRecord<byte[], byte[]> record) {
     var json = new RejectedRecordJson().addText("sink", sinkName).addCause(cause);
+if (manifest.containsSinkUris(sinkName)) { json.addText("sink_uri", manifest.getSinkUrisOrThrow(sinkName)); }
     if (record.timestamp() != TopicRecord.NO_TIMESTAMP) {
       json.addNumber("timestamp", record.timestamp());
     }

@@ -45,7 +45,8 @@ public final class KeptRecords {
   private record Occurrence(long digest, long checkpointId) {}
 
   private final StoredRecords stored;
-  private final Manifest ownCheckpoint;
+  private final boolean isOwn;
+private final Manifest ownCheckpoint;
   private final CheckpointReader savepointRecords;
   private final Predicate<ReplayRecord> isInputSkipped;
   private final Map<Long, Root> rootsByOrigin = new HashMap<>();
@@ -68,7 +69,8 @@ public final class KeptRecords {
     this.stored = stored;
     this.ownCheckpoint = isOwn ? restored : Manifest.getDefaultInstance();
     this.savepointRecords =
-        Savepoints.openRejectedRecords(source, isOwn ? Manifest.getDefaultInstance() : restored);
+        Savepoints.openRejectedRecords(source, restored);
+this.isOwn = isOwn;
     this.isInputSkipped = isInputSkipped;
   }
 
@@ -79,7 +81,14 @@ public final class KeptRecords {
     ReplayPosition firstReplay = ReplayPosition.getDefaultInstance();
     visitSavepoint(
         (_, record) -> savepointCountsByDigest.merge(computeDigest(record), 1, Integer::sum));
-    stored.visitReplays(
+    if (isOwn && !savepointCountsByDigest.isEmpty()) {
+// A superseded record is needed only in place of an original that was deleted since.
+StoredRecords.Visitor counter = (_, record) -> savepointCountsByDigest.merge(computeDigest(record), -1, Integer::sum);
+LongPredicate isContinued = id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint);
+stored.visitFiles(isContinued, counter);
+stored.visitReplays(ownCheckpoint.getInput().getReplay(), isContinued, counter);
+}
+stored.visitReplays(
         firstReplay,
         isSuperseded,
         (_, record) ->
@@ -104,8 +113,7 @@ public final class KeptRecords {
       stored.visitReplays(firstReplay, isSuperseded, selector);
       visitSavepoint(
           (json, record) -> {
-            if (addOccurrence(record)) {
-              writer.writeRecord(json, List.of());
+            if (!isOwn && addOccurrence(record)) { writer.writeRecord(json, List.of());
             }
           });
       return writer.commitObject();

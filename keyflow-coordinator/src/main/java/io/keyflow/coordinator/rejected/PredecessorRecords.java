@@ -179,7 +179,7 @@ public final class PredecessorRecords {
   /** Omits the fields that are not content. */
   private static long computeDigest(ReplayRecord record) {
     return DigestMultiset.computeDigest(
-        record.toBuilder().clearPartitionShared().clearLate().build());
+        record.toBuilder().clearPartitionShared().clearLate().clearSink().build());
   }
 
   private long computeDigest(RejectedFile file, LineReader lines) {

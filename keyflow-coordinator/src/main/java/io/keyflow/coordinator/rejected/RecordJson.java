@@ -131,7 +131,7 @@ public final class RecordJson {
             .setPartition(record.path("partition").asString(""))
             .setOffset(record.path("offset").asLong(0))
             .setStage(record.path("stage").asString(""))
-            .setSink(record.path("sink").asString(""));
+            .setSink(record.path("sink").asString("")).setSinkUri(record.path("sink_uri").asString(""));
     if (record.has("stage")) {
       replay.setLate(
           record.has("late")

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.rejected;
 
+import java.util.List;
+import java.util.TreeMap;
 import com.google.protobuf.ByteString;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.store.OwnerCheck;
@@ -32,8 +34,15 @@ public final class RejectedRecordEditor {
   private final CheckpointStore store;
   private final ControlObjects objects;
   private final Clock clock;
+private final Map<String, String> sinkUris;
 
   public RejectedRecordEditor(CheckpointStore store, NodeEnvironment environment) {
+this(store, environment, Map.of());
+}
+
+/** {@code sinkUris} are the job's present bindings, which a replay of output follows. */
+public RejectedRecordEditor(CheckpointStore store, NodeEnvironment environment, Map<String, String> sinkUris) {
+this.sinkUris = new TreeMap<>(sinkUris);
     this.store = store;
     this.objects = new ControlObjects(store, environment.getRandom());
     this.clock = environment.getClock();
@@ -105,7 +114,13 @@ public final class RejectedRecordEditor {
     objects.deleteUnreferencedObjects(metadata);
   }
 
-  /** Blank lines keep the IDs of the other records. */
+  /** Output follows its destination to a renamed or rebound sink (R3). */
+private String findPresentSink(ReplayRecord record) {
+List<String> names = sinkUris.keySet().stream().filter(name -> record.getSinkUri().equals(sinkUris.get(name))).toList();
+return names.isEmpty() || names.contains(record.getSink()) ? record.getSink() : names.getFirst();
+}
+
+/** Blank lines keep the IDs of the other records. */
   private void compactFile(RejectedFile file, BitSet removed) throws IOException {
     try (var lines = new LineReader(store, file, 0, 0);
         var writer = new LineWriter(store, file.name())) {
@@ -171,7 +186,7 @@ public final class RejectedRecordEditor {
         }
         ReplayRecord replayed = RecordJson.createReplayRecord(record, file.checkpointId());
         boolean isShared = positionCountsBySplitName.getOrDefault(replayed.getPartition(), 0L) > 1;
-        replay.writeRecord(replayed.toBuilder().setPartitionShared(isShared).build());
+        replay.writeRecord(replayed.toBuilder().setPartitionShared(isShared).setSink(findPresentSink(replayed)).build());
       }
       recordCount++;
       return true;

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.rejected;
 
+import java.util.Map;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Replays;
@@ -62,12 +63,12 @@ public final class RejectedRecordService {
   public RejectedRecordService(
       CoordinatorOperations operations,
       CheckpointStore store,
-      NodeEnvironment environment,
+      NodeEnvironment environment, Map<String, String> sinkUris,
       List<HeldRecords> heldRecords) {
     this.operations = operations;
     this.store = store;
     this.lister = new RejectedRecordLister(store, environment);
-    this.editor = new RejectedRecordEditor(store, environment);
+    this.editor = new RejectedRecordEditor(store, environment, sinkUris);
     this.heldRecords = List.copyOf(heldRecords);
   }
 

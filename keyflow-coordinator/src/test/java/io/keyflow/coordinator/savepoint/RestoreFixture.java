@@ -155,7 +155,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
             services::getStore,
             process,
             services.events::runFor);
-    records = new RejectedRecordService(operations, store, process, List.of());
+    records = new RejectedRecordService(operations, store, process, Map.of(), List.of());
     coordinator.start();
     startNextTerm();
   }
@@ -207,7 +207,8 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     try (var writer =
         new CheckpointObjectWriter(
             store, ObjectNames.getObjectName(metadata.getClusterId(), id, attempt, 1), id)) {
-      for (String value : values) {
+      writer.writeStateBlock("stage", 0, true, BlockContent.wrapArray(new byte[1]), 1);
+for (String value : values) {
         var block = new ByteWriter();
         byte[] bytes = value.getBytes(UTF_8);
         OutputRecords.appendRecord(block, null, 0, bytes, bytes.length);

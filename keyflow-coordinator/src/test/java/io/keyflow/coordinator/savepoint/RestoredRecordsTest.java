@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.savepoint;
 
+import io.keyflow.coordinator.output.RefusedOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -158,6 +159,36 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
+void newerSavepointGetsAReplayedRecordWhoseOriginalWasDeleted() throws Exception {
+cluster.writeSavepoint("older");
+rejectOffsets(10, 1);
+cluster.writeSavepoint("newer");
+cluster.restoreState(requestSavepoint("older", false));
+cluster.records.deleteRecords(selectOffset(1), new OperationProgress());
+rejectOffsets(10, 1);
+replayOffset(1);
+cluster.completeCheckpoint(10, "alerts");
+
+cluster.restoreState(requestSavepoint("newer", false));
+
+assertOnlyReplayableOffsets(1);
+}
+
+@Test
+void outputThatWasOmittedButNotStoredBeforeALostLogIsListed() throws IOException {
+cluster.completeCheckpoint(10, "alerts", "a", "oversized");
+services.publicationListener = cluster.store.getFullDisk()::activate;
+var _ = new RefusedOutput().setAsideOutput(cluster.coordinator, "alerts");
+cluster.runForSeconds(10);
+assertThat(services.output).containsExactly("a");
+loseLog();
+
+cluster.restoreState(LATEST);
+
+assertThat(listRecords()).map(record -> record.path("value").asString()).containsExactly("oversized");
+}
+
+@Test
   void deletedRecordsStayDeletedAfterALostLog() throws IOException {
     rejectOffsets(10, 1, 2);
     cluster.records.deleteRecords(selectOffset(1), new OperationProgress());
