@@ -79,7 +79,8 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
     for (long start = latestStart; start > timestamp - sizeMillis; start -= slideMillis) {
       long closeTime = start + sizeMillis - 1;
       if (addSaturated(closeTime, allowedLatenessMillis) <= context.getWatermark()) {
-        if (latePolicy != LatePolicy.DROP) {
+        if (latePolicy != LatePolicy.DROP
+            || ((StageContext<WindowResult<A>>) context).isReplayed()) {
           context.rejectEvent(
               "Late event: timestamp %d is not counted in windows that end by %d, because the watermark is %d"
                   .formatted(timestamp, closeTime + 1, context.getWatermark()));

@@ -93,6 +93,16 @@ public final class RejectedRecordJson implements RecordAttributes.Visitor {
     return this;
   }
 
+  /** Adds content as {@code name_base64}. */
+  public RejectedRecordJson addBinary(String name, byte[] content) {
+    if (content.length > MAX_CONTENT_BYTES) {
+      return markTruncated();
+    }
+    json.writeName(name + "_base64");
+    json.writeString(Base64.getEncoder().encodeToString(content));
+    return this;
+  }
+
   public RejectedRecordJson addAttributes(RecordAttributes attributes) {
     attributes.visitAttributes(this);
     if (headersStart >= 0) {

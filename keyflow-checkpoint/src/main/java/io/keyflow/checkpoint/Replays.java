@@ -72,8 +72,16 @@ public final class Replays {
     if (!record.getSink().isEmpty()) {
       json.addText("sink", record.getSink());
     }
-    if (!record.getSinkUri().isEmpty()) { json.addText("sink_uri", record.getSinkUri()); }
-json.addFlag("late", record.getLate());
+    if (!record.getSinkUri().isEmpty()) {
+      json.addText("sink_uri", record.getSinkUri());
+    }
+    if (record.hasPayload()) {
+      json.addBinary("payload", record.getPayload().toByteArray())
+          .addBinary("schema", record.getSchema().toByteArray())
+          .addText("input_names", record.getInputNames());
+    }
+    json.addFlag("rendered_without_codec", record.getRenderedWithoutCodec());
+    json.addFlag("late", record.getLate());
     if (record.hasInputIndex()) {
       json.addNumber("input", record.getInputIndex());
     }

@@ -127,7 +127,12 @@ public final class CoordinatorNode implements Closeable {
       var rejectedApi =
           new RejectedRecordApi(
               coordinator,
-              new RejectedRecordService(coordinator, deployment.store(), environment, deployment.sinks().getUris(), heldRecords),
+              new RejectedRecordService(
+                  coordinator,
+                  deployment.store(),
+                  environment,
+                  deployment.sinks().getUris(),
+                  heldRecords),
               new LatestRecordReader(deployment.store(), environment),
               operations,
               environment.getBlockingExecutor());

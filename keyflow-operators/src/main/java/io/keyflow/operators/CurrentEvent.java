@@ -6,6 +6,8 @@ import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.EncodedEvent;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.state.store.KeyTransaction;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,7 @@ final class CurrentEvent {
   private @Nullable Object decodedEvent;
   private int payloadOffset;
   private int payloadLength;
+  private boolean isRejected;
 
   <I> I decodeEvent(Codec<I> inputCodec, byte[] batch, int offset, int length) {
     codec = inputCodec;
@@ -53,6 +56,7 @@ final class CurrentEvent {
 
   /** Ends the call of the function. */
   void clear() {
+    isRejected = false;
     codec = null;
     if (decodedEvent instanceof EncodedEvent<?> event) {
       event.invalidate();
@@ -60,12 +64,22 @@ final class CurrentEvent {
     decodedEvent = null;
   }
 
-  /** Returns the event, as it arrived, in UTF-8 JSON. */
-  byte[] renderJson() {
+  boolean isRejected() {
+    return isRejected;
+  }
+
+  /** Returns the event as it arrived. */
+  RejectedEvent rejectEvent(byte[] schema, List<String> inputNames) {
     if (codec == null) {
       throw new IllegalStateException("rejectEvent cannot be called from a timer");
     }
-    return renderPayload(codec);
+    byte[] json = renderPayload(codec);
+    isRejected = true;
+    return new RejectedEvent(
+        json,
+        Arrays.copyOfRange(input.getArray(), payloadOffset, payloadOffset + payloadLength),
+        schema,
+        inputNames);
   }
 
   private <I> byte[] renderPayload(Codec<I> inputCodec) {

@@ -15,6 +15,7 @@ import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.store.KeyTransaction;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class FunctionContext<O> implements StageContext<O> {
   private final StateSlots slots;
+  private final List<String> inputNames;
+  private final List<byte[]> inputSchemas;
   private final KeyTransaction transaction;
   private final OperatorOutput<O> output;
   private final CallGuard guard;
@@ -44,6 +47,9 @@ final class FunctionContext<O> implements StageContext<O> {
       CurrentEvent event,
       RecordMetadata metadata) {
     this.slots = new StateSlots(stage);
+    var inputs = new InputMatcher(stage);
+    this.inputNames = inputs.getInputNames();
+    this.inputSchemas = inputs.encodeSchemas();
     this.transaction = transaction;
     this.output = output;
     this.guard = guard;
@@ -105,9 +111,21 @@ final class FunctionContext<O> implements StageContext<O> {
   }
 
   @Override
+  public boolean isReplayed() {
+    return ReplayedOffsets.hasMark(metadata.getSourceOffset());
+  }
+
+  @Override
   public void rejectEvent(String cause) {
-    beginOutput();
-    output.rejectEvent(getKey(), event.renderJson(), cause, metadata);
+    // A second record would make a replay apply the event twice.
+    if (!event.isRejected()) {
+      beginOutput();
+      output.rejectEvent(
+          getKey(),
+          event.rejectEvent(inputSchemas.get(metadata.getInputIndex()), inputNames),
+          cause,
+          metadata);
+    }
   }
 
   @Override

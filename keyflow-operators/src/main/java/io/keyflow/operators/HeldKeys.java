@@ -65,10 +65,7 @@ final class HeldKeys<O> implements HeldEvents {
     this.store = store;
     this.jobFingerprint = jobFingerprint;
     inputMatcher = new InputMatcher(stage);
-    inputSchemas =
-        stage.inputs().stream()
-            .map(input -> JobSchema.encodeSchema(input.codec().getSchema()))
-            .toList();
+    inputSchemas = inputMatcher.encodeSchemas();
   }
 
   void invalidateIndexes() {
@@ -261,8 +258,10 @@ final class HeldKeys<O> implements HeldEvents {
       HeldKey header = readHeader(key);
       for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
         var event = HeldItem.Event.fromBytes(requireNonNull(getEntries().readEvent(key, sequence)));
-        if (event.origin() != null) {
-          visitor.accept(event.origin(), event.sourceOffset());
+        if (event.origin() != null || ReplayedOffsets.hasMark(event.sourceOffset())) {
+          visitor.accept(
+              event.origin() == null ? new RecordOrigin("", "") : event.origin(),
+              ReplayedOffsets.removeMark(event.sourceOffset()));
         }
       }
     }
@@ -441,7 +440,16 @@ final class HeldKeys<O> implements HeldEvents {
       case HeldItem.Event event -> {
         var metadata = new RecordMetadata();
         setMetadata(event, metadata);
-        getOutput().rejectEvent(key.text(), renderEvent(header, event), header.cause, metadata);
+        getOutput()
+            .rejectEvent(
+                key.text(),
+                new RejectedEvent(
+                    renderEvent(header, event),
+                    event.payload(),
+                    event.schema(),
+                    event.inputNames()),
+                header.cause,
+                metadata);
       }
       case HeldItem.Timer timer -> {
         deleteTimer(key, timer);
@@ -483,7 +491,7 @@ final class HeldKeys<O> implements HeldEvents {
         stage.name(),
         key.text(),
         event == null ? null : event.origin(),
-        event == null ? 0 : event.sourceOffset(),
+        event == null ? 0 : ReplayedOffsets.removeMark(event.sourceOffset()),
         header.cause,
         timer == null
             ? new String(renderEvent(header, requireNonNull(event)), UTF_8)

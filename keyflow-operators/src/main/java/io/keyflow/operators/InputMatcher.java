@@ -1,6 +1,7 @@
 package io.keyflow.operators;
 
 import io.keyflow.api.codec.Schema;
+import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
 import java.util.List;
@@ -28,6 +29,11 @@ public final class InputMatcher {
   /** Returns, by input, the names of the sources and stages that are directly before it. */
   public List<String> getInputNames() {
     return inputNames;
+  }
+
+  /** Returns, by input, the stored form of its events' schema. */
+  List<byte[]> encodeSchemas() {
+    return inputs.stream().map(input -> JobSchema.encodeSchema(input.codec().getSchema())).toList();
   }
 
   /**

@@ -19,8 +19,8 @@ public interface OperatorOutput<O> {
   /** Sends a value to every edge of the stage. It must accept the value even when full. */
   void emit(O value, RecordMetadata metadata);
 
-  /** Keeps an event, as UTF-8 JSON, among the job's rejected records. */
-  void rejectEvent(String key, byte[] eventJson, String cause, RecordMetadata metadata);
+  /** Keeps an event among the job's rejected records. */
+  void rejectEvent(String key, RejectedEvent event, String cause, RecordMetadata metadata);
 
   /** Keeps a timer that will not fire among the job's rejected records. */
   void rejectTimer(String key, TimeDomain domain, long timestamp, String cause);

@@ -112,8 +112,8 @@ final class TestOperator implements OperatorOutput<String>, AutoCloseable {
   }
 
   @Override
-  public void rejectEvent(String key, byte[] eventJson, String cause, RecordMetadata metadata) {
-    outputs.add("rejected %s %s: %s".formatted(key, new String(eventJson, UTF_8), cause));
+  public void rejectEvent(String key, RejectedEvent event, String cause, RecordMetadata metadata) {
+    outputs.add("rejected %s %s: %s".formatted(key, new String(event.json(), UTF_8), cause));
   }
 
   @Override

@@ -17,6 +17,7 @@ import io.keyflow.operators.OperatorOutput;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.operators.RecordOrigin;
+import io.keyflow.operators.RejectedEvent;
 import io.keyflow.operators.SinkEdgeWriter;
 import io.keyflow.operators.UnroutableEventException;
 import java.util.ArrayList;
@@ -121,8 +122,9 @@ final class RecordRouter {
       }
 
       @Override
-      public void rejectEvent(String key, byte[] eventJson, String cause, RecordMetadata metadata) {
-        rejectedRecords.add(new RejectedRecord(new String(eventJson, UTF_8), cause));
+      public void rejectEvent(
+          String key, RejectedEvent event, String cause, RecordMetadata metadata) {
+        rejectedRecords.add(new RejectedRecord(new String(event.json(), UTF_8), cause));
       }
 
       @Override

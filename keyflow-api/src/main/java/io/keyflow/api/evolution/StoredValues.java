@@ -41,7 +41,8 @@ public final class StoredValues {
     };
   }
 
-  private static boolean containsOpaqueType(Schema schema) {
+  /** Returns whether values of {@code schema} can contain a custom codec's bytes. */
+  public static boolean containsOpaqueType(Schema schema) {
     return schema.kind() == Schema.Kind.OPAQUE
         || schema.children().stream().anyMatch(StoredValues::containsOpaqueType);
   }

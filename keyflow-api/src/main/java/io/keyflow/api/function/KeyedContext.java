@@ -27,8 +27,8 @@ public interface KeyedContext<O> extends StateReader {
   void emit(O output);
 
   /**
-   * Keeps the current event, as JSON, among the job's rejected records. State changes and output of
-   * this call still apply.
+   * Keeps the current event among the job's rejected records. State changes and output of this call
+   * still apply. Only the first invocation for an event has an effect.
    *
    * @throws IllegalStateException if called from a timer
    */

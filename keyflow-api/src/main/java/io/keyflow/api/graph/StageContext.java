@@ -10,4 +10,9 @@ public interface StageContext<O> extends KeyedContext<O> {
 
   /** Like {@link #emit}, with {@code timestamp} instead of {@link #getTimestamp}. */
   void emitWithTimestamp(O output, long timestamp);
+
+  /**
+   * Returns whether the current event derives from an operator's replay, and so is never dropped.
+   */
+  boolean isReplayed();
 }

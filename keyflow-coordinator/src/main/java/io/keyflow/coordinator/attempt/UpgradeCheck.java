@@ -118,11 +118,17 @@ final class UpgradeCheck {
             deployment.sources(),
             discovered,
             contentMatches);
-    for (SplitPosition position : MetadataQueries.applySplitChanges(context.getMetadata().getInput(), match.getChanges()).getSplitsList()) {
-if (position.getHeldRecordsCount() > 0 && !deployment.sources().containsKey(position.getId().getSource())) {
-return new Refused("The new job has no source '%s', which has held records. `keyflow rejected set-aside --kind held` stores them while the previous job runs.".formatted(position.getId().getSource()));
-}}
-List<String> problems = new ArrayList<>(match.getConflicts());
+    for (SplitPosition position :
+        MetadataQueries.applySplitChanges(context.getMetadata().getInput(), match.getChanges())
+            .getSplitsList()) {
+      if (position.getHeldRecordsCount() > 0
+          && !deployment.sources().containsKey(position.getId().getSource())) {
+        return new Refused(
+            "The new job has no source '%s', which has held records. `keyflow rejected set-aside --kind held` stores them while the previous job runs."
+                .formatted(position.getId().getSource()));
+      }
+    }
+    List<String> problems = new ArrayList<>(match.getConflicts());
     problems.addAll(match.describeReboundSources());
     return problems.isEmpty()
         ? new Accepted(match.getChanges(firstOffsets))

@@ -122,8 +122,10 @@ final class MetadataTransitions {
     }
     next.addCheckpoints(checkpoint).clearPendingCheckpointId().clearPendingCheckpointAttempt();
     OutputTransitions.setAsideReplayedOutput(current, checkpoint.getCheckpointId(), next);
-    if (command.getDropsReflectedInput()) { next.setDroppedInputCheckpointId(checkpoint.getCheckpointId()); }
-if (command.hasRemoveRecords()) {
+    if (command.getDropsReflectedInput()) {
+      next.setDroppedInputCheckpointId(checkpoint.getCheckpointId());
+    }
+    if (command.hasRemoveRecords()) {
       OutputTransitions.removeRecords(command.getRemoveRecords(), next.getOutputBuilder());
     }
     if (command.hasImportedJob()) {

@@ -1,11 +1,9 @@
 package io.keyflow.coordinator.operation;
 
-import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.protocol.rejected.RemoveRecords;
+import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import java.io.IOException;
-import java.util.Optional;
 
 /** Supplies the content of an operator's restore. Runs on the blocking executor. */
 @FunctionalInterface
@@ -27,5 +25,5 @@ public interface CheckpointImporter {
   }
 
   /** Adds the effects of {@link #importObjects} on the log, which commit with the checkpoint. */
-default void amendCompletion(CompleteCheckpoint.Builder completion) {}
+  default void amendCompletion(CompleteCheckpoint.Builder completion) {}
 }

@@ -209,9 +209,12 @@ final class SinkWriter implements AutoCloseable {
     }
   }
 
-  private ByteWriter formatRecord(Manifest manifest, String cause, TopicRecord<byte[], byte[]> record) {
+  private ByteWriter formatRecord(
+      Manifest manifest, String cause, TopicRecord<byte[], byte[]> record) {
     var json = new RejectedRecordJson().addText("sink", sinkName).addCause(cause);
-if (manifest.containsSinkUris(sinkName)) { json.addText("sink_uri", manifest.getSinkUrisOrThrow(sinkName)); }
+    if (manifest.containsSinkUris(sinkName)) {
+      json.addText("sink_uri", manifest.getSinkUrisOrThrow(sinkName));
+    }
     if (record.timestamp() != TopicRecord.NO_TIMESTAMP) {
       json.addNumber("timestamp", record.timestamp());
     }

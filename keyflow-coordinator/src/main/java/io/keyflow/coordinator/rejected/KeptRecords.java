@@ -46,7 +46,7 @@ public final class KeptRecords {
 
   private final StoredRecords stored;
   private final boolean isOwn;
-private final Manifest ownCheckpoint;
+  private final Manifest ownCheckpoint;
   private final CheckpointReader savepointRecords;
   private final Predicate<ReplayRecord> isInputSkipped;
   private final Map<Long, Root> rootsByOrigin = new HashMap<>();
@@ -68,9 +68,8 @@ private final Manifest ownCheckpoint;
       Predicate<ReplayRecord> isInputSkipped) {
     this.stored = stored;
     this.ownCheckpoint = isOwn ? restored : Manifest.getDefaultInstance();
-    this.savepointRecords =
-        Savepoints.openRejectedRecords(source, restored);
-this.isOwn = isOwn;
+    this.savepointRecords = Savepoints.openRejectedRecords(source, restored);
+    this.isOwn = isOwn;
     this.isInputSkipped = isInputSkipped;
   }
 
@@ -82,13 +81,14 @@ this.isOwn = isOwn;
     visitSavepoint(
         (_, record) -> savepointCountsByDigest.merge(computeDigest(record), 1, Integer::sum));
     if (isOwn && !savepointCountsByDigest.isEmpty()) {
-// A superseded record is needed only in place of an original that was deleted since.
-StoredRecords.Visitor counter = (_, record) -> savepointCountsByDigest.merge(computeDigest(record), -1, Integer::sum);
-LongPredicate isContinued = id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint);
-stored.visitFiles(isContinued, counter);
-stored.visitReplays(ownCheckpoint.getInput().getReplay(), isContinued, counter);
-}
-stored.visitReplays(
+      // A superseded record is needed only in place of an original that was deleted since.
+      StoredRecords.Visitor counter =
+          (_, record) -> savepointCountsByDigest.merge(computeDigest(record), -1, Integer::sum);
+      LongPredicate isContinued = id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint);
+      stored.visitFiles(isContinued, counter);
+      stored.visitReplays(ownCheckpoint.getInput().getReplay(), isContinued, counter);
+    }
+    stored.visitReplays(
         firstReplay,
         isSuperseded,
         (_, record) ->
@@ -113,7 +113,8 @@ stored.visitReplays(
       stored.visitReplays(firstReplay, isSuperseded, selector);
       visitSavepoint(
           (json, record) -> {
-            if (!isOwn && addOccurrence(record)) { writer.writeRecord(json, List.of());
+            if (!isOwn && addOccurrence(record)) {
+              writer.writeRecord(json, List.of());
             }
           });
       return writer.commitObject();

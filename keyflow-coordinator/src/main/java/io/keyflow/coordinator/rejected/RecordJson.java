@@ -68,8 +68,12 @@ public final class RecordJson {
         .put("truncated", true);
   }
 
-  /** Cuts long strings and lists of headers, in which case it adds {@code "truncated": true}. */
+  /**
+   * Cuts long strings and lists of headers, in which case it adds {@code "truncated": true}. Omits
+   * the binary form of an event.
+   */
   public static ObjectNode shortenRecord(ObjectNode record) {
+    record.remove(List.of("payload_base64", "schema_base64", "input_names"));
     boolean isShortened = shortenStrings(record);
     if (record.get("headers") instanceof ArrayNode headers) {
       while (headers.size() > MAX_PREVIEW_HEADER_COUNT) {
@@ -131,8 +135,16 @@ public final class RecordJson {
             .setPartition(record.path("partition").asString(""))
             .setOffset(record.path("offset").asLong(0))
             .setStage(record.path("stage").asString(""))
-            .setSink(record.path("sink").asString("")).setSinkUri(record.path("sink_uri").asString(""));
+            .setSink(record.path("sink").asString(""))
+            .setSinkUri(record.path("sink_uri").asString(""));
     if (record.has("stage")) {
+      findBytes(record, "payload").ifPresent(replay::setPayload);
+      findBytes(record, "schema").ifPresent(replay::setSchema);
+      replay.setInputNames(record.path("input_names").asString(""));
+      replay.setRenderedWithoutCodec(
+          record.has("rendered_without_codec")
+              || (!replay.hasPayload()
+                  && record.path("cause").asString("").contains("worker.function-timeout")));
       replay.setLate(
           record.has("late")
               || COUNTED_EVENT_CAUSE.matcher(record.path("cause").asString("")).lookingAt());

@@ -1,7 +1,5 @@
 package io.keyflow.coordinator.rejected;
 
-import java.util.List;
-import java.util.TreeMap;
 import com.google.protobuf.ByteString;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.coordinator.store.OwnerCheck;
@@ -16,8 +14,10 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -34,15 +34,16 @@ public final class RejectedRecordEditor {
   private final CheckpointStore store;
   private final ControlObjects objects;
   private final Clock clock;
-private final Map<String, String> sinkUris;
+  private final Map<String, String> sinkUris;
 
   public RejectedRecordEditor(CheckpointStore store, NodeEnvironment environment) {
-this(store, environment, Map.of());
-}
+    this(store, environment, Map.of());
+  }
 
-/** {@code sinkUris} are the job's present bindings, which a replay of output follows. */
-public RejectedRecordEditor(CheckpointStore store, NodeEnvironment environment, Map<String, String> sinkUris) {
-this.sinkUris = new TreeMap<>(sinkUris);
+  /** {@code sinkUris} are the job's present bindings, which a replay of output follows. */
+  public RejectedRecordEditor(
+      CheckpointStore store, NodeEnvironment environment, Map<String, String> sinkUris) {
+    this.sinkUris = new TreeMap<>(sinkUris);
     this.store = store;
     this.objects = new ControlObjects(store, environment.getRandom());
     this.clock = environment.getClock();
@@ -115,12 +116,17 @@ this.sinkUris = new TreeMap<>(sinkUris);
   }
 
   /** Output follows its destination to a renamed or rebound sink (R3). */
-private String findPresentSink(ReplayRecord record) {
-List<String> names = sinkUris.keySet().stream().filter(name -> record.getSinkUri().equals(sinkUris.get(name))).toList();
-return names.isEmpty() || names.contains(record.getSink()) ? record.getSink() : names.getFirst();
-}
+  private String findPresentSink(ReplayRecord record) {
+    List<String> names =
+        sinkUris.keySet().stream()
+            .filter(name -> record.getSinkUri().equals(sinkUris.get(name)))
+            .toList();
+    return names.isEmpty() || names.contains(record.getSink())
+        ? record.getSink()
+        : names.getFirst();
+  }
 
-/** Blank lines keep the IDs of the other records. */
+  /** Blank lines keep the IDs of the other records. */
   private void compactFile(RejectedFile file, BitSet removed) throws IOException {
     try (var lines = new LineReader(store, file, 0, 0);
         var writer = new LineWriter(store, file.name())) {
@@ -186,7 +192,11 @@ return names.isEmpty() || names.contains(record.getSink()) ? record.getSink() : 
         }
         ReplayRecord replayed = RecordJson.createReplayRecord(record, file.checkpointId());
         boolean isShared = positionCountsBySplitName.getOrDefault(replayed.getPartition(), 0L) > 1;
-        replay.writeRecord(replayed.toBuilder().setPartitionShared(isShared).setSink(findPresentSink(replayed)).build());
+        replay.writeRecord(
+            replayed.toBuilder()
+                .setPartitionShared(isShared)
+                .setSink(findPresentSink(replayed))
+                .build());
       }
       recordCount++;
       return true;

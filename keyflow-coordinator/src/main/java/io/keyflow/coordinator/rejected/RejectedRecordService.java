@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.rejected;
 
-import java.util.Map;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Replays;
@@ -19,6 +18,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +63,8 @@ public final class RejectedRecordService {
   public RejectedRecordService(
       CoordinatorOperations operations,
       CheckpointStore store,
-      NodeEnvironment environment, Map<String, String> sinkUris,
+      NodeEnvironment environment,
+      Map<String, String> sinkUris,
       List<HeldRecords> heldRecords) {
     this.operations = operations;
     this.store = store;

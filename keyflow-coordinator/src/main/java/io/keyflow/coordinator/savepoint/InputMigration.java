@@ -64,21 +64,30 @@ final class InputMigration {
         InputRepair.planRepair(
             replaceSplits(manifest, positionsByIsRead.getOrDefault(true, List.of())), sources);
     List<SplitPosition> positions = new ArrayList<>(repair.manifest().getInput().getSplitsList());
-    
+
     List<String> descriptions = new ArrayList<>(match.getConflicts());
     List<SplitPosition> droppedSplits = new ArrayList<>(repair.droppedSplits());
     stored.stream()
         .filter(position -> conflictingIds.contains(position.getId()))
         .forEach(droppedSplits::add);
     descriptions.addAll(repair.skippedInput());
-Map<SplitId, SplitPosition> previousById = MetadataQueries.indexBySplit(previous);
-for (SplitPosition unread : positionsByIsRead.getOrDefault(false, List.of())) {
-positions.add(unread.toBuilder().clearHeldRecords().clearRetryProgress().build());
-if (unread.getHeldRecordsCount() > 0) { droppedSplits.add(unread); }
-long endOffset = previousById.getOrDefault(unread.getId(), unread).getNextOffset();
-if (endOffset > unread.getNextOffset()) {
-descriptions.add("source %s, split %s: offsets %d to %d are not read again, because the job no longer has that source".formatted(unread.getId().getSource(), unread.getId().getSplit(), unread.getNextOffset(), endOffset - 1));
-}}
+    Map<SplitId, SplitPosition> previousById = MetadataQueries.indexBySplit(previous);
+    for (SplitPosition unread : positionsByIsRead.getOrDefault(false, List.of())) {
+      positions.add(unread.toBuilder().clearHeldRecords().clearRetryProgress().build());
+      if (unread.getHeldRecordsCount() > 0) {
+        droppedSplits.add(unread);
+      }
+      long endOffset = previousById.getOrDefault(unread.getId(), unread).getNextOffset();
+      if (endOffset > unread.getNextOffset()) {
+        descriptions.add(
+            "source %s, split %s: offsets %d to %d are not read again, because the job no longer has that source"
+                .formatted(
+                    unread.getId().getSource(),
+                    unread.getId().getSplit(),
+                    unread.getNextOffset(),
+                    endOffset - 1));
+      }
+    }
     descriptions.addAll(describeDeletedSplits(previous, stored, discovered));
     if (!match.describeReboundSources().isEmpty()) {
       changes.getAddedList().forEach(split -> descriptions.add(describeStart(split)));

@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.savepoint;
 
-import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.ManifestStore;
@@ -27,6 +26,7 @@ import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.runtime.Failures;
 import io.keyflow.runtime.NodeEnvironment;
@@ -154,7 +154,8 @@ public final class RestoreProcedure {
     if (request.uri() != null || request.checkpointId() != null) {
       result =
           result.withRereadInput(
-              RereadInput.listRanges(selectReadSplits(previous), operations.getMetadata().getInput()));
+              RereadInput.listRanges(
+                  selectReadSplits(previous), operations.getMetadata().getInput()));
     }
     if (request.discardUnpublishedOutput()) {
       // The imported checkpoint's own output is the held records that the restore keeps.
@@ -183,10 +184,15 @@ public final class RestoreProcedure {
   }
 
   private InputPosition selectReadSplits(InputPosition input) {
-return InputPosition.newBuilder().addAllSplits(input.getSplitsList().stream().filter(split -> deployment.sources().containsKey(split.getId().getSource())).toList()).build();
-}
+    return InputPosition.newBuilder()
+        .addAllSplits(
+            input.getSplitsList().stream()
+                .filter(split -> deployment.sources().containsKey(split.getId().getSource()))
+                .toList())
+        .build();
+  }
 
-/** Returns how far a cluster without a log had read, or no positions if the store cannot tell. */
+  /** Returns how far a cluster without a log had read, or no positions if the store cannot tell. */
   private InputPosition readLastInput(String clusterId) {
     try {
       return manifests
@@ -253,7 +259,9 @@ return InputPosition.newBuilder().addAllSplits(input.getSplitsList().stream().fi
                 empty.getInput(),
                 (_, _, _) -> new InputRepair(empty, skippedInput, List.of())))
         .withRereadInput(
-            RereadInput.listRanges(selectReadSplits(restore.previous()), InputPosition.newBuilder().addAllSplits(starts).build()));
+            RereadInput.listRanges(
+                selectReadSplits(restore.previous()),
+                InputPosition.newBuilder().addAllSplits(starts).build()));
   }
 
   private Result restoreSavepoint(String uri, Start start, OperationProgress progress)
@@ -312,12 +320,14 @@ return InputPosition.newBuilder().addAllSplits(input.getSplitsList().stream().fi
    * and returning to an earlier one would repeat output, so the latest is read again after the job
    * has stopped.
    */
-  private Result restoreLatestCheckpoint(Start start, OperationProgress progress) throws IOException {
-checkInput(readLatestManifest(), start);
-long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
-try (PinnedCheckpoint pin = operations.pinCheckpoint(durableId).join()) {
-checkState(deployment.store(), manifests.readManifest(pin.checkpoint().getManifestName()), progress);
-}
+  private Result restoreLatestCheckpoint(Start start, OperationProgress progress)
+      throws IOException {
+    checkInput(readLatestManifest(), start);
+    long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
+    try (PinnedCheckpoint pin = operations.pinCheckpoint(durableId).join()) {
+      checkState(
+          deployment.store(), manifests.readManifest(pin.checkpoint().getManifestName()), progress);
+    }
     claimStore(start);
     return importRepair(
         1,
@@ -342,10 +352,18 @@ checkState(deployment.store(), manifests.readManifest(pin.checkpoint().getManife
     RestoreRequest request = start.request();
     InputRepair repair = InputMigration.planInput(manifest, start.previous(), deployment.sources());
     long droppingId = start.metadata().getDroppedInputCheckpointId();
-if (repair.skippedInput().isEmpty() && manifest.getClusterId().equals(start.metadata().getClusterId()) && manifest.getCheckpointId() < droppingId) {
-repair = new InputRepair(repair.manifest(), List.of("the splits that the restore of checkpoint %d dropped: they were read after checkpoint %d, and no longer exist".formatted(droppingId, manifest.getCheckpointId())), repair.droppedSplits());
-}
-if (OutputQueries.hasExpiredReplays(operations.getMetadata(), manifest)
+    if (repair.skippedInput().isEmpty()
+        && manifest.getClusterId().equals(start.metadata().getClusterId())
+        && manifest.getCheckpointId() < droppingId) {
+      repair =
+          new InputRepair(
+              repair.manifest(),
+              List.of(
+                  "the splits that the restore of checkpoint %d dropped: they were read after checkpoint %d, and no longer exist"
+                      .formatted(droppingId, manifest.getCheckpointId())),
+              repair.droppedSplits());
+    }
+    if (OutputQueries.hasExpiredReplays(operations.getMetadata(), manifest)
         && !request.skipMissingInput()) {
       throw new IOException(
           "Rejected records were replayed after checkpoint %d, and their copies have expired. `keyflow restore --skip-missing-input` continues without them."
@@ -450,7 +468,7 @@ if (OutputQueries.hasExpiredReplays(operations.getMetadata(), manifest)
     private final CheckpointStore store = deployment.store();
     private final CompletableFuture<Result> result = new CompletableFuture<>();
     private Optional<RemoveRecords> removal = Optional.empty();
-private boolean dropsReflectedInput;
+    private boolean dropsReflectedInput;
 
     /**
      * {@code originalInput} has the positions of the state in {@code source}, before any repair.
@@ -472,9 +490,9 @@ private boolean dropsReflectedInput;
 
     @Override
     public void amendCompletion(CompleteCheckpoint.Builder completion) {
-removal.ifPresent(completion::setRemoveRecords);
-completion.setDropsReflectedInput(dropsReflectedInput);
-}
+      removal.ifPresent(completion::setRemoveRecords);
+      completion.setDropsReflectedInput(dropsReflectedInput);
+    }
 
     @Override
     public Manifest importObjects(String clusterId, long attempt, long checkpointId)
@@ -501,9 +519,18 @@ completion.setDropsReflectedInput(dropsReflectedInput);
             new PredecessorRecords(store, environment.getRandom(), continued, clusterId)
                 .copyRecords();
       }
-      boolean keepsState = manifest.getClusterId().equals(clusterId) && manifest.getCheckpointId() == MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
-dropsReflectedInput = keepsState && !repair.skippedInput().isEmpty() && repair.droppedSplits().stream().anyMatch(split -> split.getNextOffset() > 0);
-CheckpointObject kept = keepsState ? CheckpointObject.getDefaultInstance() : keepRecords(repair, isOwn, nextName.get(), checkpointId);
+      boolean keepsState =
+          manifest.getClusterId().equals(clusterId)
+              && manifest.getCheckpointId()
+                  == MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
+      dropsReflectedInput =
+          keepsState
+              && !repair.skippedInput().isEmpty()
+              && repair.droppedSplits().stream().anyMatch(split -> split.getNextOffset() > 0);
+      CheckpointObject kept =
+          keepsState
+              ? CheckpointObject.getDefaultInstance()
+              : keepRecords(repair, isOwn, nextName.get(), checkpointId);
       if (kept.getOutputsCount() > 0) {
         manifest.addObjects(kept);
         keptCount += kept.getOutputs(0).getRecordCount();
@@ -523,7 +550,7 @@ CheckpointObject kept = keepsState ? CheckpointObject.getDefaultInstance() : kee
         throws IOException {
       Manifest restored = repair.manifest();
       long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
-      
+
       if (!start.request().discardUnpublishedOutput()
           && !MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, durableId)
           && !repair.skippedInput().isEmpty()) {
@@ -538,7 +565,7 @@ CheckpointObject kept = keepsState ? CheckpointObject.getDefaultInstance() : kee
                   store, environment.getRandom(), start.findLostCluster().get())
               : StoredRecords.openWithLog(store, environment.getRandom(), metadata);
       List<SplitPosition> starts = new ArrayList<>(restored.getInput().getSplitsList());
-starts.removeIf(split -> !deployment.sources().containsKey(split.getId().getSource()));
+      starts.removeIf(split -> !deployment.sources().containsKey(split.getId().getSource()));
       starts.addAll(InputMigration.discoverSplits(deployment.sources()));
       // Another cluster's savepoint of release 0.2.0 does not tell which records its state lacks.
       boolean areRecordsKnown = isOwn || restored.hasRejectedRecords() || start.request().empty();

@@ -55,8 +55,10 @@ public final class SavepointProcedure {
     try (CheckpointStore target = storeFactory.apply(request.uri())) {
       // Precedes the stop of the job, so that a wrong URI changes nothing.
       new SavepointTarget(store, storeFactory).checkTarget(target, request.uri());
-      if (request.stop() && MetadataQueries.isServing(operations.getMetadata())) { verifyStoredState(progress); }
-progress.startPhase("taking a checkpoint");
+      if (request.stop() && MetadataQueries.isServing(operations.getMetadata())) {
+        verifyStoredState(progress);
+      }
+      progress.startPhase("taking a checkpoint");
       try (PinnedCheckpoint pin = takeCheckpoint(request.stop())) {
         progress.startPhase("copying state");
         Manifest original =
@@ -88,16 +90,16 @@ progress.startPhase("taking a checkpoint");
   }
 
   /** If a stored object is corrupt, the workers have the last intact copy and must not stop. */
-private void verifyStoredState(OperationProgress progress) throws IOException {
-progress.startPhase("verifying state");
-long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
-try (PinnedCheckpoint pin = operations.pinCheckpoint(durableId).join()) {
-Manifest manifest = new ManifestStore(store).readManifest(pin.checkpoint().getManifestName());
-new CheckpointCopier(store, manifest, progress::addBytes).verifyObjects();
-}
-}
+  private void verifyStoredState(OperationProgress progress) throws IOException {
+    progress.startPhase("verifying state");
+    long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
+    try (PinnedCheckpoint pin = operations.pinCheckpoint(durableId).join()) {
+      Manifest manifest = new ManifestStore(store).readManifest(pin.checkpoint().getManifestName());
+      new CheckpointCopier(store, manifest, progress::addBytes).verifyObjects();
+    }
+  }
 
-private PinnedCheckpoint takeCheckpoint(boolean stop) throws IOException, InterruptedException {
+  private PinnedCheckpoint takeCheckpoint(boolean stop) throws IOException, InterruptedException {
     CompletableFuture<PinnedCheckpoint> pin =
         stop ? operations.suspendJob() : operations.takeCheckpoint();
     try {

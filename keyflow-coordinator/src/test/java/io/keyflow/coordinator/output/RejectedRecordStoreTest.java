@@ -225,16 +225,23 @@ class RejectedRecordStoreTest {
   }
 
   @Test
-void replaysOutputToTheSinkThatHasItsTopicNow() throws IOException {
-rejectRecords(1, "{\"sink\":\"a\",\"sink_uri\":\"kafka:first\",\"cause\":\"c\",\"value\":\"v\"}");
-var swapped = new RejectedRecordEditor(leader.store, leader.environment, Map.of("a", "kafka:second", "b", "kafka:first"));
+  void replaysOutputToTheSinkThatHasItsTopicNow() throws IOException {
+    rejectRecords(
+        1, "{\"sink\":\"a\",\"sink_uri\":\"kafka:first\",\"cause\":\"c\",\"value\":\"v\"}");
+    var swapped =
+        new RejectedRecordEditor(
+            leader.store, leader.environment, Map.of("a", "kafka:second", "b", "kafka:first"));
 
-assertThat(swapped.prepareRemoval(leader.getMetadata(), RecordSelection.ALL, true, _ -> {}).commitRemoval(leader.operations)).isCompletedWithValue(true);
+    assertThat(
+            swapped
+                .prepareRemoval(leader.getMetadata(), RecordSelection.ALL, true, _ -> {})
+                .commitRemoval(leader.operations))
+        .isCompletedWithValue(true);
 
-assertThat(readReplays()).map(ReplayRecord::getSink).containsExactly("b");
-}
+    assertThat(readReplays()).map(ReplayRecord::getSink).containsExactly("b");
+  }
 
-private static String createLine(long offset, String cause) {
+  private static String createLine(long offset, String cause) {
     return "{\"source\":\"s\",\"partition\":\"p\",\"offset\":%d,\"cause\":\"%s\",\"value\":\"v\"}"
         .formatted(offset, cause);
   }

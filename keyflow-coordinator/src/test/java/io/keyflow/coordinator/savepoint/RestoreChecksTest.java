@@ -1,52 +1,78 @@
 package io.keyflow.coordinator.savepoint;
 
-import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.protocol.manifest.HeldRecord;
-import java.io.IOException;
-import io.keyflow.protocol.manifest.InputPosition;
-import io.keyflow.protocol.manifest.Manifest;
-import java.util.Map;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.keyflow.protocol.manifest.HeldRecord;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
 /** A restore that would lose state or input is refused before the job stops. */
 class RestoreChecksTest extends RestoreScenario {
-private static final RestoreRequest SKIP_MISSING_INPUT = new RestoreRequest(null, null, false, true, false, null);
+  private static final RestoreRequest SKIP_MISSING_INPUT =
+      new RestoreRequest(null, null, false, true, false, null);
 
-@Test
-void verifiesTheLatestCheckpointToo() throws IOException {
-cluster.completeCheckpoint(10, "alerts");
-String name = cluster.store.getObjectNames().stream().filter(candidate -> candidate.endsWith(".data")).findFirst().orElseThrow();
-byte[] content = cluster.store.readObject(name);
-content[Integer.BYTES] ^= 1;
-cluster.store.writeObject(name, content);
+  @Test
+  void verifiesTheLatestCheckpointToo() throws IOException {
+    cluster.completeCheckpoint(10, "alerts");
+    String name =
+        cluster.store.getObjectNames().stream()
+            .filter(candidate -> candidate.endsWith(".data"))
+            .findFirst()
+            .orElseThrow();
+    byte[] content = cluster.store.readObject(name);
+    content[Integer.BYTES] ^= 1;
+    cluster.store.writeObject(name, content);
 
-assertThatIOException().isThrownBy(() -> cluster.restoreState(SKIP_MISSING_INPUT)).withMessageContaining("checksum");
-}
+    assertThatIOException()
+        .isThrownBy(() -> cluster.restoreState(SKIP_MISSING_INPUT))
+        .withMessageContaining("checksum");
+  }
 
-@Test
-void remembersThatAnEarlierRestoreHasDroppedASplit() throws Exception {
-cluster.writeSavepoint("savepoint");
-cluster.process.killProcess();
-ClusterMetadata.Builder log = cluster.getMetadata().toBuilder();
-log.getInputBuilder().addSplitsBuilder().setIdentity("file").getIdBuilder().setSource("input").setSplit("deleted");
-cluster = startCluster("first", log.build());
-cluster.completeCheckpoint(10, "alerts");
-cluster.restoreState(SKIP_MISSING_INPUT);
+  @Test
+  void remembersThatAnEarlierRestoreHasDroppedASplit() throws Exception {
+    cluster.writeSavepoint("savepoint");
+    cluster.process.killProcess();
+    ClusterMetadata.Builder log = cluster.getMetadata().toBuilder();
+    log.getInputBuilder()
+        .addSplitsBuilder()
+        .setIdentity("file")
+        .getIdBuilder()
+        .setSource("input")
+        .setSplit("deleted");
+    cluster = startCluster("first", log.build());
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.restoreState(SKIP_MISSING_INPUT);
 
-assertThatIOException().isThrownBy(() -> cluster.restoreState(requestSavepoint("savepoint", false))).withMessageContaining("no longer exist");
-}
+    assertThatIOException()
+        .isThrownBy(() -> cluster.restoreState(requestSavepoint("savepoint", false)))
+        .withMessageContaining("no longer exist");
+  }
 
-@Test
-void reportsTheInputAndKeepsTheHeldRecordsOfARemovedSource() throws IOException {
-Manifest.Builder manifest = Manifest.newBuilder();
-manifest.getInputBuilder().addSplitsBuilder().setNextOffset(2).addHeldRecords(HeldRecord.getDefaultInstance()).getIdBuilder().setSource("removed").setSplit("0");
-InputPosition.Builder previous = manifest.getInput().toBuilder();
-previous.getSplitsBuilder(0).setNextOffset(5);
+  @Test
+  void reportsTheInputAndKeepsTheHeldRecordsOfARemovedSource() throws IOException {
+    Manifest.Builder manifest = Manifest.newBuilder();
+    manifest
+        .getInputBuilder()
+        .addSplitsBuilder()
+        .setNextOffset(2)
+        .addHeldRecords(HeldRecord.getDefaultInstance())
+        .getIdBuilder()
+        .setSource("removed")
+        .setSplit("0");
+    InputPosition.Builder previous = manifest.getInput().toBuilder();
+    previous.getSplitsBuilder(0).setNextOffset(5);
 
-InputRepair repair = InputMigration.planInput(manifest.build(), previous.build(), Map.of());
+    InputRepair repair = InputMigration.planInput(manifest.build(), previous.build(), Map.of());
 
-assertThat(repair.skippedInput()).singleElement().asString().contains("offsets 2 to 4 are not read again");
-assertThat(OrphanedRecords.countRecords(repair.droppedSplits())).isOne();
-}
+    assertThat(repair.skippedInput())
+        .singleElement()
+        .asString()
+        .contains("offsets 2 to 4 are not read again");
+    assertThat(OrphanedRecords.countRecords(repair.droppedSplits())).isOne();
+  }
 }

@@ -208,7 +208,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
         new CheckpointObjectWriter(
             store, ObjectNames.getObjectName(metadata.getClusterId(), id, attempt, 1), id)) {
       writer.writeStateBlock("stage", 0, true, BlockContent.wrapArray(new byte[1]), 1);
-for (String value : values) {
+      for (String value : values) {
         var block = new ByteWriter();
         byte[] bytes = value.getBytes(UTF_8);
         OutputRecords.appendRecord(block, null, 0, bytes, bytes.length);

@@ -1,12 +1,12 @@
 package io.keyflow.coordinator.savepoint;
 
-import io.keyflow.coordinator.output.RefusedOutput;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.coordinator.output.RefusedOutput;
 import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.Removal;
@@ -159,36 +159,38 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-void newerSavepointGetsAReplayedRecordWhoseOriginalWasDeleted() throws Exception {
-cluster.writeSavepoint("older");
-rejectOffsets(10, 1);
-cluster.writeSavepoint("newer");
-cluster.restoreState(requestSavepoint("older", false));
-cluster.records.deleteRecords(selectOffset(1), new OperationProgress());
-rejectOffsets(10, 1);
-replayOffset(1);
-cluster.completeCheckpoint(10, "alerts");
+  void newerSavepointGetsAReplayedRecordWhoseOriginalWasDeleted() throws Exception {
+    cluster.writeSavepoint("older");
+    rejectOffsets(10, 1);
+    cluster.writeSavepoint("newer");
+    cluster.restoreState(requestSavepoint("older", false));
+    cluster.records.deleteRecords(selectOffset(1), new OperationProgress());
+    rejectOffsets(10, 1);
+    replayOffset(1);
+    cluster.completeCheckpoint(10, "alerts");
 
-cluster.restoreState(requestSavepoint("newer", false));
+    cluster.restoreState(requestSavepoint("newer", false));
 
-assertOnlyReplayableOffsets(1);
-}
+    assertOnlyReplayableOffsets(1);
+  }
 
-@Test
-void outputThatWasOmittedButNotStoredBeforeALostLogIsListed() throws IOException {
-cluster.completeCheckpoint(10, "alerts", "a", "oversized");
-services.publicationListener = cluster.store.getFullDisk()::activate;
-var _ = new RefusedOutput().setAsideOutput(cluster.coordinator, "alerts");
-cluster.runForSeconds(10);
-assertThat(services.output).containsExactly("a");
-loseLog();
+  @Test
+  void outputThatWasOmittedButNotStoredBeforeALostLogIsListed() throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a", "oversized");
+    services.publicationListener = cluster.store.getFullDisk()::activate;
+    var _ = new RefusedOutput().setAsideOutput(cluster.coordinator, "alerts");
+    cluster.runForSeconds(10);
+    assertThat(services.output).containsExactly("a");
+    loseLog();
 
-cluster.restoreState(LATEST);
+    cluster.restoreState(LATEST);
 
-assertThat(listRecords()).map(record -> record.path("value").asString()).containsExactly("oversized");
-}
+    assertThat(listRecords())
+        .map(record -> record.path("value").asString())
+        .containsExactly("oversized");
+  }
 
-@Test
+  @Test
   void deletedRecordsStayDeletedAfterALostLog() throws IOException {
     rejectOffsets(10, 1, 2);
     cluster.records.deleteRecords(selectOffset(1), new OperationProgress());

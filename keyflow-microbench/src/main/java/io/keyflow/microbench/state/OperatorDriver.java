@@ -8,6 +8,7 @@ import io.keyflow.operators.KeyedOperatorFactory;
 import io.keyflow.operators.OperatorOutput;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.RecordMetadata;
+import io.keyflow.operators.RejectedEvent;
 import io.keyflow.routing.KeyGroups;
 import java.util.SplittableRandom;
 
@@ -128,7 +129,7 @@ final class OperatorDriver implements AutoCloseable {
 
           @Override
           public void rejectEvent(
-              String key, byte[] eventJson, String cause, RecordMetadata metadata) {
+              String key, RejectedEvent event, String cause, RecordMetadata metadata) {
             throw new IllegalStateException("An event was rejected: " + cause);
           }
 

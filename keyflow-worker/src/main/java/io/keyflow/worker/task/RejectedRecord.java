@@ -4,6 +4,8 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.checkpoint.RejectedRecordJson;
 import io.keyflow.operators.RecordMetadata;
+import io.keyflow.operators.RejectedEvent;
+import io.keyflow.operators.ReplayedOffsets;
 import io.keyflow.protocol.manifest.SplitId;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ public final class RejectedRecord {
   public RejectedRecord(@Nullable SplitId split, long offset, String cause) {
     this(new RejectedRecordJson());
     if (split != null) {
-      json.addOrigin(split.getSource(), split.getSplit(), offset);
+      json.addOrigin(split.getSource(), split.getSplit(), ReplayedOffsets.removeMark(offset));
     }
     json.addCause(cause);
   }
@@ -54,11 +56,14 @@ public final class RejectedRecord {
   }
 
   /** Adds an event of a keyed stage, with all that a replay into that stage needs. */
-  public RejectedRecord addEvent(String key, byte[] eventJson, RecordMetadata metadata) {
-    json.addText("key", key)
+  public RejectedRecord addEvent(String key, RejectedEvent event, RecordMetadata metadata) {
+    json.addBinary("payload", event.payload())
+        .addBinary("schema", event.schema())
+        .addText("input_names", String.join(" ", event.inputNames()))
+        .addText("key", key)
         .addNumber("input", metadata.getInputIndex())
         .addNumber("timestamp", metadata.getTimestamp());
-    return addContent(eventJson);
+    return addContent(event.json());
   }
 
   ByteWriter finishJson() {

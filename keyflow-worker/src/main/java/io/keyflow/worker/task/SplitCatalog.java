@@ -1,6 +1,7 @@
 package io.keyflow.worker.task;
 
 import io.keyflow.operators.RecordLayout;
+import io.keyflow.operators.ReplayedOffsets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.SplitId;
 import java.util.Collections;
@@ -63,7 +64,8 @@ public final class SplitCatalog {
         .map(
             split ->
                 "source '%s', partition '%s', offset %d"
-                    .formatted(split.getSource(), split.getSplit(), offset))
+                    .formatted(
+                        split.getSource(), split.getSplit(), ReplayedOffsets.removeMark(offset)))
         .orElse("a timer");
   }
 }

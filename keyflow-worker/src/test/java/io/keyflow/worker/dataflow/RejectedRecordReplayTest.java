@@ -3,9 +3,17 @@ package io.keyflow.worker.dataflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.keyflow.api.FailurePolicy;
 import io.keyflow.api.Job;
+import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.time.LatePolicy;
+import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonReader;
+import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.Schema;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.window.Windows;
 import io.keyflow.checkpoint.BlockContent;
@@ -22,12 +30,15 @@ import io.keyflow.worker.task.OutputBlock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -256,6 +267,147 @@ class RejectedRecordReplayTest {
           .asString()
           .contains("outside the range of windows", "\"partition\":\"0\",\"offset\":7");
     }
+  }
+
+  public record Ratio(double value) {}
+
+  public record WeightedRatio(double value, long weight) {}
+
+  @Test
+  void replaysAnEventOnceWithAnInfinityAfterItsTypeHasGainedAField() throws IOException {
+    rejectEvent(Codecs.of(Ratio.class), new Ratio(Double.POSITIVE_INFINITY), false);
+
+    assertThat(replayEvents(Codecs.of(WeightedRatio.class)))
+        .containsExactly(new WeightedRatio(Double.POSITIVE_INFINITY, 0));
+  }
+
+  @Test
+  void replaysAnEventOfACustomCodecThatHasTimedOut() throws IOException {
+    Codec<String> codec =
+        new Codec<>() {
+          @Override
+          public void encode(String value, ByteWriter output) {
+            output.writeString(value);
+          }
+
+          @Override
+          public String decode(ByteReader input) {
+            return input.readString();
+          }
+
+          @Override
+          public void writeJson(String value, JsonWriter output) {
+            output.writeString(value);
+          }
+
+          @Override
+          public String readJson(JsonReader input) {
+            return Codecs.STRING.readJson(input);
+          }
+
+          @Override
+          public Schema getSchema() {
+            return Schema.ofOpaque("text");
+          }
+        };
+    rejectEvent(codec, "parcel", true);
+
+    assertThat(replayEvents(codec)).containsExactly("parcel");
+  }
+
+  @Test
+  void sendsAnEventToItsInputAfterTheStageHasLostAnother() throws IOException {
+    addReplay(
+        IntStream.range(0, 2)
+            .mapToObj(
+                index ->
+                    createSourceRecord(Integer.toString(index))
+                        .setStage("first")
+                        .setInputIndex(index)
+                        .setInputNames("removed " + TestCluster.SOURCE_NAME)
+                        .setKey(ByteString.copyFromUtf8(KEY)))
+            .toList());
+
+    assertThat(replayEvents(Codecs.LONG)).containsExactly(1L);
+  }
+
+  @Test
+  void rejectsAReplayedEventThatItsStageWouldDropAsLate() throws IOException {
+    Job job =
+        builder ->
+            CountingJob.countEvents(
+                    "first",
+                    CountingJob.readEvents(builder)
+                        .withEventTime(EventTime.of(Event::time, Duration.ZERO)),
+                    Event::key)
+                .withLatePolicy(LatePolicy.DROP);
+    try (var cluster = new TestCluster(1, 1).startJob(job, 1, Map.of())) {
+      cluster.source.appendRecord(0, new Event(KEY, "", 5000).toJson());
+      cluster.advanceMillis(30_000);
+      cluster.source.appendRecord(0, new Event(KEY, "", 1).toJson());
+      addReplay(List.of(createSourceRecord(new Event(KEY, "", 2).toJson()).setOffset(7)));
+
+      finishReplays(cluster);
+
+      assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS))
+          .singleElement()
+          .asString()
+          .contains("\"offset\":7,", "Late event: timestamp 2 ");
+    }
+  }
+
+  /** Makes a job reject {@code value}, and adds a replay of the stored record. */
+  private <T> void rejectEvent(Codec<T> codec, T value, boolean timesOut) throws IOException {
+    try (var cluster = new TestCluster(1, 1)) {
+      KeyedFunction<T, T> function =
+          (_, context) -> {
+            if (timesOut) {
+              cluster.advanceMillis(5000);
+            }
+            List.of("one cause", "another cause").forEach(context::rejectEvent);
+          };
+      cluster.startJob(
+          builder ->
+              CountingJob.readEvents(builder)
+                  .map(_ -> value)
+                  .keyBy(codec, _ -> KEY)
+                  .process("first", function)
+                  .withFailurePolicy(FailurePolicy.REJECT),
+          1,
+          Map.of("worker.function-timeout", "1s"));
+      cluster.source.appendRecord(0, new Event(KEY, "", 0).toJson());
+      cluster.advanceMillis(10_000);
+      cluster.takeCheckpoint();
+      List<String> lines = cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS);
+      assertThat(lines).hasSize(1);
+      addReplay(
+          List.of(
+              createSourceRecord("null")
+                  .setStage("first")
+                  .setKey(ByteString.copyFromUtf8(KEY))
+                  .setPayload(decodeField(lines.getFirst(), "payload"))
+                  .setSchema(decodeField(lines.getFirst(), "schema"))));
+    }
+  }
+
+  private <T> List<T> replayEvents(Codec<T> codec) {
+    List<T> events = new ArrayList<>();
+    Job job =
+        builder ->
+            CountingJob.readEvents(builder)
+                .map(_ -> events.getFirst())
+                .keyBy(codec, _ -> KEY)
+                .<T>process("first", (event, _) -> events.add(event));
+    try (var cluster = new TestCluster(1, 1).startJob(job, 1, Map.of())) {
+      finishReplays(cluster);
+    }
+    return events;
+  }
+
+  private static ByteString decodeField(String json, String name) {
+    Matcher field = Pattern.compile(name + "_base64\":\"([^\"]*)").matcher(json);
+    assertThat(field.find()).as("%s is in %s", name, json).isTrue();
+    return ByteString.copyFrom(Base64.getDecoder().decode(field.group(1)));
   }
 
   private static ReplayRecord.Builder createSourceRecord(String value) {

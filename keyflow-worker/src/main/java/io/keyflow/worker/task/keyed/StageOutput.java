@@ -11,6 +11,7 @@ import io.keyflow.operators.OperatorOutput;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.operators.RecordOrigin;
+import io.keyflow.operators.RejectedEvent;
 import io.keyflow.operators.UnroutableEventException;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Clock;
@@ -76,9 +77,8 @@ final class StageOutput<O> implements OperatorOutput<O> {
   }
 
   @Override
-  public void rejectEvent(String key, byte[] eventJson, String cause, RecordMetadata metadata) {
-    getEdges()
-        .rejectProvisionally(createRejection(cause, metadata).addEvent(key, eventJson, metadata));
+  public void rejectEvent(String key, RejectedEvent event, String cause, RecordMetadata metadata) {
+    getEdges().rejectProvisionally(createRejection(cause, metadata).addEvent(key, event, metadata));
   }
 
   @Override

@@ -3,8 +3,6 @@ package io.keyflow.worker.task.replay;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.api.codec.Codec;
-import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.format.Formats;
 import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.TopicRecord;
@@ -21,6 +19,7 @@ import io.keyflow.checkpoint.Replays;
 import io.keyflow.operators.CallGuard;
 import io.keyflow.operators.CallTimeoutException;
 import io.keyflow.operators.RecordMetadata;
+import io.keyflow.operators.ReplayedOffsets;
 import io.keyflow.operators.SourceRecordProcessor;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.rejected.ReplayRecord;
@@ -87,7 +86,7 @@ final class ReplayRouter {
         record.hasTimestampMillis() ? record.getTimestampMillis() : clock.getWallMillis(),
         epoch.jobClock().convertToJobMillis(clock.getElapsedNanos()),
         epoch.splits().getNumber(getSplit(record)),
-        record.getOffset());
+        ReplayedOffsets.addMark(record.getOffset()));
     String cause = null;
     Throwable failure = null;
     output.beginProvisionalOutput();
@@ -192,12 +191,14 @@ final class ReplayRouter {
     if (!record.hasInputIndex() && stage.inputs().size() > 1) {
       return "The event is not replayed, because version 0.1.0 did not record its input";
     }
-    ByteWriter payload =
-        encodePayload(
-            stage.inputs().get(record.getInputIndex()).codec(), record.getValue().toByteArray());
+    String sourceName = findPresentSource(record);
+    int inputIndex =
+        StoredEvents.findInputIndex(
+            stage, record, definition.sources().containsKey(sourceName) ? sourceName : null);
+    ByteWriter payload = StoredEvents.encodePayload(stage.inputs().get(inputIndex).codec(), record);
     output.emitProvisionally(
         new Delivery(
-            new StageInputId(stageIndex, record.getInputIndex()),
+            new StageInputId(stageIndex, inputIndex),
             new KeyedEvent(record.getKey().toStringUtf8(), payload)),
         metadata);
     return null;
@@ -220,12 +221,6 @@ final class ReplayRouter {
         (event, eventMetadata) ->
             output.emitProvisionally(
                 new Delivery(new SourceId(source.name()), event), eventMetadata));
-  }
-
-  private static <I> ByteWriter encodePayload(Codec<I> codec, byte[] json) {
-    var payload = new ByteWriter();
-    codec.encode(new JsonReader().readDocument(codec, json, 0, json.length), payload);
-    return payload;
   }
 
   /** Returns the edges of all sources, and a direct edge to each stage input and each sink. */

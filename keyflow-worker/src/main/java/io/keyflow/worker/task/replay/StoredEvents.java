@@ -1,0 +1,89 @@
+package io.keyflow.worker.task.replay;
+
+import io.keyflow.api.codec.ByteReader;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codec;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonReader;
+import io.keyflow.api.codec.Schema;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.StoredValues;
+import io.keyflow.api.evolution.ValueConverter;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.operators.InputMatcher;
+import io.keyflow.protocol.rejected.ReplayRecord;
+import java.util.Base64;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adapts a stage's rejected event to the present version of the job, as a held event is. */
+final class StoredEvents {
+  private StoredEvents() {}
+
+  /**
+   * Returns the present index of the event's input.
+   *
+   * @param sourceName the job's source from which the event derives, or null if that is unknown
+   * @throws IllegalStateException if no input is known to be the event's
+   */
+  static int findInputIndex(StageNode<?> stage, ReplayRecord record, @Nullable String sourceName) {
+    List<String> inputNames =
+        record.getInputNames().isEmpty()
+            ? List.of()
+            : List.of(record.getInputNames().split(" ", -1));
+    // Release 0.2.0 stored no names, so only the source can contradict its index.
+    if (inputNames.isEmpty()
+        && record.getInputIndex() < stage.inputs().size()
+        && (sourceName == null
+            || stage
+                .inputs()
+                .get(record.getInputIndex())
+                .origins()
+                .sourceNames()
+                .contains(sourceName))) {
+      return record.getInputIndex();
+    }
+    return new InputMatcher(stage)
+        .findInputIndex(
+            record.getInputIndex(),
+            inputNames,
+            sourceName,
+            record.hasPayload() ? decodeSchema(record) : null);
+  }
+
+  /** Returns the event in the binary form of {@code codec}. */
+  static <I> ByteWriter encodePayload(Codec<I> codec, ReplayRecord record) {
+    var payload = new ByteWriter();
+    if (record.hasPayload() && !isConvertedAsJson(codec, record)) {
+      ValueConverter.create("the rejected event", decodeSchema(record), codec.getSchema())
+          .convert(new ByteReader(record.getPayload().toByteArray()), payload);
+    } else if (record.getRenderedWithoutCodec()
+        && StoredValues.containsOpaqueType(codec.getSchema())) {
+      payload.writeBytes(Base64.getDecoder().decode(parseValue(Codecs.STRING, record)));
+    } else {
+      codec.encode(parseValue(codec, record), payload);
+    }
+    return payload;
+  }
+
+  /** No schema describes a change of a custom codec, but it can read the JSON that it wrote. */
+  private static boolean isConvertedAsJson(Codec<?> codec, ReplayRecord record) {
+    Schema schema = decodeSchema(record);
+    return !schema.equals(codec.getSchema())
+        && StoredValues.containsOpaqueType(schema)
+        && !record
+            .getValue()
+            .toStringUtf8()
+            .equals(
+                '"' + Base64.getEncoder().encodeToString(record.getPayload().toByteArray()) + '"');
+  }
+
+  private static Schema decodeSchema(ReplayRecord record) {
+    return JobSchema.decodeSchema(record.getSchema().toByteArray());
+  }
+
+  private static <T> T parseValue(Codec<T> codec, ReplayRecord record) {
+    byte[] json = record.getValue().toByteArray();
+    return new JsonReader().readDocument(codec, json, 0, json.length);
+  }
+}
