@@ -14,6 +14,7 @@ import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -146,6 +147,7 @@ public final class RejectedRecordEditor {
     private final @Nullable ReplayWriter replay;
     private long recordCount;
     private long skippedCount;
+    private final Map<Long, Long> firstCheckpointIdsByDigest = new HashMap<>();
 
     Scan(Predicate<JsonNode> selection, InputPosition input, @Nullable ReplayWriter replay) {
       this.selection = selection;
@@ -181,6 +183,20 @@ public final class RejectedRecordEditor {
       }
     }
 
+    /**
+     * Version 0.1.0, whose records have no timestamp, did not note that a restore read input again.
+     */
+    private boolean isRepetition(JsonNode record, ReplayRecord replayed) {
+      if (record.has("timestamp") || !record.has("partition")) {
+        return false;
+      }
+      Long firstId =
+          firstCheckpointIdsByDigest.putIfAbsent(
+              DigestMultiset.computeDigest(replayed.toBuilder().clearCheckpointId().build()),
+              replayed.getCheckpointId());
+      return firstId != null && firstId != replayed.getCheckpointId();
+    }
+
     private boolean takeRecord(JsonNode record, RejectedFile file) throws IOException {
       if (!selection.test(record)) {
         return false;
@@ -192,11 +208,13 @@ public final class RejectedRecordEditor {
         }
         ReplayRecord replayed = RecordJson.createReplayRecord(record, file.checkpointId());
         boolean isShared = positionCountsBySplitName.getOrDefault(replayed.getPartition(), 0L) > 1;
-        replay.writeRecord(
-            replayed.toBuilder()
-                .setPartitionShared(isShared)
-                .setSink(findPresentSink(replayed))
-                .build());
+        if (!isRepetition(record, replayed)) {
+          replay.writeRecord(
+              replayed.toBuilder()
+                  .setPartitionShared(isShared)
+                  .setSink(findPresentSink(replayed))
+                  .build());
+        }
       }
       recordCount++;
       return true;

@@ -91,6 +91,8 @@ public final class RestoreProcedure {
     }
   }
 
+  private static final Duration CHECKPOINT_TIMEOUT = Duration.ofMinutes(1);
+
   private final CoordinatorOperations operations;
   private final JobDeployment deployment;
   private final TakeoverCheck takeoverCheck;
@@ -329,6 +331,9 @@ public final class RestoreProcedure {
           deployment.store(), manifests.readManifest(pin.checkpoint().getManifestName()), progress);
     }
     claimStore(start);
+    if (start.request().skipMissingInput() && MetadataQueries.isServing(operations.getMetadata())) {
+      saveLiveState(progress);
+    }
     return importRepair(
         1,
         new RecordImporter(
@@ -336,6 +341,16 @@ public final class RestoreProcedure {
             deployment.store(),
             start.previous(),
             (_, _, _) -> checkInput(readLatestManifest(), start)));
+  }
+
+  /**
+   * The workers may have read input that is gone now. A job that cannot save it is still restored.
+   */
+  private void saveLiveState(OperationProgress progress) throws IOException {
+    progress.startPhase("taking a checkpoint");
+    CompletableFuture<Void> checkpoint =
+        operations.takeCheckpoint().thenAccept(PinnedCheckpoint::close);
+    MetadataWaiter.waitUntil(operations, CHECKPOINT_TIMEOUT, _ -> checkpoint.isDone());
   }
 
   private void checkState(CheckpointStore source, Manifest manifest, OperationProgress progress)

@@ -241,6 +241,17 @@ class RejectedRecordStoreTest {
     assertThat(readReplays()).map(ReplayRecord::getSink).containsExactly("b");
   }
 
+  @Test
+  void replaysARecordOnceThatARestoreOfThatVersionHasRejectedAgain() throws IOException {
+    rejectRecords(3, createLine(0, "a"));
+    rejectRecords(8, createLine(0, "a"), createLine(1, "a"));
+
+    removeRecords(RecordSelection.ALL, true);
+
+    assertThat(readReplays()).map(ReplayRecord::getOffset).containsExactly(0L, 1L);
+    assertThat(listIds()).isEmpty();
+  }
+
   private static String createLine(long offset, String cause) {
     return "{\"source\":\"s\",\"partition\":\"p\",\"offset\":%d,\"cause\":\"%s\",\"value\":\"v\"}"
         .formatted(offset, cause);
