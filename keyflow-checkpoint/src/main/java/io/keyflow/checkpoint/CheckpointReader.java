@@ -137,4 +137,13 @@ public final class CheckpointReader {
       output.readRemaining(consumer);
     }
   }
+
+/** Verifies the checksums of all output, and of a savepoint's rejected records. */
+public void verifyOutput() throws IOException {
+List<CheckpointObject> objects = new ArrayList<>(manifest.getObjectsList());
+objects.add(manifest.getRejectedRecords());
+for (CheckpointObject object : objects) {
+for (SinkOutput output : object.getOutputsList()) {
+new ObjectOutput(getObjectReader(object), object.getName(), output).readRemaining((_, _) -> {});
+}}}
 }

@@ -1,5 +1,7 @@
 package io.keyflow.cli.savepoint;
 
+import io.keyflow.api.Job;
+import io.keyflow.coordinator.status.BalanceStatus.State;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.DecodeException;
@@ -106,7 +108,9 @@ public final class InspectCommand implements Runnable {
 
   private long scanState(CheckpointReader reader) {
     try (OutputStream export = openExport()) {
-      return new StateScanner(reader, export).scanStages();
+      long storedBytes = new StateScanner(reader, export).scanStages();
+reader.verifyOutput();
+return storedBytes;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

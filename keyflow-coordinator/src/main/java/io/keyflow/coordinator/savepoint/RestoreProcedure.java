@@ -348,7 +348,7 @@ public final class RestoreProcedure {
    */
   private void saveLiveState(OperationProgress progress) throws IOException {
     progress.startPhase("taking a checkpoint");
-    CompletableFuture<Void> checkpoint =
+    CompletableFuture<?> checkpoint =
         operations.takeCheckpoint().thenAccept(PinnedCheckpoint::close);
     MetadataWaiter.waitUntil(operations, CHECKPOINT_TIMEOUT, _ -> checkpoint.isDone());
   }

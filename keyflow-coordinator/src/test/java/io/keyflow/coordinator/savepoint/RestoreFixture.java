@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.savepoint;
 
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -102,7 +103,11 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
   final SimulatedProcess process;
   final Coordinator coordinator;
   final RejectedRecordService records;
-  private final Services services;
+  
+/** How far the absent workers have read, which a requested checkpoint saves. */
+long liveOffset;
+
+private final Services services;
   private final MetadataStateMachine stateMachine;
   private final CoordinatorOperations operations;
   private final RestoreProcedure restores;
@@ -266,7 +271,11 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
             new Class<?>[] {CoordinatorOperations.class},
             (_, method, arguments) -> {
               services.events.runDueEvents();
-              Object result = method.invoke(coordinator, arguments);
+              if (method.getName().equals("takeCheckpoint")) {
+completeCheckpoint(liveOffset, "alerts");
+return operations.pinCheckpoint(MetadataQueries.getDurableCheckpointId(getMetadata()).value());
+}
+Object result = method.invoke(coordinator, arguments);
               for (int step = 0;
                   result instanceof CompletableFuture<?> future && !future.isDone();
                   step++) {
