@@ -138,12 +138,15 @@ public final class CheckpointReader {
     }
   }
 
-/** Verifies the checksums of all output, and of a savepoint's rejected records. */
-public void verifyOutput() throws IOException {
-List<CheckpointObject> objects = new ArrayList<>(manifest.getObjectsList());
-objects.add(manifest.getRejectedRecords());
-for (CheckpointObject object : objects) {
-for (SinkOutput output : object.getOutputsList()) {
-new ObjectOutput(getObjectReader(object), object.getName(), output).readRemaining((_, _) -> {});
-}}}
+  /** Verifies the checksums of all output, and of a savepoint's rejected records. */
+  public void verifyOutput() throws IOException {
+    List<CheckpointObject> objects = new ArrayList<>(manifest.getObjectsList());
+    objects.add(manifest.getRejectedRecords());
+    for (CheckpointObject object : objects) {
+      for (SinkOutput output : object.getOutputsList()) {
+        new ObjectOutput(getObjectReader(object), object.getName(), output)
+            .readRemaining((_, _) -> {});
+      }
+    }
+  }
 }

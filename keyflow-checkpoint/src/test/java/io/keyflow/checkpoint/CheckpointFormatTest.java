@@ -73,18 +73,20 @@ class CheckpointFormatTest {
   }
 
   @Test
-void verifiesOutputBlocks() throws IOException {
-SampleCheckpoint.writeCheckpoint(store);
-CheckpointReader reader = CheckpointReader.openCheckpoint(store, SampleCheckpoint.MANIFEST_NAME, 2);
-reader.verifyOutput();
-byte[] content = store.readObject(SampleCheckpoint.DELTA_OBJECT_NAME);
-content[(int) reader.getManifest().getObjects(1).getIndexOffset() - 1] ^= 1;
-store.writeObject(SampleCheckpoint.DELTA_OBJECT_NAME, content);
+  void verifiesOutputBlocks() throws IOException {
+    SampleCheckpoint.writeCheckpoint(store);
+    CheckpointReader reader =
+        CheckpointReader.openCheckpoint(store, SampleCheckpoint.MANIFEST_NAME, 2);
+    reader.verifyOutput();
+    byte[] content = store.readObject(SampleCheckpoint.DELTA_OBJECT_NAME);
+    content[(int) reader.getManifest().getObjects(1).getIndexOffset() - 1] ^= 1;
+    store.writeObject(SampleCheckpoint.DELTA_OBJECT_NAME, content);
 
-assertThatThrownBy(new CheckpointReader(store, reader.getManifest())::verifyOutput).isInstanceOf(CorruptCheckpointException.class);
-}
+    assertThatThrownBy(new CheckpointReader(store, reader.getManifest())::verifyOutput)
+        .isInstanceOf(CorruptCheckpointException.class);
+  }
 
-@Test
+  @Test
   void namesAnUnsupportedFormatVersion() throws IOException {
     SampleCheckpoint.writeCheckpoint(store);
     byte[] manifest = store.readObject(SampleCheckpoint.MANIFEST_NAME);

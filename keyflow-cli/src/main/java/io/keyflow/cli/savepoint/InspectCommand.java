@@ -1,7 +1,5 @@
 package io.keyflow.cli.savepoint;
 
-import io.keyflow.api.Job;
-import io.keyflow.coordinator.status.BalanceStatus.State;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.DecodeException;
@@ -109,8 +107,8 @@ public final class InspectCommand implements Runnable {
   private long scanState(CheckpointReader reader) {
     try (OutputStream export = openExport()) {
       long storedBytes = new StateScanner(reader, export).scanStages();
-reader.verifyOutput();
-return storedBytes;
+      reader.verifyOutput();
+      return storedBytes;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

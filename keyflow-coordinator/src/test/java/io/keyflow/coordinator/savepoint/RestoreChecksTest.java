@@ -76,15 +76,23 @@ class RestoreChecksTest extends RestoreScenario {
     assertThat(OrphanedRecords.countRecords(repair.droppedSplits())).isOne();
   }
 
-@Test
-void keepsTheEffectsOfDeletedInputThatOnlyTheWorkersHave() throws IOException {
-cluster.process.killProcess();
-ClusterMetadata.Builder log = cluster.getMetadata().toBuilder();
-log.getAttemptBuilder().setNumber(1).getAssignmentBuilder().addWorkersBuilder().getWorkerBuilder().setIncarnation(1);
-cluster = startCluster("first", log.build());
-cluster.liveOffset = 10;
-services.source.setStartOffset(0, 20);
+  @Test
+  void keepsTheEffectsOfDeletedInputThatOnlyTheWorkersHave() throws IOException {
+    cluster.process.killProcess();
+    ClusterMetadata.Builder log = cluster.getMetadata().toBuilder();
+    log.getAttemptBuilder()
+        .setNumber(1)
+        .getAssignmentBuilder()
+        .addWorkersBuilder()
+        .getWorkerBuilder()
+        .setIncarnation(1);
+    cluster = startCluster("first", log.build());
+    cluster.liveOffset = 10;
+    services.source.setStartOffset(0, 20);
 
-assertThat(cluster.restoreState(SKIP_MISSING_INPUT).skippedInput()).singleElement().asString().contains("offsets 10 to 19");
-}
+    assertThat(cluster.restoreState(SKIP_MISSING_INPUT).skippedInput())
+        .singleElement()
+        .asString()
+        .contains("offsets 10 to 19");
+  }
 }

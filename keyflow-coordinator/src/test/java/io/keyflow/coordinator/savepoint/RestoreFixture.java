@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.savepoint;
 
-import io.keyflow.coordinator.metadata.MetadataQueries;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.config.SinkBindings;
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.log.ReplicatedLog;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.output.OutputPublisher;
@@ -103,11 +103,11 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
   final SimulatedProcess process;
   final Coordinator coordinator;
   final RejectedRecordService records;
-  
-/** How far the absent workers have read, which a requested checkpoint saves. */
-long liveOffset;
 
-private final Services services;
+  /** How far the absent workers have read, which a requested checkpoint saves. */
+  long liveOffset;
+
+  private final Services services;
   private final MetadataStateMachine stateMachine;
   private final CoordinatorOperations operations;
   private final RestoreProcedure restores;
@@ -272,10 +272,11 @@ private final Services services;
             (_, method, arguments) -> {
               services.events.runDueEvents();
               if (method.getName().equals("takeCheckpoint")) {
-completeCheckpoint(liveOffset, "alerts");
-return operations.pinCheckpoint(MetadataQueries.getDurableCheckpointId(getMetadata()).value());
-}
-Object result = method.invoke(coordinator, arguments);
+                completeCheckpoint(liveOffset, "alerts");
+                return operations.pinCheckpoint(
+                    MetadataQueries.getDurableCheckpointId(getMetadata()).value());
+              }
+              Object result = method.invoke(coordinator, arguments);
               for (int step = 0;
                   result instanceof CompletableFuture<?> future && !future.isDone();
                   step++) {
