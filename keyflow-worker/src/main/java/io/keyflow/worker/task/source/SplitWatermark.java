@@ -39,6 +39,9 @@ final class SplitWatermark {
 
   private static final int MIN_LIVE_JUMP_PERIOD_COUNT = 2;
 
+  /** A shorter gap can be the time that a recovery has taken, which is not counted as silence. */
+  private static final long MIN_BACKFILL_AGE_MILLIS = 120_000;
+
   /** Shorter durations are left out of positions, which keeps those of busy splits small. */
   private static final long MIN_STORED_DURATION_NANOS = MILLISECONDS.toNanos(100);
 
@@ -108,7 +111,8 @@ final class SplitWatermark {
       // input.
       if (livePeriodCount < MIN_LIVE_JUMP_PERIOD_COUNT
           && previousHeadMillis >= MAX_SECONDS_TIMESTAMP
-          && timestamp > previousHeadMillis + maxStepMillis + maxDisorderMillis + silenceMillis) {
+          && timestamp
+              > previousHeadMillis + maxStepMillis + silenceMillis + MIN_BACKFILL_AGE_MILLIS) {
         return;
       }
     } else {

@@ -77,6 +77,16 @@ class SplitWatermarkTest {
   }
 
   @Test
+  void trustsOneCurrentRecordAfterAGapAsShortAsARecovery() {
+    readUntilTrusted(getWallMillis() - DISORDER - MINUTE);
+    long eventMillis = getWallMillis();
+    addEvent(eventMillis);
+    pollFor(2 * JUMP_DELAY, _ -> {});
+
+    assertThat(getWatermark()).isEqualTo(eventMillis - DISORDER - 1);
+  }
+
+  @Test
   void neverTrustsAnEventTimeThatIsAheadOfItsRecord() {
     readUntilTrusted(BACKLOG_START);
 
