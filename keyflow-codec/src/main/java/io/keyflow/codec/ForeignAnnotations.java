@@ -30,12 +30,15 @@ final class ForeignAnnotations {
   /** These replace the names of a whole type or nested value. */
   private static final String STRUCTURE_ANNOTATIONS = "JsonUnwrapped|JsonValue";
 
+  /** These name the records or the discriminator of a sealed interface. */
+  private static final String SUBTYPE_ANNOTATIONS = "JsonTypeName|JsonSubTypes|JsonTypeInfo|JsonbTypeInfo";
+
   private static final String ALL_ANNOTATIONS =
-      String.join("|", NAME_ANNOTATIONS, STRATEGY_ANNOTATIONS, STRUCTURE_ANNOTATIONS);
+      String.join("|", NAME_ANNOTATIONS, STRATEGY_ANNOTATIONS, STRUCTURE_ANNOTATIONS, SUBTYPE_ANNOTATIONS);
   private static final Pattern DESCRIPTOR =
       Pattern.compile("L((?:\\w+/)+(?:" + ALL_ANNOTATIONS + "));");
   private static final Set<String> NAME_ATTRIBUTES =
-      Set.of("value", "name", "names", "alternate", "alternateNames", "alternativeNames");
+      Set.of("value", "name", "names", "alias", "alternate", "alternateNames", "alternativeNames");
 
   /** Moshi's default. Other libraries use the empty string. */
   private static final String UNSET_NAME = "\0";
@@ -55,10 +58,56 @@ final class ForeignAnnotations {
   /** Returns the annotations that make one method or field the JSON form of the whole type. */
   static List<Annotation> listValueAnnotations(Class<?> type) {
     return Stream.<AnnotatedElement>concat(
-            Stream.of(type.getDeclaredMethods()), Stream.of(type.getDeclaredFields()))
+            listMethods(type), Stream.of(type.getDeclaredFields()))
         .flatMap(element -> Stream.of(element.getAnnotations()))
         .filter(annotation -> hasName(annotation, "JsonValue"))
         .toList();
+  }
+
+  /** Returns {@code type} and then the interfaces whose annotations it inherits. */
+  static Stream<Class<?>> listHierarchy(Class<?> type) {
+    return Stream.concat(Stream.of(type), Stream.of(type.getInterfaces()).flatMap(ForeignAnnotations::listHierarchy));
+  }
+
+  /** Returns the methods of {@link #listHierarchy}, overridden ones included. */
+  static Stream<Method> listMethods(Class<?> type) {
+    return listHierarchy(type).flatMap(owner -> Stream.of(owner.getDeclaredMethods()));
+  }
+
+  /**
+   * Checks the annotations that apply to {@code variant} as a record of {@code sealedType}.
+   *
+   * @throws IllegalArgumentException if one contradicts {@code name} or {@code discriminator}
+   */
+  static void checkVariant(Class<?> sealedType, Class<?> variant, String name, String discriminator) {
+    for (Class<?> owner : listHierarchy(variant).toList()) {
+      for (Annotation annotation : owner.getAnnotations()) {
+        Stream<Annotation> namings = owner == variant && hasName(annotation, "JsonTypeName")
+            ? Stream.of(annotation) : listSubtypeEntries(annotation, variant);
+        if (!namings.flatMap(naming -> listNames(naming).stream()).allMatch(name::equals)) {
+          throw new IllegalArgumentException(
+              ("%s of %s has the JSON name '%s', which contradicts %s. Give it the expected name"
+                  + " with @JsonName, or remove that annotation.")
+                  .formatted(variant.getSimpleName(), sealedType.getSimpleName(), name, annotation));
+        }
+        if (hasName(annotation, "JsonTypeInfo|JsonbTypeInfo")
+            && readAttributes(annotation, Set.of("property", "key"))
+                .anyMatch(value -> !value.equals("") && !value.equals(discriminator))) {
+          throw new IllegalArgumentException(
+              ("%s has the discriminator '%s', which contradicts %s. Give it the expected name"
+                  + " with @JsonDiscriminator, or remove that annotation.")
+                  .formatted(sealedType.getSimpleName(), discriminator, annotation));
+        }
+      }
+    }
+  }
+
+  private static Stream<Annotation> listSubtypeEntries(Annotation annotation, Class<?> variant) {
+    return hasName(annotation, "JsonSubTypes|JsonbTypeInfo")
+        ? readAttributes(annotation, Set.of("value"))
+            .flatMap(entries -> Stream.of((Annotation[]) entries))
+            .filter(entry -> readAttributes(entry, Set.of("value", "type")).anyMatch(variant::equals))
+        : Stream.empty();
   }
 
   /** Returns whether {@code annotation} gives the member {@code javaName} only {@code jsonName}. */
@@ -110,13 +159,18 @@ final class ForeignAnnotations {
   }
 
   private static List<String> listNames(Annotation annotation) {
-    return Stream.of(annotation.annotationType().getDeclaredMethods())
-        .filter(attribute -> NAME_ATTRIBUTES.contains(attribute.getName()))
-        .map(attribute -> readAttribute(annotation, attribute))
+    return readAttributes(annotation, NAME_ATTRIBUTES)
         .flatMap(value -> value instanceof String[] names ? Stream.of(names) : Stream.of(value))
+        .filter(value -> !(value instanceof Class<?>))
         .map(String::valueOf)
         .filter(name -> !name.isEmpty() && !name.equals(UNSET_NAME))
         .toList();
+  }
+
+  private static Stream<Object> readAttributes(Annotation annotation, Set<String> attributeNames) {
+    return Stream.of(annotation.annotationType().getDeclaredMethods())
+        .filter(attribute -> attributeNames.contains(attribute.getName()))
+        .map(attribute -> readAttribute(annotation, attribute));
   }
 
   private static Object readAttribute(Annotation annotation, Method attribute) {

@@ -9,6 +9,7 @@ import io.keyflow.api.codec.JsonNameStyle.Style;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -96,7 +97,7 @@ public final class JsonNames {
    * @throws IllegalArgumentException if the check fails
    */
   public static void checkNames(Class<?> type, Predicate<Annotation> isHonoured) {
-    ForeignAnnotations.checkVisible(type);
+    ForeignAnnotations.listHierarchy(type).forEach(ForeignAnnotations::checkVisible);
     Set<String> names = new HashSet<>();
     for (Member member : listMembers(type)) {
       if (!names.add(member.jsonName) && (type.isRecord() || type.isEnum())) {
@@ -120,11 +121,27 @@ public final class JsonNames {
   private static List<Annotation> listAnnotations(Class<?> type, Member member) {
     List<Annotation> own = ForeignAnnotations.listNamingAnnotations(member.elements.stream());
     List<Annotation> annotations = new ArrayList<>(own);
-    if (own.isEmpty()) {
-      annotations.addAll(ForeignAnnotations.listNamingAnnotations(Stream.of(type)));
+    if (type.isRecord()) {
+      // A component's annotation overrides an inherited one of the same type.
+      ForeignAnnotations.listNamingAnnotations(listAccessors(type, member.javaName)).stream()
+          .filter(inherited -> own.stream().noneMatch(inherited.annotationType()::isInstance))
+          .forEach(annotations::add);
+    }
+    if (annotations.isEmpty()) {
+      ForeignAnnotations.listHierarchy(type)
+          .map(owner -> ForeignAnnotations.listNamingAnnotations(Stream.of(owner)))
+          .filter(strategies -> !strategies.isEmpty())
+          .findFirst()
+          .ifPresent(annotations::addAll);
     }
     annotations.addAll(ForeignAnnotations.listValueAnnotations(type));
     return annotations;
+  }
+
+  private static Stream<Method> listAccessors(Class<?> type, String javaName) {
+    String suffix = Character.toUpperCase(javaName.charAt(0)) + javaName.substring(1);
+    List<String> names = List.of(javaName, "get" + suffix, "is" + suffix);
+    return ForeignAnnotations.listMethods(type).filter(method -> method.getParameterCount() == 0 && names.contains(method.getName()));
   }
 
   private static List<Member> listMembers(Class<?> type) {

@@ -32,6 +32,7 @@ public record SealedType(
             "%s has two records with the JSON name '%s'".formatted(type.getSimpleName(), name));
       }
       names.add(name);
+      ForeignAnnotations.checkVariant(type, variant, name, discriminator);
       if (Stream.of(requireNonNull(variant.getRecordComponents()))
           .map(JsonNames::getName)
           .anyMatch(discriminator::equals)) {

@@ -48,6 +48,7 @@ final class EnumCodec<T> implements ImmutableValueCodec<T> {
     T constant = constantsByName.get(name);
     if (constant == null) {
       if (fallback != null) {
+        input.markFallback();
         return fallback;
       }
       throw new DecodeException(

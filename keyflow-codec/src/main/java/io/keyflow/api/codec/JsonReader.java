@@ -37,6 +37,10 @@ public final class JsonReader {
   private int limit;
   private int nestingDepth;
   private boolean isAtContainerStart;
+  private int skippedValueCount;
+
+  /** The position after the latest value for which a {@link JsonFallback} stood in. */
+  private int fallbackEndOffset;
 
   /** Reads a whole document that holds one value. A leading byte order mark is ignored. */
   public <T> T readDocument(Codec<T> codec, byte[] source, int offset, int length) {
@@ -61,6 +65,7 @@ public final class JsonReader {
     position = 0;
     limit = length;
     nestingDepth = 0;
+    fallbackEndOffset = 0;
   }
 
   private void expectEndOfInput() {
@@ -286,8 +291,31 @@ public final class JsonReader {
     throw new DecodeException("Required field '" + name + "' is missing");
   }
 
+  int getPosition() {
+    return position;
+  }
+
+  /** Moves back to {@code startOffset}, the start of the value that was just read. */
+  void rewindTo(int startOffset) {
+    position = startOffset;
+  }
+
+  int getSkippedValueCount() {
+    return skippedValueCount;
+  }
+
+  /** Records that the value that was just read had an unknown name. */
+  void markFallback() {
+    fallbackEndOffset = position;
+  }
+
+  boolean hasFallbackAfter(int offset) {
+    return fallbackEndOffset > offset;
+  }
+
   /** Validates and discards the next value. */
   public void skipValue() {
+    skippedValueCount++;
     switch (peekToken()) {
       case '{', '[' -> position += JsonSyntax.measureContainer(array, position, limit - position);
       case '"' -> readString();

@@ -2,6 +2,7 @@ package io.keyflow.api.codec;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /** Stores the entry count and the entries in iteration order, and renders an object. */
 record MapCodec<K, V>(Codec<K> keyCodec, Codec<V> valueCodec, boolean hasNumericKeys)
@@ -51,15 +52,24 @@ record MapCodec<K, V>(Codec<K> keyCodec, Codec<V> valueCodec, boolean hasNumeric
   @Override
   public Map<K, V> readJson(JsonReader input) {
     Map<K, V> entries = new LinkedHashMap<>();
+    var duplicates = new DuplicateDetector<>(entries.keySet(), keyCodec, /* comparesEncodings= */ false);
     input.beginObject();
     while (input.advanceToMember()) {
+      int startOffset = input.getPosition();
       K name = hasNumericKeys ? input.readQuotedNumber(keyCodec) : keyCodec.readJson(input);
+      boolean isDuplicate = duplicates.isDuplicate(name, input, startOffset);
       input.expectToken(':', "':'");
       try {
-        if (entries.containsKey(name)) {
+        if (isDuplicate) {
           throw new DecodeException("The key appears more than once");
         }
-        entries.put(name, valueCodec.readJson(input));
+        V value = valueCodec.readJson(input);
+        int previousSize = entries.size();
+        V replaced = entries.put(name, value);
+        if (entries.size() == previousSize && !Objects.deepEquals(replaced, value)) {
+          throw new DecodeException(
+              "The @JsonFallback constant stands for several keys with different values. Use String keys to keep them all.");
+        }
       } catch (DecodeException e) {
         throw e.withLocation("Key " + DecodeException.quoteText(String.valueOf(name)));
       }

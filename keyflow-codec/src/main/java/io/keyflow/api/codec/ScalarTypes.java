@@ -92,7 +92,7 @@ final class ScalarTypes {
         text -> ZonedDateTime.parse(TimeText.normalizeTime(text)));
     addText(LocalDate.class, "local_date", LocalDate::toString, LocalDate::parse);
     addText(Year.class, "year", Year::toString, Year::parse);
-    addText(YearMonth.class, "year_month", YearMonth::toString, YearMonth::parse);
+    addText(YearMonth.class, "year_month", YearMonth::toString, ScalarTypes::parseYearMonth);
     addText(MonthDay.class, "month_day", MonthDay::toString, MonthDay::parse);
     addText(Duration.class, "duration", Duration::toString, Duration::parse);
     addText(Period.class, "period", Period::toString, Period::parse);
@@ -119,6 +119,11 @@ final class ScalarTypes {
       Function<S, T> fromScalar) {
     CODECS.put(
         type, new ConvertingCodec<>(name, codec, toScalar, fromScalar, /* converterName= */ ""));
+  }
+
+  /** {@link YearMonth#toString} omits the plus sign that parsing requires after the year 9999. */
+  private static YearMonth parseYearMonth(String text) {
+    return YearMonth.parse(text.indexOf('-') > 4 && !text.startsWith("+") ? "+" + text : text);
   }
 
   /** {@link UUID#fromString} would pad or truncate groups of another length. */

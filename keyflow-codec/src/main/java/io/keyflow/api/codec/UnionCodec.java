@@ -37,13 +37,36 @@ record UnionCodec(SealedType type, List<Codec<Object>> codecs) implements Codec<
   @Override
   public Object readJson(JsonReader input) {
     String name = input.peekStringField(type.discriminator());
-    int index = type.names().contains(name) ? type.names().indexOf(name) : type.fallbackIndex();
+    boolean isKnown = type.names().contains(name);
+    int index = isKnown ? type.names().indexOf(name) : type.fallbackIndex();
     if (index < 0) {
       throw new DecodeException(
           "Field '%s': Expected one of %s, found %s"
               .formatted(type.discriminator(), type.names(), DecodeException.quoteText(name)));
     }
-    return codecs.get(index).readJson(input);
+    int startOffset = input.getPosition();
+    int skippedCount = input.getSkippedValueCount();
+    Object value = codecs.get(index).readJson(input);
+    // The record skips each discriminator as an unknown field.
+    if (input.getSkippedValueCount() - skippedCount > 1) {
+      input.rewindTo(startOffset);
+      checkUniqueDiscriminator(input);
+    }
+    if (!isKnown) {
+      input.markFallback();
+    }
+    return value;
+  }
+
+  private void checkUniqueDiscriminator(JsonReader input) {
+    int count = 0;
+    input.beginObject();
+    while (input.advanceToMember()) {
+      if (input.readName().equals(type.discriminator()) && ++count > 1) {
+        throw new DecodeException("Field '%s': The field appears more than once".formatted(type.discriminator()));
+      }
+      input.skipValue();
+    }
   }
 
   @Override

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.lang.annotation.ElementType;
@@ -65,6 +68,43 @@ class JsonNamesTest {
     }
   }
 
+  interface Coded {
+    @JsonProperty("code")
+    String status();
+  }
+
+  interface Tracked extends Coded {}
+
+  record WithInheritedProperty(String status) implements Tracked {}
+
+  @JsonNaming(PropertyNamingStrategies.KebabCaseStrategy.class)
+  interface KebabCase {}
+
+  record WithInheritedStrategy(String statusCode) implements KebabCase {}
+
+  sealed interface WithTypeName {
+    @JsonTypeName("lost")
+    record Lost() implements WithTypeName {}
+  }
+
+  @JsonSubTypes(@JsonSubTypes.Type(value = WithSubtypeName.Lost.class, name = "lost"))
+  sealed interface WithSubtypeName {
+    record Lost() implements WithSubtypeName {}
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+  sealed interface WithDiscriminator {
+    record Lost() implements WithDiscriminator {}
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+  @JsonSubTypes(@JsonSubTypes.Type(value = ConsistentUnion.Lost.class, name = "lost"))
+  sealed interface ConsistentUnion {
+    @JsonName("lost")
+    @JsonTypeName("lost")
+    record Lost(int days) implements ConsistentUnion {}
+  }
+
   enum Status {
     @JsonName("pre-transit")
     @JsonProperty("pre-transit")
@@ -82,6 +122,10 @@ class JsonNamesTest {
       classes = {
         WithProperty.class,
         WithAlias.class,
+        WithInheritedProperty.class,
+        WithInheritedStrategy.class,
+        WithTypeName.class,
+        WithSubtypeName.class,
         WithSerializedName.class,
         WithConflict.class,
         WithUnwrapped.class,
@@ -95,6 +139,14 @@ class JsonNamesTest {
     assertThatThrownBy(() -> Codecs.of(type))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll(type.getSimpleName(), "contradicts", "@JsonName");
+  }
+
+  @Test
+  void acceptsOnlyADiscriminatorThatAgrees() {
+    String json = "{\"type\":\"lost\",\"days\":1}";
+
+    assertThat(roundTripJson(Codecs.of(ConsistentUnion.class), json)).isEqualTo(json);
+    assertThatThrownBy(() -> Codecs.of(WithDiscriminator.class)).hasMessageContainingAll("contradicts", "@JsonDiscriminator");
   }
 
   @Test
