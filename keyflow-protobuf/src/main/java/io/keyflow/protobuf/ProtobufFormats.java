@@ -2,6 +2,7 @@ package io.keyflow.protobuf;
 
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import com.google.protobuf.Parser;
@@ -14,6 +15,7 @@ import io.keyflow.registry.SchemaRegistry;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class ProtobufFormats {
   private static final String SCHEMA_TYPE = "PROTOBUF";
   private static final int MAX_NESTING_DEPTH = 100;
+
+  /** The lowest field tag is the byte 8, which is also the encoding of this count of indexes. */
+  private static final int MIN_AMBIGUOUS_INDEX_COUNT = 4;
 
   private static final List<Integer> FIRST_MESSAGE = List.of(0);
 
@@ -82,7 +87,7 @@ public final class ProtobufFormats {
             () ->
                 (array, offset, length) -> {
                   ByteReader input = new ByteReader(array).wrap(array, offset, length);
-                  readIndexes(input);
+                  checkIndexes(readIndexes(input), prototype.getDescriptorForType());
                   return messageDecoder.decode(array, input.getPosition(), input.getRemaining());
                 });
   }
@@ -143,6 +148,16 @@ public final class ProtobufFormats {
         : Stream.generate(() -> Math.clamp(input.readSignedVarLong(), -1, Integer.MAX_VALUE))
             .limit(count)
             .toList();
+  }
+
+  /** Rejects the first bytes of a message that were read as {@code indexes}. */
+  private static void checkIndexes(List<Integer> indexes, Descriptor type) {
+    if (indexes.contains(-1)
+        || (indexes.size() >= MIN_AMBIGUOUS_INDEX_COUNT
+            && indexes.size() != Stream.iterate(type, Objects::nonNull, Descriptor::getContainingType).count())) {
+      throw new DecodeException(
+          "Expected the message indexes of %s after the schema ID, found %s".formatted(type.getFullName(), indexes));
+    }
   }
 
   /** Returns an empty list if the schema has no such message. */

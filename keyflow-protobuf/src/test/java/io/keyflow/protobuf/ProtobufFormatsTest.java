@@ -65,6 +65,16 @@ class ProtobufFormatsTest {
         .hasMessageContaining(expectedCause);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ABCD", "BDFH"})
+  void rejectsAnUncheckedRecordWithoutIndexes(String parcelId) {
+    byte[] record = FakeSchemaRegistry.frameRecord(schemaId, SCAN.toBuilder().setParcelId(parcelId).build().toByteArray());
+
+    assertThatThrownBy(() -> decodeRecord(ProtobufFormats.createUncheckedFormat(SCAN), record))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageContaining("message indexes");
+  }
+
   @Test
   void readsAndWritesMessagesWithoutAPrefix() {
     assertThat(decodeRecord(ProtobufFormats.createFormat(SCAN), SCAN.toByteArray()))
