@@ -1,5 +1,7 @@
 package io.keyflow.avro;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.format.RecordDecoder;
@@ -13,14 +15,26 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericEnumSymbol;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.specific.AvroGenerated;
+import org.apache.avro.specific.SpecificFixed;
+import org.apache.avro.specific.SpecificRecord;
+import org.apache.avro.util.ClassSecurityValidator;
 
 /** Avro's binary encoding, for a job's own types or for the classes of Avro's library. */
 public final class AvroFormats {
   private static final String SCHEMA_TYPE = "AVRO";
+
+  static {
+    // Avro instantiates a class that a schema names only if it is trusted.
+    ClassSecurityValidator.setGlobal(
+        ClassSecurityValidator.composite(
+            ClassSecurityValidator.getGlobal(), AvroFormats::isGeneratedClass));
+  }
 
   private AvroFormats() {}
 
@@ -31,8 +45,7 @@ public final class AvroFormats {
   public static <T> SourceFormat<T> createFormat(SchemaRegistry registry, Class<T> type) {
     Codec<T> codec = Codecs.of(type);
     JavaType javaType = JavaType.of(type);
-    return SchemaRegistry.frameFormat(
-        id -> new AvroReader<>(fetchSchema(registry, id), codec, javaType));
+    return frameFormat(registry, writerSchema -> new AvroReader<>(writerSchema, codec, javaType));
   }
 
   /** Reads records that have no registry's prefix and all have {@code writerSchema}. */
@@ -48,11 +61,8 @@ public final class AvroFormats {
    */
   public static <T> SourceFormat<T> createDatumFormat(
       SchemaRegistry registry, Function<Schema, DatumReader<T>> readerFactory) {
-    return SchemaRegistry.frameFormat(
-        id -> {
-          Schema writerSchema = fetchSchema(registry, id);
-          return () -> createDatumDecoder(readerFactory.apply(writerSchema));
-        });
+    return frameFormat(
+        registry, writerSchema -> () -> createDatumDecoder(readerFactory.apply(writerSchema)));
   }
 
   /** Writes {@code type} in {@code schema}, which it registers unless {@code subject} has it. */
@@ -72,10 +82,29 @@ public final class AvroFormats {
     return frameEncoder(registry, subject, schema, AvroWriter.createDatumEncoder(writer));
   }
 
+  /** The enums of older Avro compilers implement no interface. */
+  private static boolean isGeneratedClass(Class<?> type) {
+    return SpecificRecord.class.isAssignableFrom(type)
+        || SpecificFixed.class.isAssignableFrom(type)
+        || (type.isEnum()
+            && (GenericEnumSymbol.class.isAssignableFrom(type)
+                || type.isAnnotationPresent(AvroGenerated.class)));
+  }
+
+  private static <T> SourceFormat<T> frameFormat(
+      SchemaRegistry registry, Function<Schema, SourceFormat<T>> formatFactory) {
+    return SchemaRegistry.frameFormat(
+        id -> {
+          Schema writerSchema = fetchSchema(registry, id);
+          return BytesFraming.adaptFormat(writerSchema, formatFactory.apply(writerSchema));
+        });
+  }
+
   private static <T> ValueEncoder<T> frameEncoder(
       SchemaRegistry registry, String subject, Schema schema, ValueEncoder<T> encoder) {
     return SchemaRegistry.frameEncoder(
-        () -> registry.registerSchema(subject, SCHEMA_TYPE, schema.toString()), encoder);
+        () -> registry.registerSchema(subject, SCHEMA_TYPE, schema.toString()),
+        BytesFraming.adaptEncoder(schema, encoder));
   }
 
   private static <T> RecordDecoder<T> createDatumDecoder(DatumReader<T> reader) {
@@ -98,13 +127,14 @@ public final class AvroFormats {
     return parseSchema(registry, registry.fetchSchema(id, SCHEMA_TYPE), parser, new HashSet<>());
   }
 
+  /** Uses the first reference of each name in depth-first order, as Confluent's serializer does. */
   private static Schema parseSchema(
       SchemaRegistry registry,
       RegisteredSchema schema,
       Schema.Parser parser,
-      Set<RegisteredSchema.Reference> parsedReferences) {
+      Set<String> parsedReferences) {
     for (RegisteredSchema.Reference reference : schema.references()) {
-      if (parsedReferences.add(reference)) {
+      if (parsedReferences.add(requireNonNullElse(reference.name(), reference.subject()))) {
         parseSchema(registry, registry.fetchSchema(reference), parser, parsedReferences);
       }
     }

@@ -143,7 +143,8 @@ final class AvroReader<T> implements SourceFormat<T> {
         yield cursor -> branches.get(cursor.input.readIndex()).copyValue(cursor);
       }
       case ARRAY -> compileArray(compileValue(schema.getElementType(), type.getElementType()));
-      case MAP -> compileMap(compileValue(schema.getValueType(), type.getElementType()));
+      case MAP ->
+          compileMap(compileValue(schema.getValueType(), type.getElementType()), type.isUnread());
       case RECORD -> compileRecord(schema, type);
     };
   }
@@ -158,6 +159,12 @@ final class AvroReader<T> implements SourceFormat<T> {
   /** As in Avro's own resolution, strings and bytes can stand for each other. */
   private static Step compileBytes(Schema schema, JavaType type) {
     boolean isFixed = schema.getType() == Schema.Type.FIXED;
+    if (type.isUnread()) {
+      return cursor -> {
+        cursor.readBytes(isFixed ? schema.getFixedSize() : cursor.input.readLong());
+        cursor.output.writeNull(); // Counts an empty value toward MAX_JSON_BYTES.
+      };
+    }
     if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
       return cursor -> {
         byte[] unscaled =
@@ -204,13 +211,17 @@ final class AvroReader<T> implements SourceFormat<T> {
     };
   }
 
-  private static Step compileMap(Step value) {
+  private static Step compileMap(Step value, boolean isUnread) {
     return cursor -> {
       cursor.output.beginObject();
       for (long count = cursor.input.readMapStart();
           count > 0;
           count = count > 1 ? count - 1 : cursor.input.mapNext()) {
-        cursor.output.writeName(cursor.readText(cursor.input.readLong()));
+        if (isUnread) {
+          cursor.readBytes(cursor.input.readLong());
+        } else {
+          cursor.output.writeName(cursor.readText(cursor.input.readLong()));
+        }
         value.copyValue(cursor);
       }
       cursor.output.endObject();
@@ -249,9 +260,10 @@ final class AvroReader<T> implements SourceFormat<T> {
     }
     for (Schema.Field field : schema.getFields()) {
       String name = recordType.findFieldName(schema, field);
-      Step step = createField(name, compileValue(field.schema(), recordType.getMemberType(name)));
       boolean isUnknown =
           recordType.getKind() == Kind.RECORD && !recordType.schema().names().contains(name);
+      JavaType fieldType = isUnknown ? JavaType.UNREAD : recordType.getMemberType(name);
+      Step step = createField(name, compileValue(field.schema(), fieldType));
       fields.add(isUnknown ? discardOutput(step) : step);
     }
     return fields;

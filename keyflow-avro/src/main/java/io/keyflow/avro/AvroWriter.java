@@ -33,6 +33,7 @@ import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.EncoderFactory;
+import org.apache.avro.util.Utf8;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +52,8 @@ final class AvroWriter<T> implements ValueEncoder<T> {
   }
 
   private record FieldStep(Schema.Field field, String name, boolean isDeclared, Step step) {}
+
+  private record Branch(Step step, @Nullable TimeType time) {}
 
   private record RecordBinding(String avroName, JavaType type) {}
 
@@ -105,7 +108,7 @@ final class AvroWriter<T> implements ValueEncoder<T> {
           };
       case BOOLEAN -> Boolean.class::cast;
       case STRING ->
-          type.getKind() == Kind.BYTES ? AvroWriter::convertBase64ToText : String.class::cast;
+          type.getKind() == Kind.BYTES ? AvroWriter::convertBase64ToText : AvroWriter::convertText;
       case INT -> value -> Math.toIntExact(convertInteger(value, time));
       case LONG -> value -> convertInteger(value, time);
       case FLOAT -> compileFloatingPoint(Codecs.of(Float.class), Float::valueOf, type);
@@ -136,7 +139,8 @@ final class AvroWriter<T> implements ValueEncoder<T> {
         Step element = compileValue(schema.getValueType(), type.getElementType());
         yield value -> {
           Map<Object, @Nullable Object> entries = new LinkedHashMap<>();
-          ((Map<?, ?>) value).forEach((key, item) -> entries.put(key, element.convertValue(item)));
+          ((Map<?, ?>) value)
+              .forEach((key, item) -> entries.put(convertText(key), element.convertValue(item)));
           return entries;
         };
       }
@@ -158,34 +162,63 @@ final class AvroWriter<T> implements ValueEncoder<T> {
   }
 
   /** Ranks the Java type's own branch first, and those that round or reinterpret a value last. */
-  private static int rankBranch(Schema branch, Kind kind) {
+  private static int rankBranch(Schema branch, JavaType type) {
+    Kind kind = type.getKind();
+    // The schema of a time or a UUID has a type name, unlike that of plain text.
+    int logicalRank =
+        branch.getLogicalType() instanceof LogicalTypes.Decimal
+                || (kind == Kind.STRING && !type.schema().names().isEmpty())
+            ? 0
+            : 1;
     return switch (branch.getType()) {
-      case FLOAT -> kind == Kind.FLOAT ? -1 : 2;
-      case DOUBLE -> kind == Kind.DOUBLE ? -1 : 1;
-      case BYTES, FIXED -> kind == Kind.BYTES ? -1 : branch.getLogicalType() == null ? 1 : 0;
+      case FLOAT -> kind == Kind.FLOAT ? -1 : 3;
+      case DOUBLE -> kind == Kind.DOUBLE ? -1 : 2;
+      case BYTES, FIXED ->
+          kind == Kind.BYTES ? -1 : branch.getLogicalType() == null ? 2 : logicalRank;
+      case INT, LONG -> branch.getLogicalType() == null ? 0 : logicalRank;
       default -> 0;
     };
   }
 
-  /** Selects the first branch, by {@link #rankBranch}, that can hold the value. */
+  /**
+   * Selects the first branch, by {@link #rankBranch}, that can hold the value. For a time, it is
+   * the first that truncates the least.
+   */
   private Step compileUnion(Schema schema, JavaType type) {
-    List<Step> branches =
+    List<Branch> branches =
         schema.getTypes().stream()
             .filter(branch -> !branch.isNullable())
-            .sorted(Comparator.comparingInt(branch -> rankBranch(branch, type.getKind())))
-            .map(branch -> compileValue(branch, type))
+            .sorted(Comparator.comparingInt(branch -> rankBranch(branch, type)))
+            .map(branch -> new Branch(compileValue(branch, type), TimeType.findType(branch)))
             .toList();
     return value -> {
       if (value == null && schema.isNullable()) {
         return null;
       }
       List<@Nullable String> causes = new ArrayList<>();
-      for (Step branch : branches) {
+      Object closest = null;
+      long minTruncatedNanos = Long.MAX_VALUE;
+      for (Branch branch : branches) {
         try {
-          return branch.convertValue(value);
+          Object datum = branch.step().convertValue(value);
+          TimeType time = branch.time();
+          long truncatedNanos =
+              branches.size() > 1 && time != null && value instanceof String text
+                  ? time.countTruncatedNanos(time.parser().apply(text))
+                  : 0;
+          if (truncatedNanos == 0) {
+            return datum;
+          }
+          if (truncatedNanos < minTruncatedNanos) {
+            minTruncatedNanos = truncatedNanos;
+            closest = datum;
+          }
         } catch (RuntimeException e) {
           causes.add(e.getMessage());
         }
+      }
+      if (closest != null) {
+        return closest;
       }
       throw new IllegalArgumentException("No branch of the union can hold the value: " + causes);
     };
@@ -263,6 +296,17 @@ final class AvroWriter<T> implements ValueEncoder<T> {
         : ((JsonNumber) value).toBigDecimal().longValueExact();
   }
 
+  private static Object convertText(Object value) {
+    return new Utf8(encodeText(value));
+  }
+
+  /** Throws for an unpaired surrogate, which Avro would replace with a question mark. */
+  private static byte[] encodeText(Object value) {
+    var bytes = new ByteWriter(0);
+    bytes.writeUtf8((String) value);
+    return bytes.toByteArray();
+  }
+
   private static Object convertBase64ToText(Object value) {
     byte[] bytes = Base64.getDecoder().decode((String) value);
     return new ByteReader(bytes).readUtf8(bytes.length);
@@ -278,13 +322,13 @@ final class AvroWriter<T> implements ValueEncoder<T> {
           : conversion.toBytes(number, schema, decimal);
     }
     if (schema.getLogicalType() instanceof LogicalTypes.Uuid uuid) {
-      return new Conversions.UUIDConversion()
-          .toFixed(UUID.fromString((String) value), schema, uuid);
+      UUID parsed = UUID.fromString((String) value);
+      if (!parsed.toString().equalsIgnoreCase((String) value)) {
+        throw new IllegalArgumentException("Expected a UUID of 8-4-4-4-12 digits, found " + value);
+      }
+      return new Conversions.UUIDConversion().toFixed(parsed, schema, uuid);
     }
-    byte[] bytes =
-        type.isText()
-            ? ((String) value).getBytes(UTF_8)
-            : Base64.getDecoder().decode((String) value);
+    byte[] bytes = type.isText() ? encodeText(value) : Base64.getDecoder().decode((String) value);
     if (isFixed && bytes.length != schema.getFixedSize()) {
       throw new IllegalArgumentException(
           "Expected %d bytes, found %d".formatted(schema.getFixedSize(), bytes.length));

@@ -9,6 +9,7 @@ import io.keyflow.codec.SealedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,12 @@ record JavaType(
   /** Accepts any value. A codec rejects what does not fit the job's actual type. */
   static final JavaType ANY = new JavaType(io.keyflow.api.codec.Schema.of(Kind.JSON), Map.of());
 
+  /** The type of a field that the job does not read, and of everything within that field. */
+  static final JavaType UNREAD =
+      new JavaType(io.keyflow.api.codec.Schema.of(Kind.OPAQUE), Map.of());
+
+  private static final int NO_MATCH = Integer.MAX_VALUE;
+
   JavaType {
     while (schema.kind() == Kind.OPTIONAL) {
       schema = schema.children().getFirst();
@@ -42,6 +49,10 @@ record JavaType(
     return schema.kind();
   }
 
+  boolean isUnread() {
+    return equals(UNREAD);
+  }
+
   /** Returns whether Avro's bytes stand for UTF-8 text at this position. */
   boolean isText() {
     return getKind() == Kind.STRING || getKind() == Kind.ENUM;
@@ -51,7 +62,7 @@ record JavaType(
   JavaType getElementType() {
     return getKind() == Kind.LIST || getKind() == Kind.MAP
         ? new JavaType(schema.children().getLast(), fallbackNames)
-        : ANY;
+        : isUnread() ? UNREAD : ANY;
   }
 
   String getDiscriminator() {
@@ -63,12 +74,17 @@ record JavaType(
     int index = schema.names().indexOf(name);
     return index >= 0 && index < schema.children().size()
         ? new JavaType(schema.children().get(index), fallbackNames)
-        : ANY;
+        : isUnread() ? UNREAD : ANY;
   }
 
   /** Returns the JSON name of the field, or its Avro name if the type has no such field. */
   String findFieldName(Schema record, Schema.Field field) {
-    return findName(field.name(), field.aliases(), name -> record.getField(name) != null);
+    return findName(
+        field.name(),
+        field.aliases(),
+        name ->
+            record.getFields().stream()
+                .anyMatch(other -> rankMatch(other, name) < rankMatch(field, name)));
   }
 
   String findSymbolName(Schema enumSchema, String symbol) {
@@ -76,7 +92,10 @@ record JavaType(
   }
 
   String findRecordName(Schema record) {
-    return findName(record.getName(), Set.of(record.getFullName()), _ -> false);
+    String fullName = findName(record.getFullName(), Set.of(), _ -> false);
+    return schema.names().contains(fullName)
+        ? fullName
+        : findName(record.getName(), Set.of(), _ -> false);
   }
 
   /** Like {@link #findRecordName}, but an unknown record has the name of the fallback. */
@@ -116,21 +135,38 @@ record JavaType(
   /**
    * Names match regardless of case and separators, so that {@code parcelId} is {@code parcel_id}.
    *
-   * @param isAvroName whether another member has exactly this name, which takes precedence
+   * @param isAvroName whether another member matches this name more closely, and so takes
+   *     precedence
    */
   private String findName(String avroName, Set<String> aliases, Predicate<String> isAvroName) {
     if (schema.names().contains(avroName)) {
       return avroName;
     }
     return Stream.concat(Stream.of(avroName), aliases.stream())
-        .map(JavaType::removeSeparators)
         .flatMap(
             candidate ->
                 schema.names().stream()
-                    .filter(name -> removeSeparators(name).equalsIgnoreCase(candidate)))
+                    .filter(name -> rankMatch(candidate, name) != NO_MATCH)
+                    .sorted(Comparator.comparingInt(name -> rankMatch(candidate, name))))
         .filter(isAvroName.negate())
         .findFirst()
         .orElse(avroName);
+  }
+
+  /** Ranks an exact name first, then an exact alias, a similar name and anything else. */
+  private static int rankMatch(Schema.Field field, String name) {
+    return Math.min(rankMatch(field.name(), name), field.aliases().contains(name) ? 1 : NO_MATCH);
+  }
+
+  /** A lower rank is a closer match: {@code Id} is closer to {@code id} than {@code _id} is. */
+  private static int rankMatch(String avroName, String name) {
+    if (!removeSeparators(avroName).equalsIgnoreCase(removeSeparators(name))) {
+      return NO_MATCH;
+    }
+    boolean hasSameAffixes =
+        avroName.startsWith("_") == name.startsWith("_")
+            && avroName.endsWith("_") == name.endsWith("_");
+    return avroName.equals(name) ? 0 : hasSameAffixes ? 2 : 3;
   }
 
   private static String removeSeparators(String name) {

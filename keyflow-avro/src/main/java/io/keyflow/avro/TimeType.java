@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.function.Function;
@@ -38,8 +39,16 @@ record TimeType(Temporal origin, ChronoUnit unit, Function<String, Temporal> par
     return time.toString();
   }
 
-  /** Truncates digits that the unit does not have. */
+  /** Truncates digits that the unit does not have, toward the past. */
   long parseTime(String text) {
-    return unit.between(origin, parser.apply(text));
+    Temporal time = parser.apply(text);
+    long nanos = countTruncatedNanos(time);
+    return unit.between(origin, nanos == 0 ? time : time.minus(nanos, ChronoUnit.NANOS));
+  }
+
+  long countTruncatedNanos(Temporal time) {
+    return unit.isDateBased()
+        ? 0
+        : time.getLong(ChronoField.NANO_OF_SECOND) % unit.getDuration().toNanos();
   }
 }

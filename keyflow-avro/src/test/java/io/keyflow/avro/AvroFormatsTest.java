@@ -17,6 +17,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -32,6 +33,9 @@ import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.EncoderFactory;
+import org.apache.avro.specific.SpecificDatumReader;
+import org.apache.avro.specific.SpecificDatumWriter;
+import org.apache.avro.util.ClassSecurityValidator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -65,6 +69,15 @@ class AvroFormatsTest {
   record OtherEvent(Optional<String> parcelId, Instant time) implements Event {}
 
   record Events(List<Event> value) {}
+
+  sealed interface Change {}
+
+  record Created() implements Change {}
+
+  @JsonName("returns.Created")
+  record ReturnCreated() implements Change {}
+
+  record InstantField(Instant value) {}
 
   record TextField(String value) {}
 
@@ -312,6 +325,183 @@ class AvroFormatsTest {
 
     assertThat(readField(type, "[{'parcelId':'A','type':1,'time':5}]", Events.class).value())
         .containsExactly(new OtherEvent(Optional.of("A"), Instant.ofEpochMilli(5)));
+  }
+
+  @Test
+  void framesTopLevelBytesWithoutALength() {
+    Schema schema = Schema.create(Schema.Type.BYTES);
+    byte[] value = {4, 'a', 'b'};
+    byte[] record =
+        FakeSchemaRegistry.frameRecord(server.addSchema("raw", "AVRO", schema.toString()), value);
+
+    assertThat(decodeRecord(AvroFormats.createFormat(registry, byte[].class), record))
+        .isEqualTo(value);
+    assertThat(encodeValue(AvroFormats.createEncoder(registry, "raw", schema, byte[].class), value))
+        .isEqualTo(record);
+    assertThat(
+            decodeRecord(
+                AvroFormats.<ByteBuffer>createDatumFormat(registry, GenericDatumReader::new),
+                record))
+        .isEqualTo(ByteBuffer.wrap(value));
+    assertThat(
+            encodeValue(
+                AvroFormats.createDatumEncoder(
+                    registry, "raw", schema, new GenericDatumWriter<>(schema)),
+                ByteBuffer.wrap(value)))
+        .isEqualTo(record);
+  }
+
+  @Test
+  void ignoresTheContentOfUnknownFields() {
+    Schema schema =
+        parseRecord(
+            "Scan",
+            """
+        {'name':'latin','type':{'type':'map','values':{'type':'record','name':'Note','fields':[{'name':'text','type':'string'}]}}},
+        {'name':'price','type':{'type':'bytes','logicalType':'decimal','precision':9}},
+        {'name':'value','type':'string'}""");
+
+    assertThat(
+            decodeRecord(
+                AvroFormats.createFormat(schema, TextField.class),
+                HexFormat.of().parseHex("0202e902e900" + "00" + "0241")))
+        .isEqualTo(new TextField("A"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'name':'Value'", "'name':'text','aliases':['value']"})
+  void bindsOnlyTheClosestFieldName(String name) {
+    Schema schema =
+        parseRecord(
+            "Scan",
+            "{'name':'_value','type':'string','default':'A'},{" + name + ",'type':'string'}");
+    byte[] record = {2, 'A', 2, 'B'};
+
+    assertThat(decodeRecord(AvroFormats.createFormat(schema, TextField.class), record))
+        .isEqualTo(new TextField("B"));
+    assertThat(encodeValue(AvroFormats.createEncoder(schema, TextField.class), new TextField("B")))
+        .isEqualTo(record);
+  }
+
+  @Test
+  void prefersTheFullNameOfARecord() {
+    Schema schema =
+        Schema.createUnion(parseRecord("returns.Created", ""), parseRecord("orders.Created", ""));
+    SourceFormat<Change> format = AvroFormats.createFormat(schema, Change.class);
+
+    assertThat(decodeRecord(format, new byte[] {0})).isEqualTo(new ReturnCreated());
+    assertThat(decodeRecord(format, new byte[] {2})).isEqualTo(new Created());
+    assertThat(encodeValue(AvroFormats.createEncoder(schema, Change.class), new Created()))
+        .containsExactly(2);
+  }
+
+  @Test
+  void selectsATimeBranchOnlyIfItKeepsTheValue() throws IOException {
+    String union = "[{'type':'long','logicalType':'timestamp-millis'},'string']";
+
+    assertWritesField(new InstantField(Instant.ofEpochMilli(5)), union, "{'long':5}");
+    assertWritesField(
+        new InstantField(Instant.ofEpochSecond(0, 1)),
+        union,
+        "{'string':'1970-01-01T00:00:00.000000001Z'}");
+    assertWritesField(
+        new TextField("1970-01-01T01:00:00+01:00"),
+        union,
+        "{'string':'1970-01-01T01:00:00+01:00'}");
+  }
+
+  @Test
+  void truncatesTimesBeforeTheEpochDownward() throws IOException {
+    assertWritesField(
+        new InstantField(Instant.EPOCH.minusNanos(1)),
+        "{'type':'long','logicalType':'timestamp-millis'}",
+        "-1");
+    assertWritesField(
+        new TextField("1969-12-31T23:59:59.9999985"),
+        "{'type':'long','logicalType':'local-timestamp-micros'}",
+        "-2");
+  }
+
+  @Test
+  void refusesToWriteTextThatWouldChange() {
+    String text = "a\ud83d";
+
+    assertThatThrownBy(() -> writeField(new TextField(text), "['string','bytes']"))
+        .hasMessageContaining("unpaired surrogate");
+    assertThatThrownBy(
+            () ->
+                writeField(new ObjectField(Map.of(text, "b")), "{'type':'map','values':'string'}"))
+        .hasMessageContaining("unpaired surrogate");
+    assertThatThrownBy(
+            () ->
+                writeField(
+                    new TextField("1-2-3-4-5"),
+                    "{'type':'fixed','name':'Id','size':16,'logicalType':'uuid'}"))
+        .hasMessageContaining("Expected a UUID");
+  }
+
+  @Test
+  void usesTheFirstReferenceOfEachNameEvenIfItIsDeleted() {
+    server.addSchema(
+        "text", "AVRO", parseRecord("Text", "{'name':'value','type':'string'}").toString());
+    server.addSchema(
+        "text", "AVRO", parseRecord("Text", "{'name':'name','type':'string'}").toString());
+    server.addSchema(
+        "note",
+        "AVRO",
+        "{'type':'record','name':'Note','fields':[{'name':'text','type':'Text'}]}"
+            .replace('\'', '"'),
+        "text");
+    int id = server.addSchema("notes-value", "AVRO", "[\"Text\",\"Note\"]", "text@2", "note");
+
+    assertThat(
+            decodeRecord(
+                AvroFormats.createFormat(registry, Object.class),
+                FakeSchemaRegistry.frameRecord(id, new byte[] {2, 2, 'A'})))
+        .isEqualTo(Map.of("text", Map.of("name", "A")));
+    assertThat(server.getRequests()).contains("GET /subjects/note/versions/1?deleted=true");
+  }
+
+  @Test
+  void readsAndWritesGeneratedClasses() throws IOException {
+    Schema schema = GeneratedScan.SCHEMA$;
+    byte[] record = publishRecord(schema, "{'parcel':'A'}");
+    GeneratedScan scan =
+        decodeRecord(
+            AvroFormats.createDatumFormat(
+                registry, writer -> new SpecificDatumReader<GeneratedScan>(writer, schema)),
+            record);
+
+    assertThat(scan.get(0)).hasToString("A");
+    assertThat(
+            encodeValue(
+                AvroFormats.createDatumEncoder(
+                    registry,
+                    "scans-value",
+                    schema,
+                    new SpecificDatumWriter<>(GeneratedScan.class)),
+                scan))
+        .isEqualTo(record);
+    assertThat(ClassSecurityValidator.getGlobal().isTrusted(ProcessBuilder.class)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{'type':'array','items':'long'}", "{'type':'map','values':'long'}", "'bytes'"})
+  void rejectsACorruptCountInADatumWithoutAllocatingIt(String type) {
+    byte[] record =
+        FakeSchemaRegistry.frameRecord(
+            server.addSchema("scans-value", "AVRO", parseField(type).toString()),
+            HexFormat.of().parseHex("80808080020000"));
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThatThrownBy(
+            () ->
+                decodeRecord(
+                    AvroFormats.createDatumFormat(registry, GenericDatumReader::new), record))
+        .isInstanceOf(DecodeException.class);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(256 << 20);
   }
 
   private static <T> T readField(String avroType, String json, Class<T> type) throws IOException {

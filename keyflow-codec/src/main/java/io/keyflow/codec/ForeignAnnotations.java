@@ -31,10 +31,12 @@ final class ForeignAnnotations {
   private static final String STRUCTURE_ANNOTATIONS = "JsonUnwrapped|JsonValue";
 
   /** These name the records or the discriminator of a sealed interface. */
-  private static final String SUBTYPE_ANNOTATIONS = "JsonTypeName|JsonSubTypes|JsonTypeInfo|JsonbTypeInfo";
+  private static final String SUBTYPE_ANNOTATIONS =
+      "JsonTypeName|JsonSubTypes|JsonTypeInfo|JsonbTypeInfo";
 
   private static final String ALL_ANNOTATIONS =
-      String.join("|", NAME_ANNOTATIONS, STRATEGY_ANNOTATIONS, STRUCTURE_ANNOTATIONS, SUBTYPE_ANNOTATIONS);
+      String.join(
+          "|", NAME_ANNOTATIONS, STRATEGY_ANNOTATIONS, STRUCTURE_ANNOTATIONS, SUBTYPE_ANNOTATIONS);
   private static final Pattern DESCRIPTOR =
       Pattern.compile("L((?:\\w+/)+(?:" + ALL_ANNOTATIONS + "));");
   private static final Set<String> NAME_ATTRIBUTES =
@@ -57,8 +59,7 @@ final class ForeignAnnotations {
 
   /** Returns the annotations that make one method or field the JSON form of the whole type. */
   static List<Annotation> listValueAnnotations(Class<?> type) {
-    return Stream.<AnnotatedElement>concat(
-            listMethods(type), Stream.of(type.getDeclaredFields()))
+    return Stream.<AnnotatedElement>concat(listMethods(type), Stream.of(type.getDeclaredFields()))
         .flatMap(element -> Stream.of(element.getAnnotations()))
         .filter(annotation -> hasName(annotation, "JsonValue"))
         .toList();
@@ -66,7 +67,9 @@ final class ForeignAnnotations {
 
   /** Returns {@code type} and then the interfaces whose annotations it inherits. */
   static Stream<Class<?>> listHierarchy(Class<?> type) {
-    return Stream.concat(Stream.of(type), Stream.of(type.getInterfaces()).flatMap(ForeignAnnotations::listHierarchy));
+    return Stream.concat(
+        Stream.of(type),
+        Stream.of(type.getInterfaces()).flatMap(ForeignAnnotations::listHierarchy));
   }
 
   /** Returns the methods of {@link #listHierarchy}, overridden ones included. */
@@ -79,23 +82,27 @@ final class ForeignAnnotations {
    *
    * @throws IllegalArgumentException if one contradicts {@code name} or {@code discriminator}
    */
-  static void checkVariant(Class<?> sealedType, Class<?> variant, String name, String discriminator) {
+  static void checkVariant(
+      Class<?> sealedType, Class<?> variant, String name, String discriminator) {
     for (Class<?> owner : listHierarchy(variant).toList()) {
       for (Annotation annotation : owner.getAnnotations()) {
-        Stream<Annotation> namings = owner == variant && hasName(annotation, "JsonTypeName")
-            ? Stream.of(annotation) : listSubtypeEntries(annotation, variant);
+        Stream<Annotation> namings =
+            owner == variant && hasName(annotation, "JsonTypeName")
+                ? Stream.of(annotation)
+                : listSubtypeEntries(annotation, variant);
         if (!namings.flatMap(naming -> listNames(naming).stream()).allMatch(name::equals)) {
           throw new IllegalArgumentException(
               ("%s of %s has the JSON name '%s', which contradicts %s. Give it the expected name"
-                  + " with @JsonName, or remove that annotation.")
-                  .formatted(variant.getSimpleName(), sealedType.getSimpleName(), name, annotation));
+                      + " with @JsonName, or remove that annotation.")
+                  .formatted(
+                      variant.getSimpleName(), sealedType.getSimpleName(), name, annotation));
         }
         if (hasName(annotation, "JsonTypeInfo|JsonbTypeInfo")
             && readAttributes(annotation, Set.of("property", "key"))
                 .anyMatch(value -> !value.equals("") && !value.equals(discriminator))) {
           throw new IllegalArgumentException(
               ("%s has the discriminator '%s', which contradicts %s. Give it the expected name"
-                  + " with @JsonDiscriminator, or remove that annotation.")
+                      + " with @JsonDiscriminator, or remove that annotation.")
                   .formatted(sealedType.getSimpleName(), discriminator, annotation));
         }
       }
@@ -106,7 +113,8 @@ final class ForeignAnnotations {
     return hasName(annotation, "JsonSubTypes|JsonbTypeInfo")
         ? readAttributes(annotation, Set.of("value"))
             .flatMap(entries -> Stream.of((Annotation[]) entries))
-            .filter(entry -> readAttributes(entry, Set.of("value", "type")).anyMatch(variant::equals))
+            .filter(
+                entry -> readAttributes(entry, Set.of("value", "type")).anyMatch(variant::equals))
         : Stream.empty();
   }
 

@@ -141,7 +141,8 @@ public final class JsonNames {
   private static Stream<Method> listAccessors(Class<?> type, String javaName) {
     String suffix = Character.toUpperCase(javaName.charAt(0)) + javaName.substring(1);
     List<String> names = List.of(javaName, "get" + suffix, "is" + suffix);
-    return ForeignAnnotations.listMethods(type).filter(method -> method.getParameterCount() == 0 && names.contains(method.getName()));
+    return ForeignAnnotations.listMethods(type)
+        .filter(method -> method.getParameterCount() == 0 && names.contains(method.getName()));
   }
 
   private static List<Member> listMembers(Class<?> type) {

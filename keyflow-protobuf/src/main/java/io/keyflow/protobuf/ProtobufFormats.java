@@ -154,9 +154,11 @@ public final class ProtobufFormats {
   private static void checkIndexes(List<Integer> indexes, Descriptor type) {
     if (indexes.contains(-1)
         || (indexes.size() >= MIN_AMBIGUOUS_INDEX_COUNT
-            && indexes.size() != Stream.iterate(type, Objects::nonNull, Descriptor::getContainingType).count())) {
+            && indexes.size()
+                != Stream.iterate(type, Objects::nonNull, Descriptor::getContainingType).count())) {
       throw new DecodeException(
-          "Expected the message indexes of %s after the schema ID, found %s".formatted(type.getFullName(), indexes));
+          "Expected the message indexes of %s after the schema ID, found %s"
+              .formatted(type.getFullName(), indexes));
     }
   }
 

@@ -68,7 +68,9 @@ class ProtobufFormatsTest {
   @ParameterizedTest
   @CsvSource({"ABCD", "BDFH"})
   void rejectsAnUncheckedRecordWithoutIndexes(String parcelId) {
-    byte[] record = FakeSchemaRegistry.frameRecord(schemaId, SCAN.toBuilder().setParcelId(parcelId).build().toByteArray());
+    byte[] record =
+        FakeSchemaRegistry.frameRecord(
+            schemaId, SCAN.toBuilder().setParcelId(parcelId).build().toByteArray());
 
     assertThatThrownBy(() -> decodeRecord(ProtobufFormats.createUncheckedFormat(SCAN), record))
         .isInstanceOf(DecodeException.class)

@@ -161,8 +161,10 @@ public final class SchemaRegistry {
     return schema;
   }
 
+  /** Returns the referenced schema, even if its subject is soft-deleted. */
   public RegisteredSchema fetchSchema(RegisteredSchema.Reference reference) {
-    return fetchPath(getSubjectPath(reference.subject()) + "/versions/" + reference.version());
+    return fetchPath(
+        getSubjectPath(reference.subject()) + "/versions/" + reference.version() + "?deleted=true");
   }
 
   /** Returns the ID of a schema. Only if {@code subject} lacks it does this need write access. */

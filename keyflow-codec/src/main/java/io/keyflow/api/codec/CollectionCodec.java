@@ -6,10 +6,13 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** Stores the element count and the elements, and renders an array. */
-record CollectionCodec<T, C extends Collection<T>>(Codec<T> elementCodec, Supplier<C> factory, boolean comparesEncodings)
-    implements Codec<C> {
+record CollectionCodec<T, C extends Collection<T>>(
+    Codec<T> elementCodec, Supplier<C> factory, boolean comparesEncodings) implements Codec<C> {
   CollectionCodec(Codec<T> elementCodec, Supplier<C> factory) {
-    this(elementCodec, factory, factory.get() instanceof Set && DuplicateDetector.containsBytes(elementCodec.getSchema()));
+    this(
+        elementCodec,
+        factory,
+        factory.get() instanceof Set && DuplicateDetector.containsBytes(elementCodec.getSchema()));
   }
 
   @Override
@@ -42,7 +45,10 @@ record CollectionCodec<T, C extends Collection<T>>(Codec<T> elementCodec, Suppli
   @Override
   public C readJson(JsonReader input) {
     C elements = factory.get();
-    DuplicateDetector<T> duplicates = elements instanceof Set ? new DuplicateDetector<>(elements, elementCodec, comparesEncodings) : null;
+    DuplicateDetector<T> duplicates =
+        elements instanceof Set
+            ? new DuplicateDetector<>(elements, elementCodec, comparesEncodings)
+            : null;
     input.beginArray();
     for (int index = 0; input.advanceToElement(); index++) {
       try {
@@ -72,7 +78,11 @@ record CollectionCodec<T, C extends Collection<T>>(Codec<T> elementCodec, Suppli
   }
 
   private DecodeException createDuplicateError(T element) {
-    String text = element instanceof byte[] bytes ? Base64.getEncoder().encodeToString(bytes) : String.valueOf(element);
-    return new DecodeException("The set contains %s more than once".formatted(DecodeException.quoteText(text)));
+    String text =
+        element instanceof byte[] bytes
+            ? Base64.getEncoder().encodeToString(bytes)
+            : String.valueOf(element);
+    return new DecodeException(
+        "The set contains %s more than once".formatted(DecodeException.quoteText(text)));
   }
 }

@@ -27,7 +27,8 @@ final class DuplicateDetector<T> {
   }
 
   static boolean containsBytes(Schema schema) {
-    return schema.kind() == Schema.Kind.BYTES || schema.children().stream().anyMatch(DuplicateDetector::containsBytes);
+    return schema.kind() == Schema.Kind.BYTES
+        || schema.children().stream().anyMatch(DuplicateDetector::containsBytes);
   }
 
   /** Checks {@code value}, which {@code input} has just read from {@code startOffset}. */

@@ -52,7 +52,8 @@ record MapCodec<K, V>(Codec<K> keyCodec, Codec<V> valueCodec, boolean hasNumeric
   @Override
   public Map<K, V> readJson(JsonReader input) {
     Map<K, V> entries = new LinkedHashMap<>();
-    var duplicates = new DuplicateDetector<>(entries.keySet(), keyCodec, /* comparesEncodings= */ false);
+    var duplicates =
+        new DuplicateDetector<>(entries.keySet(), keyCodec, /* comparesEncodings= */ false);
     input.beginObject();
     while (input.advanceToMember()) {
       int startOffset = input.getPosition();

@@ -63,7 +63,8 @@ record UnionCodec(SealedType type, List<Codec<Object>> codecs) implements Codec<
     input.beginObject();
     while (input.advanceToMember()) {
       if (input.readName().equals(type.discriminator()) && ++count > 1) {
-        throw new DecodeException("Field '%s': The field appears more than once".formatted(type.discriminator()));
+        throw new DecodeException(
+            "Field '%s': The field appears more than once".formatted(type.discriminator()));
       }
       input.skipValue();
     }

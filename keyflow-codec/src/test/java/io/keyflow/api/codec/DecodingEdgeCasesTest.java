@@ -46,19 +46,25 @@ class DecodingEdgeCasesTest {
         "{'fees':{'A':1,'A':1}}"
       })
   void rejectsDuplicates(String json) {
-    assertThatThrownBy(() -> roundTripScan(json)).isInstanceOf(DecodeException.class).hasMessageContaining("more than once");
+    assertThatThrownBy(() -> roundTripScan(json))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageContaining("more than once");
   }
 
   @Test
   void mergesDifferentUnknownNames() {
-    assertThat(roundTripScan("{'services':['A','EXPRESS','B','OTHER']}")).isEqualTo("{'services':['OTHER','EXPRESS']}");
-    assertThat(roundTripScan("{'proofs':[{'type':'A','x':{'type':1}},{'type':'B'}]}")).isEqualTo("{'proofs':[{'type':'Other'}]}");
+    assertThat(roundTripScan("{'services':['A','EXPRESS','B','OTHER']}"))
+        .isEqualTo("{'services':['OTHER','EXPRESS']}");
+    assertThat(roundTripScan("{'proofs':[{'type':'A','x':{'type':1}},{'type':'B'}]}"))
+        .isEqualTo("{'proofs':[{'type':'Other'}]}");
     assertThat(roundTripScan("{'fees':{'A':1,'B':1}}")).isEqualTo("{'fees':{'OTHER':1}}");
   }
 
   @Test
   void rejectsUnknownKeysWithDifferentValues() {
-    assertThatThrownBy(() -> roundTripScan("{'fees':{'A':1,'B':2}}")).isInstanceOf(DecodeException.class).hasMessageContaining("@JsonFallback");
+    assertThatThrownBy(() -> roundTripScan("{'fees':{'A':1,'B':2}}"))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageContaining("@JsonFallback");
   }
 
   @ParameterizedTest
@@ -70,6 +76,7 @@ class DecodingEdgeCasesTest {
   }
 
   private static String roundTripScan(String json) {
-    return CodecFixtures.roundTripJson(Codecs.of(Scan.class), json.replace('\'', '"')).replace('"', '\'');
+    return CodecFixtures.roundTripJson(Codecs.of(Scan.class), json.replace('\'', '"'))
+        .replace('"', '\'');
   }
 }

@@ -146,7 +146,8 @@ class JsonNamesTest {
     String json = "{\"type\":\"lost\",\"days\":1}";
 
     assertThat(roundTripJson(Codecs.of(ConsistentUnion.class), json)).isEqualTo(json);
-    assertThatThrownBy(() -> Codecs.of(WithDiscriminator.class)).hasMessageContainingAll("contradicts", "@JsonDiscriminator");
+    assertThatThrownBy(() -> Codecs.of(WithDiscriminator.class))
+        .hasMessageContainingAll("contradicts", "@JsonDiscriminator");
   }
 
   @Test

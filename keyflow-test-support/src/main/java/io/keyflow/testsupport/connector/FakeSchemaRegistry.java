@@ -53,6 +53,7 @@ public final class FakeSchemaRegistry implements AutoCloseable {
 
   /**
    * Adds a version that imports the first version of each referenced subject, and returns its ID.
+   * {@code subject@2} refers to the second version.
    */
   public synchronized int addSchema(
       String subject, String type, String text, String... referencedSubjects) {
@@ -65,7 +66,16 @@ public final class FakeSchemaRegistry implements AutoCloseable {
       body.put(
           "references",
           Stream.of(referencedSubjects)
-              .map(name -> Map.of("name", name, "subject", name, "version", 1))
+              .map(reference -> reference.split("@", -1))
+              .map(
+                  parts ->
+                      Map.of(
+                          "name",
+                          parts[0],
+                          "subject",
+                          parts[0],
+                          "version",
+                          parts.length == 1 ? 1 : Integer.parseInt(parts[1])))
               .toList());
     }
     versions.add(new Version(subject, body));
