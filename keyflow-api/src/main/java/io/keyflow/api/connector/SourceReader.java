@@ -102,6 +102,14 @@ public interface SourceReader extends Closeable {
   }
 
   /**
+   * Returns an offset at or after the last record that compaction had removed before it was read,
+   * or -1. That record may have been a tombstone. Does not block.
+   */
+  default long getLastCompactedOffset(int splitIndex) {
+    return -1;
+  }
+
+  /**
    * Asks that later polls end with the record that reaches {@code maxBytes}. The state that a poll
    * adds cannot be paused, so a worker lowers this as its memory fills. Does not block.
    */

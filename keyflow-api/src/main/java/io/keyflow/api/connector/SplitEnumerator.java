@@ -13,11 +13,11 @@ public interface SplitEnumerator extends Closeable {
   List<SplitPosition> discoverSplits() throws IOException;
 
   /**
-   * Returns false if the latest {@link #discoverSplits} could not reach a split, and has listed it
-   * with the offset 0. A source that the job does not read yet then waits.
+   * Returns the {@link ResumePosition#fingerprint} with which a split of the latest {@link
+   * #discoverSplits} starts. It can tell the reader that the split's start offset was unknown.
    */
-  default boolean isStartOffsetKnown(SplitPosition discovered) {
-    return true;
+  default String getStartFingerprint(SplitPosition discovered) {
+    return "";
   }
 
   /**

@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: confined to the reader's thread, except for {@link #wakeUp}.
  */
 final class BrokerConnections implements AutoCloseable {
-  private static final Time TIME = Time.SYSTEM;
+  private static final Time TIME = MonotonicTime.INSTANCE;
   private static final ByteBuffer NO_BUFFER = ByteBuffer.allocate(0);
 
   /** Keeps a response that is waiting in its socket from timing out. */

@@ -61,7 +61,7 @@ final class ConnectionPairs {
   }
 
   boolean isReady(Node connection) {
-    return client.isReady(connection, System.currentTimeMillis());
+    return client.isReady(connection, MonotonicTime.INSTANCE.milliseconds());
   }
 
   void swapConnections(Node broker) {
@@ -82,7 +82,7 @@ final class ConnectionPairs {
       return false;
     }
     nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
-    long nowMillis = System.currentTimeMillis();
+    long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     for (PartitionInfo partition : partitions) {
       Node leader = partition.leader();
       if (leader == null || leader.isEmpty()) {

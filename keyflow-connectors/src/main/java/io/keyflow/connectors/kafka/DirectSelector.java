@@ -19,7 +19,6 @@ import org.apache.kafka.common.network.NetworkReceive;
 import org.apache.kafka.common.network.NetworkSend;
 import org.apache.kafka.common.network.Selector;
 import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +77,7 @@ final class DirectSelector extends Selector {
         NetworkReceive.UNLIMITED, // The buffer pool checks the size.
         config.getLong(CommonClientConfigs.CONNECTIONS_MAX_IDLE_MS_CONFIG),
         metrics,
-        Time.SYSTEM,
+        MonotonicTime.INSTANCE,
         ConsumerUtils.CONSUMER_METRIC_GROUP_PREFIX,
         Map.of(),
         /* metricsPerConnection= */ false,

@@ -128,6 +128,12 @@ final class FetchQueue {
       if (batch.filter().acceptBatch(header) && header.lastOffset() >= startPosition) {
         decoder.openBatch(batch.records());
       }
+      if (header instanceof DefaultRecordBatch current
+          && current.lastOffset() >= startPosition
+          && (current.baseOffset() > startPosition
+              || current.baseOffset() + current.countOrNull() <= current.lastOffset())) {
+        partition.recordCompactedOffset(current.lastOffset());
+      }
       isBatchOpen = true;
     }
     boolean hasDeliveredRecords;

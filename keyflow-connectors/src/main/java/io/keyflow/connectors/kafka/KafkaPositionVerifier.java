@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KafkaPositionVerifier implements PositionVerifier {
   /** {@code leaderEpoch} is that of the broker whose log was compared, or -1. */
-  record Verdict(Optional<Repair> repair, int leaderEpoch) {}
+  record Verdict(Optional<Repair> repair, int leaderEpoch, long startOffset) {}
 
   private final String topicName;
   private final ConsumerConfig config;
@@ -74,7 +74,7 @@ final class KafkaPositionVerifier implements PositionVerifier {
     Uuid topicId = inspector.fetchTopicId();
     if (TopicIdentity.isOtherTopic(position.identity(), topicId)) {
       return new Verdict(
-          Optional.of(repairRecreatedTopic(inspector, partition, position, topicId)), -1);
+          Optional.of(repairRecreatedTopic(inspector, partition, position, topicId)), -1, 0);
     }
     LogFingerprint fingerprint = LogFingerprint.parseFingerprint(stored);
     Leader leader =
@@ -94,13 +94,15 @@ final class KafkaPositionVerifier implements PositionVerifier {
                   : "")
               + "; the unread records start at offset "
               + newOffset;
-    } else if (offset < startOffset) {
+    } else if (offset < startOffset && !LogFingerprint.isStartUnknown(stored)) {
       description = describeDeletion(offset, startOffset);
     } else {
-      return new Verdict(Optional.empty(), leader.epoch());
+      return new Verdict(Optional.empty(), leader.epoch(), startOffset);
     }
     return new Verdict(
-        Optional.of(new Repair(position.withOffset(newOffset), description)), leader.epoch());
+        Optional.of(new Repair(position.withOffset(newOffset), description)),
+        leader.epoch(),
+        startOffset);
   }
 
   private static String describeDeletion(long offset, long startOffset) {

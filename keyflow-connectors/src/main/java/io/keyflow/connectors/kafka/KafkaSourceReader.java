@@ -121,7 +121,20 @@ final class KafkaSourceReader implements SourceReader {
     if (topic == null) {
       topic = new TopicClient(topicName, clientProperties);
     }
-    var topicId = topic.describeTopic().topicId();
+    try {
+      return listConfirmedOffsets(topic, isolationLevel);
+    } catch (IOException e) {
+      // The next client has no backoff, and may get its metadata from another broker.
+      try (TopicClient _ = topic) {
+        topic = null;
+        throw e;
+      }
+    }
+  }
+
+  private long[] listConfirmedOffsets(TopicClient client, IsolationLevel isolationLevel)
+      throws IOException {
+    var topicId = client.describeTopic().topicId();
     for (PartitionState partition : partitions) {
       SplitPosition position = partition.getResumePosition().position();
       if (TopicIdentity.isOtherTopic(position.identity(), topicId)) {
@@ -131,18 +144,14 @@ final class KafkaSourceReader implements SourceReader {
       }
     }
     List<ListOffsetsResultInfo> ends =
-        topic.listOffsets(
+        client.listOffsets(
             partitions.stream().map(PartitionState::getPartition).toList(),
             OffsetSpec.latest(),
             isolationLevel);
     try {
       checkLeaderEpochs(ends);
     } catch (KafkaException e) {
-      // The next client may get its metadata from another broker.
-      try (TopicClient failed = topic) {
-        topic = null;
-        throw failed.convertFailure("confirm the end offsets of", e);
-      }
+      throw client.convertFailure("confirm the end offsets of", e);
     }
     return ends.stream().mapToLong(ListOffsetsResultInfo::offset).toArray();
   }
@@ -171,6 +180,11 @@ final class KafkaSourceReader implements SourceReader {
   public long getKnownEndOffset(int splitIndex) {
     PartitionState partition = partitions.get(splitIndex);
     return partition.wasLeaderConfirmed() ? partition.getHighWatermark() : -1;
+  }
+
+  @Override
+  public long getLastCompactedOffset(int splitIndex) {
+    return partitions.get(splitIndex).getLastCompactedOffset();
   }
 
   @Override

@@ -49,8 +49,10 @@ final class KafkaSplitEnumerator implements SplitEnumerator {
   }
 
   @Override
-  public boolean isStartOffsetKnown(SplitPosition discovered) {
-    return startOffsetsBySplit.containsKey(discovered.splitId());
+  public String getStartFingerprint(SplitPosition discovered) {
+    return startOffsetsBySplit.containsKey(discovered.splitId())
+        ? ""
+        : LogFingerprint.UNKNOWN_START;
   }
 
   @Override

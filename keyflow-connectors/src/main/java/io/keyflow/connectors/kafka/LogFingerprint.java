@@ -24,6 +24,12 @@ import java.util.regex.Pattern;
 record LogFingerprint(List<EpochStart> epochs, RecordSample lastRecord) {
   static final LogFingerprint EMPTY = new LogFingerprint(List.of(), RecordSample.NONE);
 
+  /**
+   * At offset 0, it stands for the earliest offset of a partition that was unreachable at its
+   * discovery.
+   */
+  static final String UNKNOWN_START = "v2 earliest";
+
   private static final int MAX_EPOCH_COUNT = 8;
   private static final String SAMPLE_FORMAT = "(-1|\\d+):(\\p{XDigit}{1,8})";
   private static final Pattern EPOCH_FORMAT = Pattern.compile("(\\d+)@(\\d+)/" + SAMPLE_FORMAT);
@@ -46,9 +52,13 @@ record LogFingerprint(List<EpochStart> epochs, RecordSample lastRecord) {
   /** The first offset that was read in a leader epoch, and the epoch's earliest sample. */
   record EpochStart(int epoch, long offset, RecordSample sample) {}
 
+  static boolean isStartUnknown(ResumePosition stored) {
+    return stored.position().offset() == 0 && stored.fingerprint().equals(UNKNOWN_START);
+  }
+
   /** Returns the part of the stored fingerprint that applies to the stored offset. */
   static LogFingerprint parseFingerprint(ResumePosition stored) throws SplitUnavailableException {
-    if (stored.fingerprint().isEmpty()) {
+    if (stored.fingerprint().isEmpty() || stored.fingerprint().equals(UNKNOWN_START)) {
       return EMPTY;
     }
     Matcher fields = FORMAT.matcher(stored.fingerprint());

@@ -95,6 +95,7 @@ final class LossDiagnosis implements AutoCloseable {
         || partition.getPosition() == 0
         || !partition.getFingerprint().isEmpty()) {
       // Without a fingerprint, a truncated log that has grown again would look like the original.
+      partition.resolveStart(check.resultNow().startOffset());
       boolean isPresentLeader =
           check.resultNow().leaderEpoch() == partition.getReplicas().getLeaderEpoch().orElse(-1);
       partition.setValidation(isPresentLeader ? Validation.VERIFIED : Validation.RECORD);

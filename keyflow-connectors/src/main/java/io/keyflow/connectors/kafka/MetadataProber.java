@@ -104,7 +104,7 @@ final class MetadataProber {
     // A broker that is starting knows no brokers yet.
     if (response.responseBody() instanceof MetadataResponse body && !body.brokers().isEmpty()) {
       metadata.updateWithCurrentRequestVersion(
-          body, /* isPartialUpdate= */ false, System.currentTimeMillis());
+          body, /* isPartialUpdate= */ false, MonotonicTime.INSTANCE.milliseconds());
       Probe probe = probesByConnection.remove(response.destination());
       if (probe != null) {
         answeredNanosByBroker.merge(probe.brokerId(), probe.startNanos(), Math::max);
@@ -122,7 +122,7 @@ final class MetadataProber {
   }
 
   private boolean sendRequest(Node broker) {
-    long nowMillis = System.currentTimeMillis();
+    long nowMillis = MonotonicTime.INSTANCE.milliseconds();
     if (!client.ready(broker, nowMillis)) {
       return false;
     }

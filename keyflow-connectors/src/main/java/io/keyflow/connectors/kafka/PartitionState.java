@@ -77,6 +77,8 @@ final class PartitionState {
   private @Nullable IOException unconfirmedLeaderFailure;
   private boolean wasLeaderConfirmed;
   private boolean hasOmittedEpoch;
+  private boolean isStartUnknown;
+  private long lastCompactedOffset = -1;
   private boolean isIdle;
   private boolean isFetching;
   private boolean isResponseObsolete;
@@ -92,6 +94,7 @@ final class PartitionState {
     position = start.position().offset();
     fingerprint = LogFingerprint.parseFingerprint(start);
     fetchOffset = position;
+    isStartUnknown = LogFingerprint.isStartUnknown(start);
   }
 
   TopicPartition getPartition() {
@@ -130,13 +133,33 @@ final class PartitionState {
       resumePosition =
           new ResumePosition(
               new SplitPosition(TopicClient.getSplitId(partition), identity, position),
-              fingerprint.formatFingerprint(position));
+              isStartUnknown
+                  ? LogFingerprint.UNKNOWN_START
+                  : fingerprint.formatFingerprint(position));
     }
     return resumePosition;
   }
 
   void advancePosition(long offset) {
     position = Math.max(position, offset);
+  }
+
+  /** Moves a position whose start offset was unknown to the log's {@code startOffset}. */
+  void resolveStart(long startOffset) {
+    if (isStartUnknown) {
+      isStartUnknown = false;
+      position = startOffset;
+      fetchOffset = startOffset;
+      resumePosition = null;
+    }
+  }
+
+  long getLastCompactedOffset() {
+    return lastCompactedOffset;
+  }
+
+  void recordCompactedOffset(long offset) {
+    lastCompactedOffset = offset;
   }
 
   void recordLastRecord(long offset, int checksum) {
@@ -299,6 +322,7 @@ final class PartitionState {
   void recordSuccess(boolean hasRecords) {
     if (validation != Validation.COMPLETE) {
       validation = Validation.COMPLETE;
+      isStartUnknown = false;
       identity = TopicIdentity.selectIdentity(identity, fetchedTopicId);
       resumePosition = null;
     }

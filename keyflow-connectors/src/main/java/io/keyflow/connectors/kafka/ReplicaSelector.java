@@ -60,7 +60,7 @@ final class ReplicaSelector {
     if (follower == null) {
       // The leader would name the same follower again, so the retry waits for new metadata.
       metadata.requestUpdate(false);
-      delayFetch(metadata.timeToAllowUpdate(System.currentTimeMillis()));
+      delayFetch(metadata.timeToAllowUpdate(MonotonicTime.INSTANCE.milliseconds()));
     }
     return follower;
   }

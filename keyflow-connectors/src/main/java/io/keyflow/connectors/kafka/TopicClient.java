@@ -12,8 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
@@ -47,10 +51,20 @@ final class TopicClient implements Closeable {
   private final String bootstrapServers;
   private final Admin admin;
 
+  /** The admin client measures its timeouts and backoffs on the wall clock, which can step back. */
+  private final long resultTimeoutMillis;
+
   TopicClient(String topicName, Map<String, Object> properties) throws IOException {
     this.topicName = topicName;
     this.bootstrapServers = String.valueOf(properties.get(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG));
     try {
+      var config = new AdminClientConfig(properties);
+      this.resultTimeoutMillis =
+          Stream.of(
+                  AdminClientConfig.DEFAULT_API_TIMEOUT_MS_CONFIG,
+                  AdminClientConfig.REQUEST_TIMEOUT_MS_CONFIG)
+              .mapToLong(config::getInt)
+              .sum();
       this.admin = Admin.create(properties);
     } catch (KafkaException e) {
       throw convertFailure("create a client for", e);
@@ -224,8 +238,8 @@ final class TopicClient implements Closeable {
 
   private <T> T awaitResult(String operation, KafkaFuture<T> result) throws IOException {
     try {
-      return result.get();
-    } catch (ExecutionException e) {
+      return result.get(resultTimeoutMillis, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException | TimeoutException e) {
       throw convertFailure(operation, e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -2,16 +2,22 @@ package io.keyflow.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.connectors.CollectingHandler;
 import java.io.IOException;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.constantpool.MemberRefEntry;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A broker is deposed without knowing it, is slow, or leaves a partition without a leader. */
 @Timeout(60)
@@ -82,15 +88,59 @@ class BrokerFaultTest {
   }
 
   @Test
-  void discoversAllPartitionsWhileOneHasNoLeader() throws IOException {
+  void discoversAPartitionWithoutALeaderAndLaterReadsItFromItsEarliestOffset() throws IOException {
     partition.appendValues("a", "b");
     partition.deleteRecordsBefore(1);
-    cluster.getPartition(1).electLeader(-1, 1, 0);
+    partition.electLeader(-1, 1, 2);
 
-    try (SplitEnumerator enumerator = cluster.createSource().createEnumerator()) {
+    try (SplitEnumerator enumerator = cluster.createSource().createEnumerator();
+        SourceReader reader = cluster.createSource().createReader()) {
       List<SplitPosition> splits = enumerator.discoverSplits();
-      assertThat(splits).extracting(SplitPosition::offset).containsExactly(1L, 0L);
-      assertThat(splits).extracting(enumerator::isStartOffsetKnown).containsExactly(true, false);
+      assertThat(splits).extracting(SplitPosition::splitId).containsExactly("scans-0", "scans-1");
+      var start =
+          new ResumePosition(splits.getFirst(), enumerator.getStartFingerprint(splits.getFirst()));
+      reader.resumeSplits(List.of(start));
+      assertThat(reader.getResumePosition(0)).isEqualTo(start);
+
+      partition.electLeader(0, 2, 2);
+      handler.pollUntil(reader, 1, () -> reader.getPosition(0) == 2);
+    }
+    assertThat(handler.getValues()).containsExactly("b");
+  }
+
+  @Test
+  void reportsThatCompactionHasRemovedAnUnreadRecord() throws IOException {
+    partition.appendValues("a");
+    try (SourceReader reader = createReader(cluster.createSource())) {
+      handler.pollUntil(reader, 1, () -> reader.getPosition(0) == 1);
+      assertThat(reader.getLastCompactedOffset(0)).isEqualTo(-1);
+
+      synchronized (partition) {
+        partition.appendValues("b", "c");
+        partition.compactRecord(1);
+      }
+      handler.pollUntil(reader, 1, () -> reader.getPosition(0) == 3);
+      assertThat(reader.getLastCompactedOffset(0)).isGreaterThanOrEqualTo(1);
+    }
+  }
+
+  /** A test cannot step the wall clock of its own process. */
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        BrokerConnections.class,
+        ConnectionPairs.class,
+        DirectSelector.class,
+        MetadataProber.class,
+        ReplicaSelector.class
+      })
+  void backoffsDoNotDependOnTheWallClock(Class<?> type) throws IOException {
+    try (InputStream bytecode = type.getResourceAsStream(type.getSimpleName() + ".class")) {
+      assertThat(ClassFile.of().parse(bytecode.readAllBytes()).constantPool())
+          .filteredOn(MemberRefEntry.class::isInstance)
+          .extracting(entry -> ((MemberRefEntry) entry).name().stringValue())
+          .isNotEmpty()
+          .doesNotContain("currentTimeMillis", "SYSTEM");
     }
   }
 

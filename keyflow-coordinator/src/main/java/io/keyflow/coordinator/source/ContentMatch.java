@@ -38,7 +38,9 @@ public final class ContentMatch {
   private final Map<SplitId, String> ambiguitiesBySplit = new LinkedHashMap<>();
   private final Set<SplitId> comparedSplitIds = new HashSet<>();
 
-  private ContentMatch(String sourceName, List<SplitPosition> discovered) {
+  private final Set<SplitId> prefixMatchIds = new HashSet<>();
+
+private ContentMatch(String sourceName, List<SplitPosition> discovered) {
     this.sourceName = sourceName;
     this.discovered = discovered;
   }
@@ -107,6 +109,11 @@ public final class ContentMatch {
     return comparedSplitIds.contains(split);
   }
 
+  /** Returns whether a new split starts with all records of a position that another split continues. */
+  boolean startsWithReadRecords(SplitId split) {
+    return prefixMatchIds.contains(split);
+  }
+
   /** Returns whether this result is obsolete once positions have moved. */
   boolean dependsOnPositions() {
     return !targetsByPosition.isEmpty();
@@ -148,6 +155,11 @@ public final class ContentMatch {
                       "Split %s of source %s is not read, because %s"
                           .formatted(split.getSplit(), sourceName, cause)),
               () -> originalIds.add(split));
+      for (SplitPosition position : positions) {
+        if (matchSplit(verifier, position, split.getSplit()) == Match.COMPLETE) {
+          prefixMatchIds.add(split);
+        }
+      }
     }
   }
 

@@ -71,6 +71,7 @@ public final class SourceEnumerator {
                     .setId(SplitId.newBuilder().setSource(sourceName).setSplit(split.splitId()))
                     .setIdentity(split.identity())
                     .setNextOffset(split.offset())
+                    .setFingerprint(enumerator.getStartFingerprint(split))
                     .build())
         .toList();
   }
@@ -100,8 +101,7 @@ public final class SourceEnumerator {
 
   /** Moves each new split to its first offset if the job already reads splits of its identity. */
   private List<SplitPosition> rewindAddedSplits(
-      SplitEnumerator origin, List<SplitPosition> splits, InputPosition checkpointed)
-      throws IOException {
+      SplitEnumerator origin, List<SplitPosition> splits, InputPosition checkpointed) {
     Set<SplitId> knownIds = MetadataQueries.indexBySplit(checkpointed).keySet();
     Set<String> knownIdentities =
         checkpointed.getSplitsList().stream()
@@ -112,16 +112,11 @@ public final class SourceEnumerator {
     for (SplitPosition split : splits) {
       boolean isAdded =
           !knownIds.contains(split.getId()) && knownIdentities.contains(split.getIdentity());
-      if (!isAdded
-          && !knownIds.contains(split.getId())
-          && !origin.isStartOffsetKnown(toConnectorPosition(split))) {
-        throw new IOException(
-            "Split %s is unreachable, so its start offset is unknown"
-                .formatted(split.getId().getSplit()));
-      }
+
       result.add(
           isAdded
               ? split.toBuilder()
+                  .clearFingerprint()
                   .setNextOffset(origin.getFirstOffset(toConnectorPosition(split)))
                   .build()
               : split);

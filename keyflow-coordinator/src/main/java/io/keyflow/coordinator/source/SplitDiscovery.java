@@ -43,7 +43,10 @@ public final class SplitDiscovery implements LeaderComponent {
       Map<SplitId, Long> firstOffsets,
       List<String> omissions) {}
 
-  private final LeaderContext context;
+  /** The discovery that first found a split to be new, and the last checkpoint ID after it. */
+private record FirstDiscovery(long number, long lastCheckpointId) {}
+
+private final LeaderContext context;
   private final String sourceName;
   private final Source source;
   private final CheckpointController checkpoints;
@@ -52,8 +55,8 @@ public final class SplitDiscovery implements LeaderComponent {
   private final CommandWriter writer;
   private @Nullable Discovery discovery;
 
-  /** For each new split, the last checkpoint ID that was allocated when it was found to be new. */
-  private final Map<SplitId, Long> checkpointIdsByNewSplit = new HashMap<>();
+  private final Map<SplitId, FirstDiscovery> firstDiscoveriesBySplit = new HashMap<>();
+private long discoveryNumber;
 
   private @Nullable InputPosition matchedInput;
   private Optional<SplitMatch> match = Optional.empty();
@@ -111,6 +114,7 @@ public final class SplitDiscovery implements LeaderComponent {
           () -> discoverSplits(metadata, isStoreOwner),
           result -> {
             discovery = result;
+discoveryNumber++;
             hasRequestedCheckpoint = false;
             matchedInput = null;
             reportedCheckpointId = checkpointId;
@@ -228,26 +232,25 @@ public final class SplitDiscovery implements LeaderComponent {
   }
 
   /**
-   * A split that starts like another may be that one, renamed after its reader had passed the
-   * compared position. It is new only if the positions of a later barrier show that too.
+   * A split that starts like another may be that one, renamed during the comparison, so a second
+   * discovery must find it new. If its reader may have passed the compared position before the
+   * rename, that discovery needs the positions of a later barrier.
    */
   private List<SplitPosition> selectConfirmedSplits(List<SplitPosition> newSplits) {
-    checkpointIdsByNewSplit
-        .keySet()
+    firstDiscoveriesBySplit.keySet()
         .retainAll(newSplits.stream().map(SplitPosition::getId).collect(Collectors.toSet()));
     List<SplitPosition> confirmed = new ArrayList<>();
     for (SplitPosition split : newSplits) {
       Discovery found = requireNonNull(discovery);
-      long allocatedId =
-          checkpointIdsByNewSplit.computeIfAbsent(
-              split.getId(), _ -> context.getMetadata().getLastCheckpointId());
+      FirstDiscovery first = firstDiscoveriesBySplit.computeIfAbsent(split.getId(), _ -> new FirstDiscovery(discoveryNumber, context.getMetadata().getLastCheckpointId()));
       long comparedId =
           Math.max(
               MetadataQueries.getDurableCheckpointId(found.metadata()).value(),
               found.metadata().getReplicatedCheckpoint().getCheckpointId());
-      if (!found.contentMatch().wasCompared(split.getId()) || comparedId > allocatedId) {
+      boolean needsCheckpoint = found.contentMatch().startsWithReadRecords(split.getId()) && comparedId <= first.lastCheckpointId();
+if (!found.contentMatch().wasCompared(split.getId()) || (discoveryNumber > first.number() && !needsCheckpoint)) {
         confirmed.add(split);
-      } else if (!hasRequestedCheckpoint) {
+      } else if (needsCheckpoint && !hasRequestedCheckpoint) {
         hasRequestedCheckpoint = true; // An idle job has no frequent barriers.
         var _ = checkpoints.requestCheckpoint();
       }

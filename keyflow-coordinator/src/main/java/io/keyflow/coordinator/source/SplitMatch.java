@@ -92,7 +92,9 @@ public final class SplitMatch {
       if (identitiesBySource
           .getOrDefault(split.getId().getSource(), Set.of())
           .contains(split.getIdentity())) {
-        split.setNextOffset(firstOffsets.getOrDefault(split.getId(), split.getNextOffset()));
+        split
+            .clearFingerprint()
+            .setNextOffset(firstOffsets.getOrDefault(split.getId(), split.getNextOffset()));
       }
     }
     return changes.build();
@@ -108,7 +110,7 @@ public final class SplitMatch {
     return Set.copyOf(conflictingIds);
   }
 
-  /** Returns whether the source reads any data that has a stored position. */
+  /** Returns whether the source reads any data of its own stored positions. */
   boolean isContinued(String sourceName) {
     return continuedSources.contains(sourceName);
   }
@@ -157,7 +159,9 @@ public final class SplitMatch {
             addConflict(split, candidates, "the match is ambiguous");
           } else {
             orphans.remove(candidates.getFirst().getId());
-            continuedSources.add(split.getId().getSource());
+            if (candidates.getFirst().getId().getSource().equals(split.getId().getSource())) {
+              continuedSources.add(split.getId().getSource());
+            }
             moves.add(
                 SplitMove.newBuilder()
                     .setFrom(candidates.getFirst().getId())

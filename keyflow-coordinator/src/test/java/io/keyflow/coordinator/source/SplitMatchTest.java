@@ -120,6 +120,16 @@ class SplitMatchTest {
   }
 
   @Test
+  void reportsASourceThatIsBoundToTheDataOfARemovedSource() {
+    assertThat(
+            createMatch("a/t-0/x/70 b/u-0/y/5", Map.of("a", TOPIC), "a/u-0/y/0")
+                .describeReboundSources())
+        .singleElement()
+        .asString()
+        .contains("t-0");
+  }
+
+  @Test
   void reportsAmbiguousMatchesAndChangesNothingForThem() {
     for (SplitMatch match :
         List.of(

@@ -49,6 +49,7 @@ public final class SimulatedSource {
   private final Map<Integer, IOException> splitFailures = new HashMap<>();
   private final Map<Integer, StaleEnd> staleEnds = new HashMap<>();
   private final Map<Integer, Integer> startOffsets = new HashMap<>();
+  private final Map<Integer, Integer> compactedEndOffsets = new HashMap<>();
   private @Nullable IOException readFailure;
   private int createdReaderCount;
   private boolean isLagKnown = true;
@@ -85,6 +86,11 @@ public final class SimulatedSource {
   /** Makes discoveries list a split at {@code offset}. Its earlier records stay readable. */
   public void setStartOffset(int split, int offset) {
     startOffsets.put(split, offset);
+  }
+
+  /** Makes readers skip all present records, as after the compaction of keys that were deleted. */
+  public void compactAllRecords(int split) {
+    compactedEndOffsets.put(split, getEndOffset(split));
   }
 
   public void appendRecord(int split, byte[] content) {
@@ -275,6 +281,8 @@ public final class SimulatedSource {
           splitFailure = getSplitFailure(index);
           continue;
         }
+        positions[index] =
+            Math.max(positions[index], compactedEndOffsets.getOrDefault(assignedSplits[index], 0));
         long count =
             Math.min(
                 getVisibleEndOffset(assignedSplits[index]) - positions[index],
@@ -322,6 +330,11 @@ public final class SimulatedSource {
     public long[] fetchWrittenEndOffsets() throws IOException {
       checkAvailable();
       return Arrays.stream(assignedSplits).mapToLong(SimulatedSource.this::getEndOffset).toArray();
+    }
+
+    @Override
+    public long getLastCompactedOffset(int splitIndex) {
+      return compactedEndOffsets.getOrDefault(assignedSplits[splitIndex], 0) - 1L;
     }
 
     @Override

@@ -40,8 +40,8 @@ import org.slf4j.LoggerFactory;
  * the splits' end offsets. Once the reader has reached them, the table is known to have all rows
  * from before the refresh began.
  *
- * <p>The table is loaded again, into a new copy, if the source has lost records or if it has been
- * unreadable for so long that compaction may have removed unread tombstones.
+ * <p>The table is loaded again, into a new copy, if the source has lost records or if compaction
+ * may have removed unread tombstones.
  *
  * <p>Tombstones are kept up to a limit, because they hide older records in other splits. A copy
  * that has removed some reads the tombstones a second time before it is published.
@@ -208,13 +208,11 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   private void startRefresh(SourceReader openReader) throws IOException {
     isRefreshRequested.set(false);
     refreshStartNanos = clock.getElapsedNanos();
-    if (enumerator == null) {
-      enumerator = connector.createEnumerator();
-    }
+
     Set<String> knownIds =
         positions.stream().map(split -> split.position().splitId()).collect(Collectors.toSet());
     boolean hasDeletedRecords = false;
-    for (SplitPosition split : enumerator.discoverSplits()) {
+    for (SplitPosition split : discoverSplits()) {
       hasDeletedRecords |=
           split.offset() > startOffsetsBySplit.getOrDefault(split.splitId(), Long.MAX_VALUE);
       startOffsetsBySplit.merge(split.splitId(), split.offset(), Math::max);
@@ -233,6 +231,20 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     }
     lastProgressNanos = clock.getElapsedNanos();
     nextRefreshNanos = refreshStartNanos + config.maxTableLag().toNanos() / REFRESHES_PER_MAX_LAG;
+  }
+
+  private List<SplitPosition> discoverSplits() throws IOException {
+    if (enumerator == null) {
+      enumerator = connector.createEnumerator();
+    }
+    try {
+      return enumerator.discoverSplits();
+    } catch (IOException e) {
+      try (SplitEnumerator _ = enumerator) {
+        enumerator = null; // A new one has no backoff.
+        throw e;
+      }
+    }
   }
 
   private void seekIfNeeded(SourceReader openReader) throws IOException {
@@ -258,6 +270,11 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
       throw decoderFailure;
     }
     for (int index = 0; index < positions.size(); index++) {
+      if (isPublished
+          && openReader.getLastCompactedOffset(index) >= positions.get(index).position().offset()) {
+        discardCopy();
+        return recordCount;
+      }
       positions.set(
           index,
           requireNonNullElse(

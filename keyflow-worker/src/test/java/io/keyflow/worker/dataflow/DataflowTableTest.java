@@ -274,6 +274,17 @@ class DataflowTableTest {
   }
 
   @Test
+  void reloadsTheTableIfCompactionHasRemovedAnUnreadTombstone() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    cluster.table.appendKeyedRecord(0, "row", null);
+    cluster.table.compactAllRecords(0);
+    cluster.advanceMillis(1000);
+    assertSumAfterEvent(1);
+  }
+
+  @Test
   void runningWorkerDropsARowThatRetentionHasDeleted() {
     cluster.table.appendKeyedRecord(0, "row", "1");
     startJob(Map.of());
