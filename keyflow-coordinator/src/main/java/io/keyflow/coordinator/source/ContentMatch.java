@@ -40,7 +40,7 @@ public final class ContentMatch {
 
   private final Set<SplitId> prefixMatchIds = new HashSet<>();
 
-private ContentMatch(String sourceName, List<SplitPosition> discovered) {
+  private ContentMatch(String sourceName, List<SplitPosition> discovered) {
     this.sourceName = sourceName;
     this.discovered = discovered;
   }
@@ -109,7 +109,9 @@ private ContentMatch(String sourceName, List<SplitPosition> discovered) {
     return comparedSplitIds.contains(split);
   }
 
-  /** Returns whether a new split starts with all records of a position that another split continues. */
+  /**
+   * Returns whether a new split starts with all records of a position that another split continues.
+   */
   boolean startsWithReadRecords(SplitId split) {
     return prefixMatchIds.contains(split);
   }

@@ -44,9 +44,9 @@ public final class SplitDiscovery implements LeaderComponent {
       List<String> omissions) {}
 
   /** The discovery that first found a split to be new, and the last checkpoint ID after it. */
-private record FirstDiscovery(long number, long lastCheckpointId) {}
+  private record FirstDiscovery(long number, long lastCheckpointId) {}
 
-private final LeaderContext context;
+  private final LeaderContext context;
   private final String sourceName;
   private final Source source;
   private final CheckpointController checkpoints;
@@ -56,7 +56,7 @@ private final LeaderContext context;
   private @Nullable Discovery discovery;
 
   private final Map<SplitId, FirstDiscovery> firstDiscoveriesBySplit = new HashMap<>();
-private long discoveryNumber;
+  private long discoveryNumber;
 
   private @Nullable InputPosition matchedInput;
   private Optional<SplitMatch> match = Optional.empty();
@@ -114,7 +114,7 @@ private long discoveryNumber;
           () -> discoverSplits(metadata, isStoreOwner),
           result -> {
             discovery = result;
-discoveryNumber++;
+            discoveryNumber++;
             hasRequestedCheckpoint = false;
             matchedInput = null;
             reportedCheckpointId = checkpointId;
@@ -237,18 +237,26 @@ discoveryNumber++;
    * rename, that discovery needs the positions of a later barrier.
    */
   private List<SplitPosition> selectConfirmedSplits(List<SplitPosition> newSplits) {
-    firstDiscoveriesBySplit.keySet()
+    firstDiscoveriesBySplit
+        .keySet()
         .retainAll(newSplits.stream().map(SplitPosition::getId).collect(Collectors.toSet()));
     List<SplitPosition> confirmed = new ArrayList<>();
     for (SplitPosition split : newSplits) {
       Discovery found = requireNonNull(discovery);
-      FirstDiscovery first = firstDiscoveriesBySplit.computeIfAbsent(split.getId(), _ -> new FirstDiscovery(discoveryNumber, context.getMetadata().getLastCheckpointId()));
+      FirstDiscovery first =
+          firstDiscoveriesBySplit.computeIfAbsent(
+              split.getId(),
+              _ ->
+                  new FirstDiscovery(discoveryNumber, context.getMetadata().getLastCheckpointId()));
       long comparedId =
           Math.max(
               MetadataQueries.getDurableCheckpointId(found.metadata()).value(),
               found.metadata().getReplicatedCheckpoint().getCheckpointId());
-      boolean needsCheckpoint = found.contentMatch().startsWithReadRecords(split.getId()) && comparedId <= first.lastCheckpointId();
-if (!found.contentMatch().wasCompared(split.getId()) || (discoveryNumber > first.number() && !needsCheckpoint)) {
+      boolean needsCheckpoint =
+          found.contentMatch().startsWithReadRecords(split.getId())
+              && comparedId <= first.lastCheckpointId();
+      if (!found.contentMatch().wasCompared(split.getId())
+          || (discoveryNumber > first.number() && !needsCheckpoint)) {
         confirmed.add(split);
       } else if (needsCheckpoint && !hasRequestedCheckpoint) {
         hasRequestedCheckpoint = true; // An idle job has no frequent barriers.

@@ -88,6 +88,27 @@ class RebindingIT {
     }
   }
 
+  @Test
+  void fileThatIsRenamedBeforeItsFirstDurablePositionIsReadOnce() throws Exception {
+    Path input = Files.createDirectories(directory.resolve("input"));
+    Files.writeString(input.resolve("log"), formatEvent(1));
+    try (var cluster =
+            new CounterCluster(
+                directory,
+                1,
+                1,
+                Map.of("sources.events", input.toString(), "checkpoint.interval", "10m"));
+        KeyflowClient client = cluster.createClient()) {
+      awaitCounter(client, 1, 1);
+      Files.writeString(input.resolve("log"), formatEvent(10), StandardOpenOption.APPEND);
+      awaitCounter(client, 2, 11);
+
+      Files.move(input.resolve("log"), input.resolve("log.1"));
+      Files.writeString(input.resolve("log"), formatEvent(1) + formatEvent(100));
+      awaitCounter(client, 4, 112);
+    }
+  }
+
   /** Each completed checkpoint starts a discovery. */
   private static void awaitCheckpoints(CounterCluster cluster) {
     long firstId = cluster.awaitStatus(_ -> true).path("completed_checkpoint_id").asLong();
