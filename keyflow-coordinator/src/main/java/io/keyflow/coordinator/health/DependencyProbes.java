@@ -4,7 +4,9 @@ import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.Source;
+import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.store.StoredCheckpoints;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -47,9 +49,19 @@ public final class DependencyProbes {
     try {
       var _ = store.getObjectSize(objectName);
     } catch (NoSuchFileException e) {
-      if (hasManifest) {
+      if (hasManifest && !hasLaterManifest(store, metadata)) {
         throw new IOException("the manifest %s does not exist".formatted(objectName), e);
       }
     }
+  }
+
+  /** The leader can have deleted the latest manifest that a lagging coordinator knows. */
+  private static boolean hasLaterManifest(CheckpointStore store, ClusterMetadata metadata)
+      throws IOException {
+    long checkpointId = MetadataQueries.getDurableCheckpointId(metadata).value();
+    return StoredCheckpoints.listLaterCheckpoints(store, metadata.getClusterId(), checkpointId)
+        .names()
+        .stream()
+        .anyMatch(name -> ObjectNames.parseManifestId(name).isPresent());
   }
 }

@@ -18,7 +18,7 @@ public record StoredCheckpoints(List<String> names) {
   }
 
   /** Lists only the later checkpoints of one cluster, which normally takes one request. Blocks. */
-  static StoredCheckpoints listLaterCheckpoints(
+  public static StoredCheckpoints listLaterCheckpoints(
       CheckpointStore store, String clusterId, long checkpointId) throws IOException {
     return new StoredCheckpoints(
         store
