@@ -61,7 +61,10 @@ public final class WorkerNode implements AutoCloseable {
             incarnation,
             locks == null ? DeathDetector.DISABLED : locks,
             MemoryMonitor.start(
-                environment, settings.worker(), locks == null ? () -> 1 : locks::countWorkers));
+                environment,
+                settings.worker(),
+                settings.node().dataDirectory(),
+                locks == null ? () -> 1 : locks::countWorkers));
     QueryServer queryServer =
         QueryServer.start(
             queryConfig,

@@ -1,6 +1,7 @@
 package io.keyflow.state.log;
 
 import io.keyflow.state.SharedBytes;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,15 +18,26 @@ final class BlockRun {
   /** One element longer than {@link #keyGroups}. */
   private final long[] offsets;
 
+  /** Holds the first {@link #spilledBytes}, which the segments follow. */
+  private final @Nullable SpillFile spillFile;
+
+  private final long spilledBytes;
   private final List<SharedBytes> segments;
   private final long[] segmentOffsets;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-  private BlockRun(long checkpointId, int[] keyGroups, long[] offsets, List<SharedBytes> segments) {
+  private BlockRun(
+      long checkpointId,
+      int[] keyGroups,
+      long[] offsets,
+      @Nullable SpillFile spillFile,
+      List<SharedBytes> segments) {
     this.checkpointId = checkpointId;
     this.keyGroups = keyGroups;
     this.offsets = offsets;
     this.segments = segments;
+    this.spillFile = spillFile;
+    spilledBytes = spillFile == null ? 0 : spillFile.getSizeBytes();
     segmentOffsets = new long[segments.size()];
     for (int index = 1; index < segmentOffsets.length; index++) {
       segmentOffsets[index] = segmentOffsets[index - 1] + segments.get(index - 1).getLength();
@@ -68,6 +80,20 @@ final class BlockRun {
   void copyTo(
       int sliceIndex, long sliceOffset, byte[] destination, int destinationOffset, int length) {
     long offset = offsets[sliceIndex] + sliceOffset;
+    int fileBytes = Math.clamp(spilledBytes - offset, 0, length);
+    if (spillFile != null && fileBytes > 0) {
+      spillFile.copyTo(offset, destination, destinationOffset, fileBytes);
+    }
+    if (fileBytes < length) {
+      copySegments(
+          offset + fileBytes - spilledBytes,
+          destination,
+          destinationOffset + fileBytes,
+          length - fileBytes);
+    }
+  }
+
+  private void copySegments(long offset, byte[] destination, int destinationOffset, int length) {
     int index = Arrays.binarySearch(segmentOffsets, offset);
     index = index >= 0 ? index : -index - 2;
     for (int copiedBytes = 0; copiedBytes < length; index++) {
@@ -90,6 +116,9 @@ final class BlockRun {
   void release() {
     if (referenceCount.decrementAndGet() == 0) {
       segments.forEach(SharedBytes::release);
+      if (spillFile != null) {
+        spillFile.close();
+      }
     }
   }
 
@@ -99,6 +128,8 @@ final class BlockRun {
     private final int[] keyGroups;
     private final long[] offsets;
     private int sliceCount;
+    private @Nullable SpillFile spillFile;
+    private long checkedBytes;
 
     Builder(int maxSliceCount) {
       keyGroups = new int[maxSliceCount];
@@ -107,6 +138,27 @@ final class BlockRun {
 
     SegmentBuffer getBuffer() {
       return buffer;
+    }
+
+    /** While memory is short, moves as much to a file as was added since the previous call. */
+    void spillIfNeeded() {
+      long addedBytes = buffer.getSizeBytes() - checkedBytes;
+      checkedBytes += addedBytes;
+      if (addedBytes > 0 && SpillFile.isMemoryShort()) {
+        spillFile = spillFile == null ? new SpillFile() : spillFile;
+        try {
+          buffer.spillSegments(spillFile, spillFile.getSizeBytes() + addedBytes);
+        } catch (IOException _) {
+          // The records stay in memory: a full disk must not stop checkpoints.
+        }
+      }
+    }
+
+    void discardRecords() {
+      buffer.clear();
+      if (spillFile != null) {
+        spillFile.close();
+      }
     }
 
     /** Assigns the records since the previous call, if any, to {@code keyGroup}. */
@@ -123,6 +175,7 @@ final class BlockRun {
           checkpointId,
           Arrays.copyOf(keyGroups, sliceCount),
           Arrays.copyOf(offsets, sliceCount + 1),
+          spillFile,
           buffer.takeLastSegments());
     }
   }

@@ -3,6 +3,7 @@ package io.keyflow.state.log;
 import io.keyflow.state.SharedBytes;
 import io.keyflow.state.memory.Allocator;
 import io.keyflow.state.memory.Memory;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -61,6 +62,22 @@ final class SegmentBuffer {
 
   long getSizeBytes() {
     return segmentBytes + position - start;
+  }
+
+  /**
+   * Moves the oldest segments to {@code file}, until that has {@code targetBytes}. They still count
+   * for {@link #getSizeBytes}.
+   */
+  void spillSegments(SpillFile file, long targetBytes) throws IOException {
+    int count = 0;
+    try {
+      for (; count < segments.size() && file.getSizeBytes() < targetBytes; count++) {
+        file.appendSegment(segments.get(count));
+        segments.get(count).release();
+      }
+    } finally {
+      segments.subList(0, count).clear();
+    }
   }
 
   /** Empties the buffer. The caller must release the returned segments. */

@@ -83,6 +83,7 @@ final class SnapshotBuild {
   boolean continueBlocks(Prefetcher prefetcher, ChangedEntries batch, long budgetBytes) {
     long startCostBytes = getCostBytes();
     while (nextChainIndex < encodedChains.size()) {
+      bases.spillIfNeeded();
       if (getCostBytes() - startCostBytes >= budgetBytes) {
         return true;
       }
@@ -146,8 +147,8 @@ final class SnapshotBuild {
   /** Frees what has been encoded. A rollback to an earlier barrier must follow. */
   void discardSnapshot() {
     encodedChains.forEach(CheckpointChain::discardBlock);
-    deltas.getBuffer().clear();
-    bases.getBuffer().clear();
+    deltas.discardRecords();
+    bases.discardRecords();
     earlierRuns.forEach(BlockRun::release);
   }
 

@@ -157,6 +157,18 @@ final class BackupHolder {
         || !restoredOutputsByOrigin.keySet().containsAll(outputOrigins)) {
       return Optional.empty();
     }
+    long outputBytes = 0;
+    for (long origin : outputOrigins) {
+      for (OutputCopy output : requireNonNull(restoredOutputsByOrigin.get(origin))) {
+        outputBytes += output.getSizeBytes();
+      }
+    }
+    if (!memory.canAdoptOutput(outputBytes)) {
+      LOG.warn(
+          "The {} MiB of output of the lost workers do not fit on the heap, so the job returns to its durable checkpoint",
+          outputBytes >> 20);
+      return Optional.empty();
+    }
     List<TaggedOutput> outputs = new ArrayList<>();
     for (long origin : outputOrigins) {
       for (OutputCopy output : requireNonNull(restoredOutputsByOrigin.get(origin))) {

@@ -17,6 +17,9 @@ public final class BackupMemory {
   private static final double MAX_SHARE = 0.9;
   private static final double CRITICAL_SHARE = 0.96;
 
+  /** The alternative is a fallback, which during a store outage refuses all queries. */
+  private static final double MAX_ADOPTED_OUTPUT_FACTOR = 1.25;
+
   private final WorkerMemory memory;
   private volatile @Nullable MemoryQuota runningQuota;
   private volatile long backupBytes;
@@ -47,6 +50,11 @@ public final class BackupMemory {
   /** Returns whether backups must be freed at once, even if a recovery may ask for them. */
   public boolean isCritical() {
     return computeExcessBytes(CRITICAL_SHARE) > 0;
+  }
+
+  /** Returns whether the heap holds this much adopted output, beside the worker's own. */
+  public boolean canAdoptOutput(long sizeBytes) {
+    return sizeBytes <= MAX_ADOPTED_OUTPUT_FACTOR * memory.getMaxOutputBytes();
   }
 
   /** Names the limit that an operator would have to raise. */

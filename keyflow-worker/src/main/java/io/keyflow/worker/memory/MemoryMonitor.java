@@ -31,6 +31,7 @@ public final class MemoryMonitor implements WorkerMemory {
   private static final long MIN_TRANSIENT_BYTES = 128 << 20;
 
   private final WorkerConfig config;
+  private final Path dataDirectory;
   private final SystemMemory system = new SystemMemory(Path.of("/"));
   private final JvmSize jvmSize = new JvmSize(System::gc);
   private int workerCount;
@@ -38,7 +39,8 @@ public final class MemoryMonitor implements WorkerMemory {
   private boolean hasHeadroom;
   private volatile MemoryLimits limits;
 
-  private MemoryMonitor(WorkerConfig config, int workerCount) {
+  private MemoryMonitor(WorkerConfig config, Path dataDirectory, int workerCount) {
+    this.dataDirectory = dataDirectory;
     this.config = config;
     this.workerCount = workerCount;
     limits = WorkerMemory.ofStateCapacity(config.stateCapacity().bytes()).getLimits();
@@ -46,8 +48,11 @@ public final class MemoryMonitor implements WorkerMemory {
 
   /** Takes the first sample. {@code workerCounter} counts the workers on this machine. */
   public static MemoryMonitor start(
-      NodeEnvironment environment, WorkerConfig config, IntSupplier workerCounter) {
-    var monitor = new MemoryMonitor(config, workerCounter.getAsInt());
+      NodeEnvironment environment,
+      WorkerConfig config,
+      Path dataDirectory,
+      IntSupplier workerCounter) {
+    var monitor = new MemoryMonitor(config, dataDirectory, workerCounter.getAsInt());
     monitor.updateLimits();
     LOG.info(
         "This worker has capacity for {} MiB of state, limited by {}",
@@ -102,6 +107,7 @@ public final class MemoryMonitor implements WorkerMemory {
             && config.memoryLimit().bytes() == 0
             && !jvmSize.hasGrown();
     StateMemory.setMaxPrefaultedBytes(limits.stateCapacityBytes());
+    StateMemory.configureSpilling(dataDirectory, limits.allocatableBytes());
   }
 
   static MemoryLimits computeLimits(

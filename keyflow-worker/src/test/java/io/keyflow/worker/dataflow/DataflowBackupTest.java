@@ -242,6 +242,19 @@ class DataflowBackupTest {
   }
 
   @Test
+  void fallsBackIfTheAdoptedOutputDoesNotFitOnTheHeap() {
+    workers.get(1).memory.maxOutputBytes = 1000;
+
+    leader.promoteBackupOf(workers.getFirst());
+
+    assertThat(workers.get(1).failure)
+        .extracting(AttemptFailure::getKind)
+        .isEqualTo(AttemptFailure.Kind.KIND_COPY_MISSING);
+    cluster.startAttempt(cluster.members);
+    assertEachEventCountsOnce();
+  }
+
+  @Test
   void aCriticalShortageFreesACopyAtOnceAndTheRecoveryFallsBack() {
     limitHolderMemory(97);
 
