@@ -51,12 +51,16 @@ public final class AnswerChecker {
   private final AtomicLongArray maxVersions;
   private final AtomicLongArray maxScanCounts;
 
+  /** Per parcel, a time by which {@link #maxScanCounts} had been received. Written before it. */
+  private final AtomicLongArray maxScanCountMillis;
+
   public AnswerChecker(Oracle oracle, Violations violations, HistoryWriter history) {
     this.oracle = oracle;
     this.violations = violations;
     this.history = history;
     maxVersions = new AtomicLongArray(oracle.getLocalParcelCount());
     maxScanCounts = new AtomicLongArray(oracle.getLocalParcelCount());
+    maxScanCountMillis = new AtomicLongArray(oracle.getLocalParcelCount());
   }
 
   public Request beginRequest(int parcelIndex, long nowMillis) {
@@ -149,7 +153,7 @@ public final class AnswerChecker {
     attemptSpans.recordAnswer(answer.attempt(), request.sentMillis(), nowMillis);
     boolean hasValidContent = checkContent(request, answer);
     boolean hasValidOwner = checkOwner(request, answer, node);
-    boolean hasValidOrder = checkOrder(request, answer);
+    boolean hasValidOrder = checkOrder(request, answer, nowMillis);
     return hasValidContent && hasValidOwner && hasValidOrder ? answer : null;
   }
 
@@ -208,7 +212,7 @@ public final class AnswerChecker {
     return true;
   }
 
-  private boolean checkOrder(Request request, LocationAnswer answer) {
+  private boolean checkOrder(Request request, LocationAnswer answer, long nowMillis) {
     int index = oracle.getShard().toLocalIndex(request.parcelIndex());
     if (index >= maxVersions.length() || answer.attempt() < request.minAttempt()) {
       return true;
@@ -216,6 +220,10 @@ public final class AnswerChecker {
     long version = packValue(answer.attempt(), answer.version());
     long scanCount = packValue(answer.attempt(), answer.getScanCount());
     maxVersions.accumulateAndGet(index, version, Math::max);
+    long earlierMillis = maxScanCountMillis.get(index);
+    if (scanCount > maxScanCounts.get(index)) {
+      maxScanCountMillis.accumulateAndGet(index, nowMillis, Math::max);
+    }
     maxScanCounts.accumulateAndGet(index, scanCount, Math::max);
     if (version < request.minVersion() || scanCount < request.minScanCount()) {
       return rejectAnswer(
@@ -227,6 +235,14 @@ public final class AnswerChecker {
     }
     if (answer.getScanCount() < (request.minScanCount() & MAX_VALUE)) {
       rolledBackReadCount.increment();
+      violations
+          .getRolledBackReads()
+          .addRead(
+              new RolledBackReads.Read(
+                  request.minScanCount() >>> VALUE_BITS,
+                  earlierMillis,
+                  answer.attempt(),
+                  answer.key()));
     }
     return true;
   }

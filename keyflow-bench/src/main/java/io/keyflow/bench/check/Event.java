@@ -31,6 +31,7 @@ public record Event(
     long restoredCheckpointId,
     long completedCheckpointId,
     long replicatedCheckpointId,
+    long durationMs,
     int workerCount,
     int keyGroupCount,
     int unprotectedKeyGroupCount,

@@ -70,6 +70,7 @@ public final class EventLogChecker {
         .forEach(checker::checkRestores);
     new HandoffLog(events, checker.incompleteAttempts, violations)
         .checkAnswers(violations.takeOwnerHistories());
+    violations.getRolledBackReads().checkReads(events, violations);
   }
 
   private void applyLeaderEvent(Event event) {

@@ -39,6 +39,13 @@ public final class Violations {
   private final List<String> examples = new ArrayList<>();
   private final Map<List<Object>, KeyHistory> ownerHistories = new LinkedHashMap<>();
 
+  private final RolledBackReads rolledBackReads = new RolledBackReads();
+
+  /** Returns the reads that {@link EventLogChecker} compares with the completed checkpoints. */
+  public RolledBackReads getRolledBackReads() {
+    return rolledBackReads;
+  }
+
   /** Replaces the earlier history of the same key and attempt. */
   synchronized void addOwnerHistory(KeyHistory history) {
     ownerHistories.put(List.of(history.attempt(), history.key()), history);

@@ -71,6 +71,7 @@ public final class CheckCommand implements Subcommand {
           "Give at least one of --history, --records and --events. --store needs --events.");
     }
     var violations = new Violations();
+    violations.getRolledBackReads().setClockTolerance(clockTolerance.getDuration());
     checkHistories(violations);
     if (!recordFiles.isEmpty()) {
       var load =

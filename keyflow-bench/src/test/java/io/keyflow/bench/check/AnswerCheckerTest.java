@@ -15,9 +15,12 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each case is checked twice: as it happens, and again from the history file. */
 class AnswerCheckerTest {
@@ -214,6 +217,28 @@ class AnswerCheckerTest {
     receivePush(formatAnswer(1, 4, 0, 1, 2));
 
     assertViolationsAfterCatchUp(Promise.P3);
+  }
+
+  /** The first answer arrives at time 0, and the checkpoint completes at 5,000 ms. */
+  @ParameterizedTest
+  @CsvSource({"100, node_started, 1", "5000, node_started, 0", "100, checkpoint_imported, 0"})
+  void detectsARollbackBelowACompletedCheckpoint(
+      long durationMillis, String laterEventType, long expectedCount) throws IOException {
+    receiveAnswer(formatAnswer(1, 2, 0, 1));
+    receiveAnswer(formatAnswer(3, 1, 0));
+    history.close();
+
+    EventLogChecker.checkEvents(
+        Stream.of(
+                "{\"type\":\"checkpoint_replicated\",\"attempt\":1,\"time_ms\":5000,\"duration_ms\":%d}"
+                    .formatted(durationMillis),
+                "{\"type\":\"%s\",\"attempt\":2}".formatted(laterEventType))
+            .map(json -> json.replace("{", "{\"node\":\"leader\","))
+            .flatMap(Event::parseLine)
+            .toList(),
+        violations);
+
+    assertThat(violations.getSummary().countAll()).isEqualTo(expectedCount);
   }
 
   private void receivePush(String json) {

@@ -29,6 +29,9 @@ public final class WorkerNotifier implements LeaderComponent {
   /** The least time between two steps that look for workers with an outdated state. */
   private static final Duration STATE_CHECK_INTERVAL = Duration.ofMillis(50);
 
+  /** Bounds the size of the state that every worker receives. */
+  private static final int MAX_PAUSED_MEMBER_COUNT = 64;
+
   private record SentState(ClusterState state, int connectionCount) {}
 
   private final LeaderContext context;
@@ -122,6 +125,8 @@ public final class WorkerNotifier implements LeaderComponent {
             .setRegistry(metadata.getRegistry())
             .setRestored(isRestored)
             .setRestoringWorkerCount(restoringWorkerCount)
+            .addAllPausedIncarnations(listPausedMembers())
+            .setQueueLimitBytes(selectQueueLimitBytes())
             .setSuspended(metadata.getSuspended())
             .setRestartSafe(isRestartSafe.getAsBoolean())
             .setHandoffEpoch(metadata.getHandoff().getEpoch())
@@ -161,5 +166,21 @@ public final class WorkerNotifier implements LeaderComponent {
     boolean hasReleasedLease =
         worker.getReport().getAttempt() == context.getAttemptNumber().value();
     return hasReleasedLease ? DrainState.DRAIN_STATE_COMPLETED : DrainState.DRAIN_STATE_IN_PROGRESS;
+  }
+
+  private long selectQueueLimitBytes() {
+    return membership.getMembers().stream()
+        .mapToLong(member -> member.getReport().getQueueLimitBytes())
+        .filter(limitBytes -> limitBytes > 0)
+        .min()
+        .orElse(0);
+  }
+
+  private List<Long> listPausedMembers() {
+    return membership.getSuspects().stream()
+        .filter(suspect -> suspect.getLiveness().isPaused())
+        .limit(MAX_PAUSED_MEMBER_COUNT)
+        .map(WorkerSession::getIncarnation)
+        .toList();
   }
 }

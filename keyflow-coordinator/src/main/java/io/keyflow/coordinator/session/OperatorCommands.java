@@ -21,6 +21,7 @@ import io.keyflow.protocol.metadata.DrainWorkers;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.rejected.OutputCommand;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -39,6 +40,10 @@ public final class OperatorCommands implements LeaderComponent {
   private final CheckpointController checkpoints;
   private final CheckpointRetention retention;
   private final List<Waiter> waiters = new ArrayList<>();
+
+  /** The workers of accepted drains that have not ended, also before the log has them. */
+  private final Set<WorkerSession> acceptedDrains = new HashSet<>();
+
   private @Nullable CheckpointImport currentImport;
 
   OperatorCommands(
@@ -81,6 +86,7 @@ public final class OperatorCommands implements LeaderComponent {
             .filter(
                 other ->
                     !workers.contains(other)
+                        && !acceptedDrains.contains(other)
                         && !other.isSuspected()
                         && !membership.isDraining(other))
             .toList();
@@ -90,6 +96,7 @@ public final class OperatorCommands implements LeaderComponent {
           "Cannot drain %s: the %d other workers cannot hold the job's state. Add a worker first."
               .formatted(description, others.size()));
     }
+    acceptedDrains.addAll(workers);
     return commitCommand(
             MetadataCommand.newBuilder()
                 .setDrainWorkers(DrainWorkers.newBuilder().addAllIncarnations(incarnations)),
@@ -100,7 +107,8 @@ public final class OperatorCommands implements LeaderComponent {
                     () ->
                         workers.stream().noneMatch(membership::isMember)
                             && (membership.getMembers().isEmpty()
-                                || MetadataQueries.isServing(context.getMetadata()))));
+                                || MetadataQueries.isServing(context.getMetadata()))))
+        .thenRun(() -> acceptedDrains.removeAll(workers));
   }
 
   public CompletableFuture<PinnedCheckpoint> takeCheckpoint() {

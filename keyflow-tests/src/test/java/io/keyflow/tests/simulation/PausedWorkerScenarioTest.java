@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * The wait for paused workers ends within the limit on refused keys, unless many pause (S3, L6).
  */
+@Tag("long")
 class PausedWorkerScenarioTest extends SimulationScenario {
   private static final Duration LIMIT = Duration.ofSeconds(5);
 
@@ -36,6 +41,28 @@ class PausedWorkerScenarioTest extends SimulationScenario {
     getWorker(2).getProcess().pauseFor(PERMANENT);
 
     assertThat(driver.waitUntilServing(2)).isBetween(Duration.ofSeconds(3), LIMIT);
+  }
+
+  @Test
+  void drainsAMachineWithLongStallsWithoutLosingABackup() {
+    startCluster(9, 3, Map.of("shuffle.exchange", "gateway"));
+    new FaultInjector(cluster).degradeMachine(1, PERMANENT);
+    var stallCount = new AtomicInteger();
+    events.scheduleRepeatedly(
+        () -> Duration.ofMillis(4500),
+        () ->
+            getWorker(3 + stallCount.getAndIncrement() % 3)
+                .getProcess()
+                .pauseFor(Duration.ofMillis(3600)));
+    List<Integer> unprotectedCounts = new ArrayList<>();
+    pollStatus(
+        Duration.ofMillis(100), status -> unprotectedCounts.add(status.unprotectedKeyGroupCount()));
+
+    driver.waitUntil(() -> "the drain", () -> cluster.getEventCount("worker_quarantined") > 0);
+
+    assertNoRollback();
+    assertThat(cluster.getEventCount("handoff_cancelled")).isZero();
+    assertThat(unprotectedCounts).containsOnly(0);
   }
 
   @Test

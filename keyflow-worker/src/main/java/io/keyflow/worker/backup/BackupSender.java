@@ -18,6 +18,7 @@ import io.keyflow.runtime.transport.Transport;
 import io.keyflow.worker.task.BackupFeed.TaskChanges;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,10 @@ final class BackupSender {
   /** Links open at barriers, so that no TLS handshake competes with a recovery. */
   private static final int MAX_NEW_LINK_COUNT_PER_BARRIER = 2;
 
+  /** Covers the interval at which the leader repeats its state, and the first replies of a peer. */
+  private static final int SKIPPED_CHECK_COUNT = 3;
+
+  private final Map<Long, Integer> skippedCheckCountByPeer = new HashMap<>();
   private final BackupLink.Context linkContext;
   private final int stageCount;
   private final Map<Long, BackupStream> streamsByHolder = new LinkedHashMap<>();
@@ -239,9 +244,20 @@ final class BackupSender {
         });
   }
 
+  void recordPausedPeers(List<Long> incarnations) {
+    incarnations.forEach(peer -> skippedCheckCountByPeer.put(peer, SKIPPED_CHECK_COUNT));
+  }
+
+  boolean isPeerPaused(long incarnation) {
+    return skippedCheckCountByPeer.containsKey(incarnation);
+  }
+
   private void checkLinks() {
-    streamsByHolder.values().forEach(BackupStream::checkLink);
-    futureOwnerStreams.forEach(BackupStream::checkLink);
+    Stream.concat(streamsByHolder.values().stream(), futureOwnerStreams.stream())
+        .filter(stream -> !isPeerPaused(stream.getHolderIncarnation()))
+        .forEach(BackupStream::checkLink);
+    skippedCheckCountByPeer.replaceAll((_, count) -> count - 1);
+    skippedCheckCountByPeer.values().removeIf(count -> count == 0);
     failedHolders =
         streamsByHolder.entrySet().stream()
             .filter(entry -> entry.getValue().isHolderFailing())

@@ -145,6 +145,13 @@ public final class BackupService implements Backups {
   }
 
   @Override
+  public void recordPausedPeers(List<Long> incarnations) {
+    if (!incarnations.isEmpty()) {
+      scheduler.execute(() -> sender.recordPausedPeers(incarnations));
+    }
+  }
+
+  @Override
   public void replicateCheckpoint(
       Checkpoint checkpoint, Consumer<List<ReplicationAcknowledgement.Backup>> receiver) {
     scheduler.execute(() -> sender.replicateCheckpoint(checkpoint, receiver));

@@ -118,6 +118,10 @@ final class BackupStream implements BackupLink.Listener {
     }
   }
 
+  long getHolderIncarnation() {
+    return holder.getIncarnation();
+  }
+
   boolean isLinkDue() {
     return link == null && checkCountUntilReconnect <= 0;
   }

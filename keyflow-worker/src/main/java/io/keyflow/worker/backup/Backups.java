@@ -26,6 +26,12 @@ public interface Backups {
   void applyPlan(BackupPlan plan);
 
   /**
+   * Suspends the timeouts of transfers with these members for about a second. The leader waits for
+   * them or evicts them, and a transfer that gave up earlier would only lose its copies (S3).
+   */
+  void recordPausedPeers(List<Long> incarnations);
+
+  /**
    * Tells {@code receiver}, on another thread, which backups hold {@code checkpoint}, once each has
    * confirmed it or has failed (M1). It is never called if a later barrier comes first.
    */

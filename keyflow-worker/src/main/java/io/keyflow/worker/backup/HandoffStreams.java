@@ -167,7 +167,12 @@ public final class HandoffStreams {
   private void checkConnections() {
     if (!isClosed) {
       outgoing.values().forEach(BackupStream::sendKeepalive);
-      incomingBySender.values().forEach(IncomingMove::checkSilence);
+      incomingBySender.forEach(
+          (peer, move) -> {
+            if (!sender.isPeerPaused(peer)) {
+              move.checkSilence();
+            }
+          });
       sender.maintainLinks();
       scheduler.schedule(KEEPALIVE_INTERVAL, this::checkConnections);
     }

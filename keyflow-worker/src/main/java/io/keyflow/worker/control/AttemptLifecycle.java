@@ -182,10 +182,9 @@ final class AttemptLifecycle {
     recordKeyGroups("key_groups_acquired", epoch, keyGroups);
   }
 
-  /** A lost channel leaves local state intact, so it is served until the next attempt starts. */
   void failAttempt(AttemptFailure failure) {
     progress.failure = failure;
-    if (failure.getKind() != AttemptFailure.Kind.KIND_CHANNEL) {
+    if (!leavesStateIntact(failure)) {
       serving.stopServing();
     }
     environment
@@ -202,6 +201,12 @@ final class AttemptLifecycle {
     LOG.warn("Attempt {} failed: {}", progress.attempt.value(), failure.getMessage());
   }
 
+  /** Intact state is served until the next attempt starts. */
+  private static boolean leavesStateIntact(AttemptFailure failure) {
+    return failure.getKind() == AttemptFailure.Kind.KIND_CHANNEL
+        || failure.getKind() == AttemptFailure.Kind.KIND_QUEUE_OVERRUN;
+  }
+
   private void changePhase(WorkerPhase expected, WorkerPhase next) {
     if (progress.phase != expected) {
       throw new IllegalStateException(
@@ -212,8 +217,7 @@ final class AttemptLifecycle {
   }
 
   private void publishKeyGroups() {
-    if (progress.failure == null
-        || progress.failure.getKind() == AttemptFailure.Kind.KIND_CHANNEL) {
+    if (progress.failure == null || leavesStateIntact(progress.failure)) {
       serving.startServing(progress.attempt.value(), progress.ownedKeyGroups);
     }
   }

@@ -120,6 +120,8 @@ final class AttemptRunner {
 
   /** Applies what the leader knows about the other members' progress in the current attempt. */
   void applyClusterState(ClusterState state) {
+    dataflow.setQueueLimit(state.getQueueLimitBytes());
+    dataflow.getBackups().recordPausedPeers(state.getPausedIncarnationsList());
     loader.setRestoringWorkerCount(state.getRestoringWorkerCount());
     if (state.getRestored()) {
       catchUpGate.onJobRestored();
@@ -175,6 +177,7 @@ final class AttemptRunner {
             dataflow.getWaitConditions(
                 progress.phase == WorkerPhase.WORKER_PHASE_CATCHING_UP
                     && clock.getElapsedNanos() - progress.startNanos >= ORDINARY_REPLAY_NANOS))
+        .setQueueLimitBytes(dataflow.checkQueues())
         .setCheckpointRequested(dataflow.isCheckpointRequested())
         .addAllDeadIncarnations(deathMonitor.findDeadIncarnations(clock.getElapsedNanos()))
         .setLagMillis(dataflow.getLagMillis());

@@ -114,6 +114,15 @@ public interface Dataflow extends AutoCloseable {
   CatchUpSample sampleCatchUp();
 
   /**
+   * Fails the attempt if its records in flight cost too much, and returns the limit that the queues
+   * of all workers should have, or 0 for none (B3). Call it several times a second.
+   */
+  long checkQueues();
+
+  /** Applies the least result of {@link #checkQueues} on any worker. */
+  void setQueueLimit(long limitBytes);
+
+  /**
    * Returns a time such that one keyed task's state reflects all input that existed then. Any
    * thread may call this once the attempt has caught up.
    */

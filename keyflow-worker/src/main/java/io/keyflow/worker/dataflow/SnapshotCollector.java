@@ -53,6 +53,7 @@ final class SnapshotCollector {
   private long pendingSinceNanos;
   private CheckpointId lastAbortedCheckpointId = CheckpointId.NONE;
   private CheckpointId releasedCheckpointId;
+  private CheckpointId combinedCheckpointId = CheckpointId.NONE;
 
   SnapshotCollector(DataflowPlan plan, OutputQuota outputQuota, Clock clock) {
     this.attempt = plan.attempt();
@@ -117,6 +118,14 @@ final class SnapshotCollector {
     }
   }
 
+  /** Returns the checkpoint for which a task has yet to take its snapshot, or none. */
+  CheckpointId getAwaitedCheckpointId() {
+    return pendingCheckpointId.isAfter(
+            CheckpointId.max(lastAbortedCheckpointId, combinedCheckpointId))
+        ? pendingCheckpointId
+        : CheckpointId.NONE;
+  }
+
   /** Frees the output that a durable checkpoint contains. */
   void releaseOutput(CheckpointId durableCheckpointId) {
     if (durableCheckpointId.isAfter(releasedCheckpointId)) {
@@ -153,6 +162,7 @@ final class SnapshotCollector {
   }
 
   private WorkerSnapshot combineSnapshots(Barrier barrier, BitSet keyGroups) {
+    combinedCheckpointId = barrier.checkpointId();
     releaseOutput(barrier.baseCheckpointId());
     InputPosition.Builder input = InputPosition.newBuilder();
     Map<Integer, List<StateSnapshot>> statesByStage = new TreeMap<>();

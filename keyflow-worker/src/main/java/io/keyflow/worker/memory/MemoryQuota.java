@@ -49,16 +49,22 @@ public final class MemoryQuota {
   private final AtomicLong unstoredBytes = new AtomicLong();
   private final AtomicLong largestKeyGroupBytes = new AtomicLong();
   private final BackupMemory backupMemory;
+  private final AtomicLong queueLimitBytes;
   private final AtomicInteger restoringTaskCount;
   private final AtomicInteger replayingTaskCount;
   private volatile double growthRatio = MIN_GROWTH_RATIO;
   private volatile boolean hasBackups;
 
   public MemoryQuota(WorkerMemory memory, int keyedTaskCount) {
-    this(memory, new BackupMemory(memory), keyedTaskCount);
+    this(memory, new BackupMemory(memory), new AtomicLong(Long.MAX_VALUE), keyedTaskCount);
   }
 
-  private MemoryQuota(WorkerMemory memory, BackupMemory backupMemory, int keyedTaskCount) {
+  private MemoryQuota(
+      WorkerMemory memory,
+      BackupMemory backupMemory,
+      AtomicLong queueLimitBytes,
+      int keyedTaskCount) {
+    this.queueLimitBytes = queueLimitBytes;
     this.memory = memory;
     this.backupMemory = backupMemory;
 
@@ -68,7 +74,7 @@ public final class MemoryQuota {
 
   /** Returns the quota of the next attempt, which keeps the measured growth ratio. */
   public MemoryQuota createSuccessor(int keyedTaskCount) {
-    var successor = new MemoryQuota(memory, backupMemory, keyedTaskCount);
+    var successor = new MemoryQuota(memory, backupMemory, queueLimitBytes, keyedTaskCount);
     successor.growthRatio = growthRatio;
     return successor;
   }
@@ -163,7 +169,18 @@ public final class MemoryQuota {
     long capacityBytes = memory.getLimits().stateCapacityBytes();
     double reserveBytes = capacityBytes * (1 - MAX_STATE_SHARE);
     double freeBytes = restoringTaskCount.get() > 0 ? 0 : capacityBytes - stateBytes.get();
-    return (long) (Math.max(reserveBytes, freeBytes) / growthRatio / QUEUE_COUNT);
+    return Math.min(
+        queueLimitBytes.get(),
+        (long) (Math.max(reserveBytes, freeBytes) / growthRatio / QUEUE_COUNT));
+  }
+
+  /** Sets the job's own limit of {@link #getMaxQueueBytes}, also for this quota's successors. */
+  public void setQueueLimit(long limitBytes) {
+    queueLimitBytes.set(limitBytes);
+  }
+
+  public long getQueueLimitBytes() {
+    return queueLimitBytes.get();
   }
 
   /** Lowers a rate so that a queue of {@code bufferTime} is within {@link #getMaxQueueBytes}. */

@@ -10,6 +10,11 @@ public interface WorkerMemory {
    */
   long getAllocatedBytes();
 
+  /** Returns the unsaved output that the heap holds safely, beside its copies in transit. */
+  default long getMaxOutputBytes() {
+    return Runtime.getRuntime().maxMemory() / 3;
+  }
+
   /** Returns a worker's memory that limits only the state, for a process with several workers. */
   static WorkerMemory ofStateCapacity(long stateCapacityBytes) {
     var limits =

@@ -6,7 +6,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * Counts the output of one worker and attempt that no durable checkpoint contains. Thread-safe.
  *
  * <p>An exhausted quota pauses the sources and timers of all workers. Records in flight are still
- * processed, because the barrier that will free the quota is behind them.
+ * processed, because the barrier that will free the quota is behind them. If they overrun the heap,
+ * all tasks stop and the attempt fails.
  */
 public final class OutputQuota {
   /** How often a paused task looks at the quota again. */
@@ -16,6 +17,9 @@ public final class OutputQuota {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong rejectedRecordCount = new AtomicLong();
   private final AtomicLong totalRejectedRecordCount = new AtomicLong();
+
+  private volatile long overrunBytes = Long.MAX_VALUE;
+  private volatile boolean isOverrun;
 
   public OutputQuota(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -33,6 +37,16 @@ public final class OutputQuota {
     return usedBytes.get() >= limitBytes;
   }
 
+  /** Sets the size of an overrun, which is at least one and a half times the limit. */
+  public void limitOverrun(long maxBytes) {
+    overrunBytes = Math.max(maxBytes, limitBytes + limitBytes / 2);
+  }
+
+  /** Never reverts. */
+  public boolean isOverrun() {
+    return isOverrun;
+  }
+
   public long getRejectedRecordCount() {
     return rejectedRecordCount.get();
   }
@@ -44,7 +58,14 @@ public final class OutputQuota {
 
   /** Adds a block of an earlier attempt that no durable checkpoint contains. */
   public void adoptBlock(OutputBlock block) {
-    usedBytes.addAndGet(block.records().length);
+    // No rollback would discard it, so it is no overrun.
+    overrunBytes =
+        Math.max(overrunBytes, usedBytes.get() + block.records().length + limitBytes / 2);
+    addBlock(block);
+  }
+
+  private void addBlock(OutputBlock block) {
+    acquireBytes(block.records().length);
     if (block.hasRejectedRecords()) {
       rejectedRecordCount.addAndGet(block.recordCount());
     }
@@ -60,7 +81,7 @@ public final class OutputQuota {
 
   /** Adds a new block that was written under another quota. */
   void acquireBlock(OutputBlock block) {
-    adoptBlock(block);
+    addBlock(block);
     if (block.hasRejectedRecords()) {
       totalRejectedRecordCount.addAndGet(block.recordCount());
     }
@@ -72,6 +93,8 @@ public final class OutputQuota {
   }
 
   void acquireBytes(long byteCount) {
-    usedBytes.addAndGet(byteCount);
+    if (usedBytes.addAndGet(byteCount) > overrunBytes) {
+      isOverrun = true;
+    }
   }
 }

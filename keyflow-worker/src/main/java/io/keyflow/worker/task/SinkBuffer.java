@@ -25,6 +25,7 @@ final class SinkBuffer {
   private int markedRecordCount;
   private int committedBytes;
   private int committedRecordCount;
+  private long totalBytes;
 
   SinkBuffer(int sinkIndex, OutputQuota quota) {
     this.sinkIndex = sinkIndex;
@@ -54,6 +55,7 @@ final class SinkBuffer {
       return;
     }
     quota.acquireBytes(records.getPosition() - committedBytes);
+    totalBytes += records.getPosition() - committedBytes;
     committedBytes = records.getPosition();
     committedRecordCount = recordCount;
     if (committedBytes >= FULL_BLOCK_BYTES) {
@@ -96,6 +98,11 @@ final class SinkBuffer {
     int startIndex = blocks.size();
     staged.drainBlocksTo(blocks);
     blocks.subList(startIndex, blocks.size()).forEach(quota::acquireBlock);
+  }
+
+  /** Returns the size of all records that were ever committed here. */
+  long getTotalBytes() {
+    return totalBytes;
   }
 
   boolean hasUncommittedRecords() {

@@ -218,14 +218,26 @@ public final class TaskOutput<T> {
     commitProvisionalOutput();
   }
 
-  /** Returns whether every channel has credit. If not, new credit wakes up the task. */
+  /**
+   * Returns whether every channel has credit. If not, new credit wakes up the task. After an
+   * overrun of the quota, there is none for the rest of the attempt.
+   */
   public boolean hasCredit() {
     for (ChannelWriter channel : channels) {
       if (!channel.hasCredit()) {
         return false;
       }
     }
-    return true;
+    return !quota.isOverrun();
+  }
+
+  /** Returns the size of all sink records and rejected records that were committed here. */
+  public long sumSinkBytes() {
+    long totalBytes = rejectedRecords.getTotalBytes();
+    for (SinkBuffer sink : sinks) {
+      totalBytes += sink.getTotalBytes();
+    }
+    return totalBytes;
   }
 
   /** Returns whether this worker or any worker downstream needs the sources to pause. */

@@ -144,6 +144,9 @@ final class FakeDataflow implements Dataflow {
       public void applyPlan(BackupPlan plan) {}
 
       @Override
+      public void recordPausedPeers(List<Long> incarnations) {}
+
+      @Override
       public void replicateCheckpoint(
           Checkpoint checkpoint, Consumer<List<ReplicationAcknowledgement.Backup>> receiver) {}
 
@@ -230,4 +233,12 @@ final class FakeDataflow implements Dataflow {
       detachedKeyGroupCount--;
     }
   }
+
+  @Override
+  public long checkQueues() {
+    return 0;
+  }
+
+  @Override
+  public void setQueueLimit(long limitBytes) {}
 }

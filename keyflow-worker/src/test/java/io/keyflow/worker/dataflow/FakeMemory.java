@@ -6,6 +6,7 @@ import io.keyflow.worker.memory.WorkerMemory;
 /** A worker's memory whose use and limits the test sets. Initially it has no limit. */
 final class FakeMemory implements WorkerMemory {
   long allocatedBytes;
+  long maxOutputBytes = Long.MAX_VALUE;
   MemoryLimits limits = WorkerMemory.ofStateCapacity(0).getLimits();
 
   @Override
@@ -16,5 +17,10 @@ final class FakeMemory implements WorkerMemory {
   @Override
   public long getAllocatedBytes() {
     return allocatedBytes;
+  }
+
+  @Override
+  public long getMaxOutputBytes() {
+    return maxOutputBytes;
   }
 }

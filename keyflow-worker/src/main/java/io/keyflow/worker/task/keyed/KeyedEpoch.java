@@ -251,9 +251,11 @@ final class KeyedEpoch<O> {
       }
     }
     long startNanos = clock.getElapsedNanos();
+    long previousSinkBytes = output.sumSinkBytes();
     int processedEnd = operator.processBatch(records, start, end);
     memoryAccount.addInputBytes(processedEnd - start);
     statistics.addRecords(records, start, processedEnd, clock.getElapsedNanos() - startNanos);
+    statistics.addOutputBytes(output.sumSinkBytes() - previousSinkBytes);
     input.consumeUpTo(processedEnd);
     return processedEnd - start;
   }

@@ -31,6 +31,8 @@ public final class KeyedTaskStatistics {
 
   private final AtomicLong recordCount = new AtomicLong();
   private final AtomicLong processingNanos = new AtomicLong();
+  private final AtomicLong inputBytes = new AtomicLong();
+  private final AtomicLong outputBytes = new AtomicLong();
   private final SpscArrayQueue<String> keySamples = new SpscArrayQueue<>(KEY_SAMPLE_CAPACITY);
   private final int[] recordCountByKeyGroup = new int[KeyGroups.COUNT];
   private int recordsUntilSample;
@@ -61,6 +63,19 @@ public final class KeyedTaskStatistics {
   /** Returns the elapsed time spent on those records. */
   public long getProcessingNanos() {
     return processingNanos.get();
+  }
+
+  public long getInputBytes() {
+    return inputBytes.get();
+  }
+
+  /** Returns what those records have written to sinks. It omits the output of timers. */
+  public long getOutputBytes() {
+    return outputBytes.get();
+  }
+
+  void addOutputBytes(long byteCount) {
+    outputBytes.addAndGet(byteCount);
   }
 
   /** Returns the rate at which the task consumes input while it is processing. */
@@ -155,6 +170,7 @@ public final class KeyedTaskStatistics {
       }
     }
     recordCount.addAndGet(count);
+    inputBytes.addAndGet(end - start);
     processingNanos.addAndGet(elapsedNanos);
     double decay = Math.min(1, CAPACITY_WINDOW_NANOS / recentNanos);
     recentBytes = recentBytes * decay + (end - start);

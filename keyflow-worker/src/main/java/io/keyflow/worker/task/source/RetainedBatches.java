@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RetainedBatches {
   /** A replay checks for credit and barriers between segments of about this size. */
-  private static final int FULL_SEGMENT_BYTES = 128 << 10;
+  static final int FULL_SEGMENT_BYTES = 128 << 10;
 
   private static final int MIN_SEGMENT_COUNT = 16;
 

@@ -120,6 +120,11 @@ final class SourceEpoch<T> {
         channelsByStage.isEmpty() ? null : channelsByStage.values().iterator().next().getRounds();
     pollSchedule = rounds == null ? null : new PollSchedule(rounds);
     retainedBatches = task.getReplayBuffer();
+    if (epoch.memoryQuota().getQueueLimitBytes() < RetainedBatches.FULL_SEGMENT_BYTES) {
+      // A replay sends whole segments, which would exceed the limit.
+      retainedBatches.clear();
+      task.getPrefetchedBatches().clear();
+    }
     retainedBatches.startAttempt(positions, epoch.splits());
     task.getPrefetchedBatches().startAttempt(positions, epoch.splits());
     retainedBatches.takePendingReplay(task.getPrefetchedBatches());
