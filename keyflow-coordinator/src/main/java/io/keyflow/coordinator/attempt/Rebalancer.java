@@ -22,6 +22,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,9 @@ final class Rebalancer {
 
   private static final int DEGRADED_MACHINE_TIMEOUT_COUNT = 12;
 
+  /** An eviction that would lose the replicated checkpoint waits this many times as long. */
+  private static final int FALLBACK_TIMEOUT_FACTOR = 5;
+
   private static final Duration MIN_EVICTION_LAG = Duration.ofSeconds(1);
 
   /** A handoff needs a job that serves. A required move waits this long for that. */
@@ -62,6 +66,8 @@ final class Rebalancer {
   private final Map<String, Long> joinDeadlineNanosByMachine = new HashMap<>();
   private AttemptId attempt = AttemptId.NONE;
   private long outageStartNanos;
+  private List<WorkerSession> stragglers = List.of();
+  private long stragglerStartNanos;
   private OptionalLong moveStartNanos = OptionalLong.empty();
 
   Rebalancer(
@@ -84,18 +90,26 @@ final class Rebalancer {
   }
 
   Decision decideMove() {
+    Optional<WorkerFault> straggler = health.getRemovalCause();
+    List<WorkerSession> previousStragglers = stragglers;
+    stragglers = straggler.map(WorkerFault::workers).orElse(stragglers);
+    if (moveStartNanos.isEmpty()
+        || Collections.disjoint(stragglers, previousStragglers)
+        || !attempt.equals(context.getAttemptNumber())) {
+      stragglerStartNanos = context.getNowNanos();
+    }
     if (MetadataQueries.isServing(context.getMetadata())
         || !attempt.equals(context.getAttemptNumber())) {
       attempt = context.getAttemptNumber();
       outageStartNanos = context.getNowNanos();
     }
     JobDescriptor job = context.getMetadata().getJob();
-    Optional<WorkerFault> straggler = health.getRemovalCause();
     List<WorkerSession> draining = listOwners().stream().filter(membership::isDraining).toList();
     List<WorkerSession> joining = findJoiningWorkers(job, !draining.isEmpty());
     String description = describeMove(straggler, draining, joining);
     if (description.isEmpty()) {
       moveStartNanos = OptionalLong.empty();
+      stragglers = List.of();
       handoffs.resetBackoff();
       return decideRebalancing();
     }
@@ -125,6 +139,14 @@ final class Rebalancer {
     }
     if (promotions.isEmpty() && context.getStoreAccess() != StoreAccess.OWNED) {
       return Decision.NONE; // The attempt would refuse all queries until the store is back.
+    }
+    if (promotions.isEmpty()
+        && context.getConfig().checkpoint().backups()
+        && MetadataQueries.isServing(context.getMetadata())
+        && !hasStragglerTimedOut(straggler, FALLBACK_TIMEOUT_FACTOR)) {
+      return handoffs.isInProgress()
+          ? Decision.NONE
+          : new Decision.HandOver(target.get(), description);
     }
     var cause = new AttemptCause(description, moveStartNanos.getAsLong());
     moveStartNanos = OptionalLong.empty();
@@ -252,7 +274,11 @@ final class Rebalancer {
               || !sourceAccess.describeMoves().isEmpty()
               || isMemoryFull());
     }
-    // A straggler can be too slow to hand over its state, and holds up the job meanwhile.
+    return hasStragglerTimedOut(straggler, 1);
+  }
+
+  /** A straggler can be too slow to hand over its state, and holds up the job meanwhile. */
+  private boolean hasStragglerTimedOut(Optional<WorkerFault> straggler, long timeoutFactor) {
     int timeoutCount =
         straggler.filter(fault -> fault.kind() == WorkerFault.Kind.DEGRADED_MACHINE).isPresent()
             ? DEGRADED_MACHINE_TIMEOUT_COUNT
@@ -262,8 +288,12 @@ final class Rebalancer {
         && context
             .getLoop()
             .hasElapsed(
-                startNanos,
-                context.getConfig().recovery().unhealthyTimeout().multipliedBy(timeoutCount));
+                stragglerStartNanos,
+                context
+                    .getConfig()
+                    .recovery()
+                    .unhealthyTimeout()
+                    .multipliedBy(timeoutFactor * timeoutCount));
   }
 
   private boolean isMemoryFull() {

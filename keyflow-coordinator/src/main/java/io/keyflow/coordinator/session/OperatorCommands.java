@@ -41,7 +41,7 @@ public final class OperatorCommands implements LeaderComponent {
   private final CheckpointRetention retention;
   private final List<Waiter> waiters = new ArrayList<>();
 
-  /** The workers of accepted drains that have not ended, also before the log has them. */
+  /** The workers of accepted drains that the log does not have yet. */
   private final Set<WorkerSession> acceptedDrains = new HashSet<>();
 
   private @Nullable CheckpointImport currentImport;
@@ -102,13 +102,14 @@ public final class OperatorCommands implements LeaderComponent {
                 .setDrainWorkers(DrainWorkers.newBuilder().addAllIncarnations(incarnations)),
             metadata -> metadata.getDrainedIncarnationsList().containsAll(incarnations))
         .thenCompose(
-            _ ->
-                waitUntil(
-                    () ->
-                        workers.stream().noneMatch(membership::isMember)
-                            && (membership.getMembers().isEmpty()
-                                || MetadataQueries.isServing(context.getMetadata()))))
-        .thenRun(() -> acceptedDrains.removeAll(workers));
+            _ -> {
+              acceptedDrains.removeAll(workers);
+              return waitUntil(
+                  () ->
+                      workers.stream().noneMatch(membership::isMember)
+                          && (membership.getMembers().isEmpty()
+                              || MetadataQueries.isServing(context.getMetadata())));
+            });
   }
 
   public CompletableFuture<PinnedCheckpoint> takeCheckpoint() {

@@ -14,6 +14,7 @@ import io.keyflow.protocol.control.DrainState;
 import io.keyflow.protocol.control.Hello;
 import io.keyflow.protocol.control.TriggerCheckpoint;
 import io.keyflow.protocol.control.WorkerMessage;
+import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
@@ -334,7 +335,8 @@ public final class WorkerController {
 
   private void endStalledDrain() {
     if (isStopped
-        || !serving.hasRecentLeaderContact()
+        || (lifecycle.getProgress().phase == WorkerPhase.WORKER_PHASE_STANDBY
+            && !serving.hasRecentLeaderContact())
         || drain.hasTimedOut(clock.getElapsedNanos())) {
       drain.applyDrainState(DrainState.DRAIN_STATE_BLOCKED);
     }

@@ -59,6 +59,9 @@ public final class TaskGraph implements Dataflow {
   private final EpochFactory epochs;
   private final BarrierInjector barriers;
   private final DataflowMonitor monitor;
+  private final Clock clock;
+  private final MemoryQuota memoryQuota;
+  private final QueueLimiter queueLimiter;
   private @Nullable DataflowAttempt current;
 
   /** Null while a joining worker prepares its first handoff. */
@@ -80,8 +83,8 @@ public final class TaskGraph implements Dataflow {
       DataflowListener listener) {
     this.settings = settings;
 
-    var memoryQuota = new MemoryQuota(memory, 0);
-    Clock clock = environment.getClock();
+    memoryQuota = new MemoryQuota(memory, 0);
+    clock = environment.getClock();
     this.controlExecutor = controlExecutor;
     this.listener = listener;
     exchange =
@@ -99,6 +102,7 @@ public final class TaskGraph implements Dataflow {
     epochs =
         new EpochFactory(
             settings, clock, controlExecutor, exchange, backups, tasks, replayTask, memoryQuota);
+    queueLimiter = new QueueLimiter(settings.shuffle(), memory, tasks);
     barriers = new BarrierInjector(exchange, tasks, replayTask);
     monitor = new DataflowMonitor(settings, memory, clock, exchange, tasks, replayTask);
   }
@@ -118,6 +122,7 @@ public final class TaskGraph implements Dataflow {
         plan.replicatedRestore().getBackupsList());
     if (isMember) {
       DataflowAttempt attempt = epochs.createAttempt(plan);
+      queueLimiter.startAttempt(attempt.outputQuota());
       if (previous != null) {
         attempt.snapshots().inheritOutput(previous.snapshots());
       }
@@ -177,6 +182,7 @@ public final class TaskGraph implements Dataflow {
     if (current == null) {
       barriers.resetDurableCheckpoint(plan.durableCheckpointId());
       current = epochs.createAttempt(plan);
+      queueLimiter.startAttempt(current.outputQuota());
     }
     handoff =
         new HandoffRun(
@@ -275,6 +281,23 @@ public final class TaskGraph implements Dataflow {
   @Override
   public CatchUpSample sampleCatchUp() {
     return monitor.sampleCatchUp();
+  }
+
+  @Override
+  public long checkQueues() {
+    if (current == null || epoch == null || isWarmingUp) {
+      return 0;
+    }
+    queueLimiter
+        .checkQueues(current, clock.getElapsedNanos())
+        .ifPresent(epoch.tracker()::onFailure);
+    return queueLimiter.getRequestedBytes();
+  }
+
+  @Override
+  public void setQueueLimit(long limitBytes) {
+    memoryQuota.setQueueLimit(limitBytes == 0 ? Long.MAX_VALUE : limitBytes);
+    queueLimiter.recordAppliedLimit(memoryQuota.getQueueLimitBytes());
   }
 
   @Override

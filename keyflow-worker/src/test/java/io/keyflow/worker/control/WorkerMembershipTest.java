@@ -181,8 +181,19 @@ class WorkerMembershipTest {
   }
 
   @Test
-  void abandonsADrainWithoutALeader() {
+  void abandonsADrainWithoutALeaderOnlyAtItsTimeout() {
     worker.startServing(1);
+    CompletableFuture<Boolean> drained = worker.controller.requestDrain(Duration.ofSeconds(25));
+
+    worker.advanceTime(Duration.ofSeconds(24));
+    assertThat(drained).isNotDone();
+
+    worker.advanceTime(Duration.ofSeconds(2));
+    assertThat(drained).isCompletedWithValue(false);
+  }
+
+  @Test
+  void abandonsADrainWithoutALeaderAtOnceIfItOwnsNothing() {
     CompletableFuture<Boolean> drained = worker.controller.requestDrain();
 
     worker.advanceTime(LEASE.getContactTimeout().plusSeconds(1));
