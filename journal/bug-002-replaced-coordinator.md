@@ -9,7 +9,7 @@ A process that learns of its replacement exits. Comparing the lists of addresses
 
 A replaced process that reaches no peer with the new address still grants leases to workers with the old one, so docs/guarantees.md keeps the assumption for P4.
 
-**Cost.** A start waits for the peers' next poll, which runs every 200 ms. Two fields are added to Raft's messages. Release 0.2.0 ignores them, and they are not required from it; a mixed cluster was not run.
+**Cost.** A start waits for the peers' next poll, which runs every 200 ms. Two fields are added to Raft's messages. Release 0.2.0 ignores them, and they are not required from it. In one run, three coordinators of 0.2.0 were upgraded one at a time without a new attempt.
 
 **Tests.** `MemberReplacementTest`, which fails on 0.2.0, and `RequestFilterTest`. The tester's case passes: the replacement does not become ready.
 

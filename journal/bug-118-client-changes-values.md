@@ -4,7 +4,7 @@ An independent tester (a model) found it: epoch milliseconds became the year 589
 
 **Cause.** Only seven types were checked, and Jackson's lenient deserializers read the rest.
 
-**Fix.** Every number, boolean and time type that has a codec is read by it, also as an element of a primitive array, in `OptionalInt` and its like, and, except for booleans, as a map's key. `char` refuses a number, and `Date` a fraction of a millisecond. A pattern or shape in `@JsonFormat` still selects Jackson's conversion.
+**Fix.** Every number, boolean and time type that has a codec is read by it, also as an element of a primitive array, in `OptionalInt` and its like, and, except for booleans, as a map's key. `char` refuses a number, and `Date` a fraction of a millisecond. A pattern or shape in `@JsonFormat` still allows Jackson's conversion.
 
 **Cost.** A client that relied on a conversion, such as `"12"` as a `long`, gets a `KeyflowException`. It must use the value's type or `@JsonFormat`.
 
