@@ -32,7 +32,7 @@ import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.io.DatumWriter;
-import org.apache.avro.io.EncoderFactory;
+import org.apache.avro.io.DirectBinaryEncoder;
 import org.apache.avro.util.Utf8;
 import org.jspecify.annotations.Nullable;
 
@@ -72,7 +72,12 @@ final class AvroWriter<T> implements ValueEncoder<T> {
     return (datum, output) -> {
       var bytes = new ByteArrayOutputStream();
       try {
-        writer.write(datum, EncoderFactory.get().directBinaryEncoder(bytes, null));
+        writer.write(datum, new DirectBinaryEncoder(bytes) {
+ @Override
+ public void writeString(String text) throws IOException {
+   writeBytes(encodeText(text));
+ }
+});
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
