@@ -72,12 +72,14 @@ final class AvroWriter<T> implements ValueEncoder<T> {
     return (datum, output) -> {
       var bytes = new ByteArrayOutputStream();
       try {
-        writer.write(datum, new DirectBinaryEncoder(bytes) {
- @Override
- public void writeString(String text) throws IOException {
-   writeBytes(encodeText(text));
- }
-});
+        writer.write(
+            datum,
+            new DirectBinaryEncoder(bytes) {
+              @Override
+              public void writeString(String text) throws IOException {
+                writeBytes(encodeText(text));
+              }
+            });
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -443,10 +443,12 @@ class AvroFormatsTest {
   @Test
   void refusesToWriteADatumWithAnUnpairedSurrogate() {
     Schema schema = Schema.create(Schema.Type.STRING);
-    ValueEncoder<String> encoder = AvroFormats.createDatumEncoder(registry, "text", schema, new GenericDatumWriter<>(schema));
+    ValueEncoder<String> encoder =
+        AvroFormats.createDatumEncoder(registry, "text", schema, new GenericDatumWriter<>(schema));
 
     assertThat(encodeValue(encoder, "é")).endsWith(4, 0xc3, 0xa9);
-    assertThatThrownBy(() -> encodeValue(encoder, "a\ud83d")).hasMessageContaining("unpaired surrogate");
+    assertThatThrownBy(() -> encodeValue(encoder, "a\ud83d"))
+        .hasMessageContaining("unpaired surrogate");
   }
 
   @Test
