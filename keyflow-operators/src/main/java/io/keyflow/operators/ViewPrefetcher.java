@@ -11,7 +11,7 @@ public final class ViewPrefetcher {
   private final ReadPrefetcher prefetcher = new ReadPrefetcher();
 
   public void addKey(ViewReader reader, int keyGroup, byte[] key, int keyLength) {
-    reader.getPrefetchTarget().addPrefetchKey(prefetcher, keyGroup, key, keyLength);
+    reader.addPrefetchKey(prefetcher, keyGroup, key, keyLength);
   }
 
   public void prefetchKeys() {

@@ -46,11 +46,6 @@ public interface ViewReader {
   /** Adds a key that is about to be read to {@code prefetcher}. This affects only speed. */
   default void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int keyLength) {}
 
-  /** Returns the reader on which to call {@link #addPrefetchKey}. */
-  default ViewReader getPrefetchTarget() {
-    return this;
-  }
-
   /** Returns the key's version, which never decreases between two rollbacks. */
   long getVersion();
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.TableNode;
+import io.keyflow.operators.TableViewReader;
 import io.keyflow.operators.ViewReader;
 import io.keyflow.protocol.backup.TableVersions;
 import io.keyflow.protocol.control.WaitCondition;
@@ -121,7 +122,9 @@ public final class ReferenceTables implements TableSynchronizer {
    * Returns {@code reader} in a form that never shows a key an older row than another owner did.
    */
   public ViewReader guardViewReader(ViewReader reader) {
-    return loaders.isEmpty() ? reader : new TableViewReader(reader, this);
+    return loaders.isEmpty()
+        ? reader
+        : new TableViewReader(reader, this::hasRequiredRows, this::isAheadOfNextOwner);
   }
 
   @Override
@@ -234,14 +237,14 @@ public final class ReferenceTables implements TableSynchronizer {
     return changeCount;
   }
 
-  boolean isAheadOfNextOwner(int keyGroup) {
+  private boolean isAheadOfNextOwner(int keyGroup) {
     PassedVersions passed = passedVersions;
     return passed != null
         && !passed.keptKeyGroups().get(keyGroup)
         && passed.changeCount() != sumChangeCounts();
   }
 
-  boolean hasRequiredRows() {
+  private boolean hasRequiredRows() {
     requiredOffsets.removeIf(RequiredOffset::isMet);
     return requiredOffsets.isEmpty() && areReadUpTo(requiredNanos.get());
   }

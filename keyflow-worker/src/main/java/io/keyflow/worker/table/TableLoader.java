@@ -12,6 +12,7 @@ import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.api.graph.TableNode;
 import io.keyflow.operators.TableRows;
+import io.keyflow.operators.TableViewReader;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Tasklet;

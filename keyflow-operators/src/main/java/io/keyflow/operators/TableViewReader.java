@@ -1,7 +1,9 @@
-package io.keyflow.worker.table;
+package io.keyflow.operators;
 
 import io.keyflow.api.ReferenceTable;
-import io.keyflow.operators.ViewReader;
+import io.keyflow.state.table.ReadPrefetcher;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -9,13 +11,17 @@ import java.util.function.Supplier;
  * newer row before, or may show an older one afterwards (K9). Other reads are unaffected.
  *
  * <p>Thread ownership: see {@link ViewReader}.
+ *
+ * @param isAheadOfNextOwner takes a key group
  */
-record TableViewReader(ViewReader delegate, ReferenceTables tables) implements ViewReader {
+public record TableViewReader(
+    ViewReader delegate, BooleanSupplier hasRequiredRows, IntPredicate isAheadOfNextOwner)
+    implements ViewReader {
   private static final ThreadLocal<long[]> LOOKUP_COUNT =
       ThreadLocal.withInitial(() -> new long[1]);
 
   /** Returns {@code rows} in a form whose lookups these readers notice. */
-  static <V> ReferenceTable<V> countLookups(ReferenceTable<V> rows) {
+  public static <V> ReferenceTable<V> countLookups(ReferenceTable<V> rows) {
     return key -> {
       LOOKUP_COUNT.get()[0]++;
       return rows.get(key);
@@ -35,12 +41,12 @@ record TableViewReader(ViewReader delegate, ReferenceTables tables) implements V
   }
 
   private Result checkLookups(int keyGroup, Supplier<Result> read) {
-    boolean hadRequiredRows = tables.hasRequiredRows();
+    boolean hadRequiredRows = hasRequiredRows.getAsBoolean();
     long[] lookupCount = LOOKUP_COUNT.get();
     long previousCount = lookupCount[0];
     Result result = read.get();
     return lookupCount[0] == previousCount
-            || (hadRequiredRows && !tables.isAheadOfNextOwner(keyGroup))
+            || (hadRequiredRows && !isAheadOfNextOwner.test(keyGroup))
         ? result
         : Result.BUSY;
   }
@@ -56,8 +62,8 @@ record TableViewReader(ViewReader delegate, ReferenceTables tables) implements V
   }
 
   @Override
-  public ViewReader getPrefetchTarget() {
-    return delegate;
+  public void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int keyLength) {
+    delegate.addPrefetchKey(prefetcher, keyGroup, key, keyLength);
   }
 
   @Override
