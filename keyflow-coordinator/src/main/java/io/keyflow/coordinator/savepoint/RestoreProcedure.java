@@ -584,12 +584,17 @@ public final class RestoreProcedure {
       starts.addAll(InputMigration.discoverSplits(deployment.sources()));
       // Another cluster's savepoint of release 0.2.0 does not tell which records its state lacks.
       boolean areRecordsKnown = isOwn || restored.hasRejectedRecords() || start.request().empty();
+      boolean isAnySkipped = !areRecordsKnown || !repair.skippedInput().isEmpty();
+      boolean areDropsUnknown =
+          !areRecordsKnown
+              || (start.findLostCluster().isPresent() && (isAnySkipped || start.request().empty()));
       var skipped =
           new SkippedInput(
               start.previous(),
               areRecordsKnown ? originalInput : InputPosition.getDefaultInstance(),
               starts,
-              !areRecordsKnown || !repair.skippedInput().isEmpty());
+              isAnySkipped,
+              areDropsUnknown ? Long.MAX_VALUE : metadata.getDroppedInputCheckpointId());
       var records = new KeptRecords(stored, source, restored, isOwn, skipped::includesOrigin);
       CheckpointObject object = records.writeRecords(store, objectName, checkpointId);
       removal = records.prepareRemoval(new RejectedRecordEditor(store, environment), metadata);

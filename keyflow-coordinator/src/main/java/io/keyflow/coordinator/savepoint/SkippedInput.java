@@ -33,6 +33,7 @@ final class SkippedInput {
   private final Positions starts;
   private final Set<String> readIdentities;
   private final boolean isAnySkipped;
+  private final long lastDropCheckpointId;
 
   /**
    * Compares three sets of positions.
@@ -40,12 +41,15 @@ final class SkippedInput {
    * @param previous those before the restore
    * @param reflected those up to which the restored state accounts for every record
    * @param starts those at which reading continues. The first of a split counts
+   * @param lastDropCheckpointId after it, a split can have lost its position only by a rename
    */
   SkippedInput(
       InputPosition previous,
       InputPosition reflected,
       List<SplitPosition> starts,
-      boolean isAnySkipped) {
+      boolean isAnySkipped,
+      long lastDropCheckpointId) {
+    this.lastDropCheckpointId = lastDropCheckpointId;
     this.previous = new Positions(previous.getSplitsList());
     this.reflected = new Positions(reflected.getSplitsList());
     this.starts = new Positions(starts);
@@ -70,6 +74,9 @@ final class SkippedInput {
             .findPosition(record)
             .filter(
                 position -> identity.orElse(position.getIdentity()).equals(position.getIdentity()));
+    if (start.isEmpty() && identity.isEmpty()) {
+      return record.getCheckpointId() < lastDropCheckpointId;
+    }
     // Without a start, the data is either gone or read under another name.
     return start.isPresent()
         ? record.getOffset() < start.get().getNextOffset()

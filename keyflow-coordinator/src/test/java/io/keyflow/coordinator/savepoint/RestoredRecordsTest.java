@@ -190,6 +190,23 @@ class RestoredRecordsTest extends RestoreScenario {
         .containsExactly("oversized");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsARecordOfAnUnknownSplitOnlyIfThatWasDroppedAndNotRenamed(boolean isDropped)
+      throws IOException {
+    cluster.completeCheckpoint(
+        10, OutputRecords.REJECTED_SINK, createLine(1).replace("\"0\"", "\"former name\""));
+    cluster.process.killProcess();
+    cluster =
+        startCluster(
+            "first",
+            cluster.getMetadata().toBuilder()
+                .setDroppedInputCheckpointId(isDropped ? 2 : 0)
+                .build());
+
+    assertThat(cluster.restoreState(EMPTY).keptRecordCount()).isEqualTo(isDropped ? 1 : 0);
+  }
+
   @Test
   void deletedRecordsStayDeletedAfterALostLog() throws IOException {
     rejectOffsets(10, 1, 2);
