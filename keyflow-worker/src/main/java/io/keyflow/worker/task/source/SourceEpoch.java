@@ -61,7 +61,7 @@ final class SourceEpoch<T> {
   private final CatchUpTracker catchUp;
   private final SplitFailures splitFailures;
 
-  /** One task of a source with event time does. */
+  /** One task of a source with event time or before a TTL does. */
   private final boolean checksSplitList;
 
   private Watermark eventTime;
@@ -109,8 +109,7 @@ final class SourceEpoch<T> {
     }
     splitFailures = new SplitFailures(definition.node().name(), splits.size());
     splits.forEach(split -> splitsById.put(split.getId(), split));
-    checksSplitList =
-        definition.node().eventTime() != null
+    checksSplitList = (definition.node().eventTime() != null || definition.hasTimeToLive())
             && splits.stream().anyMatch(split -> epoch.splits().isFirstOfSource(split.getNumber()));
     if (!checksSplitList) {
       task.getUnassignedSplits().releaseEnumerator();
@@ -316,7 +315,7 @@ final class SourceEpoch<T> {
     }
     List<SplitPosition> positions = listPositions();
     long jobTime = epoch.jobClock().convertToJobMillis(clock.getElapsedNanos());
-    long sourceTime = jobTime;
+    long sourceTime = checksSplitList ? Math.min(jobTime, task.getUnassignedSplits().getSourceTimeMillis(epoch.jobClock())) : jobTime;
     for (SplitState split : splits) {
       sourceTime = Math.min(sourceTime, split.getSourceTimeMillis(epoch.jobClock()));
     }

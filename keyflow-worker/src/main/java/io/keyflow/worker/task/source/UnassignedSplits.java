@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.source;
 
+import io.keyflow.worker.task.JobClock;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Clock;
@@ -14,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Stands for the splits of a source that no worker reads yet, such as an added partition. They
  * count as one idle split that was empty when the source last listed none of them, so no watermark
- * passes their events (K7).
+ * passes their events (K7), and no key expires before them (K6).
  *
  * <p>Thread ownership: the source task's thread. One listing at a time runs on the executor.
  */
@@ -34,6 +35,8 @@ final class UnassignedSplits {
 
   private final SourceTask.Definition<?> definition;
   private final Clock clock;
+private final boolean hasEventTime;
+private final long intervalNanos;
   private @Nullable SplitEnumerator enumerator;
   private CompletableFuture<@Nullable Void> listing = CompletableFuture.completedFuture(null);
   private volatile long nextListingNanos = Long.MIN_VALUE;
@@ -44,6 +47,8 @@ final class UnassignedSplits {
   UnassignedSplits(SourceTask.Definition<?> definition) {
     this.definition = definition;
     clock = definition.clock();
+hasEventTime = definition.node().eventTime() != null;
+intervalNanos = hasEventTime ? definition.config().watermarkInterval().toNanos() : SplitLag.END_VALIDITY_NANOS;
   }
 
   /** Starts a listing if one is due, and returns the watermark from those that have ended. */
@@ -52,8 +57,11 @@ final class UnassignedSplits {
       listing =
           CompletableFuture.runAsync(() -> listSplits(assignedSplits), definition.decodeExecutor());
     }
-    return new Watermark(Long.MIN_VALUE, true, emptyNanos + UNUSED_MARGIN_NANOS);
-  }
+    return hasEventTime ? new Watermark(Long.MIN_VALUE, true, emptyNanos + UNUSED_MARGIN_NANOS) : Watermark.NONE; }
+
+/** Returns the job time up to which all splits were assigned, or {@code Long.MIN_VALUE}. */
+long getSourceTimeMillis(JobClock jobClock) {
+return emptyNanos == SplitWatermark.NEVER_CONFIRMED_NANOS ? Long.MIN_VALUE : jobClock.convertToJobMillis(emptyNanos); }
 
   /** Returns why watermarks have been waiting for long, or null. */
   @Nullable String findWaitCause() {
@@ -86,21 +94,20 @@ final class UnassignedSplits {
               .findFirst()
               .map(
                   split ->
-                      "Event time waits for partition '%s', which is not assigned yet"
+                      "Event time and expiry wait for partition '%s', which is not assigned yet"
                           .formatted(split.splitId()))
               .orElse(null);
       if (waitCause == null) {
         emptyNanos = startNanos;
       }
     } catch (IOException | RuntimeException e) {
-      waitCause = "Event time waits for a list of the partitions: " + e;
+      waitCause = "Event time and expiry wait for a list of the partitions: " + e;
       closeEnumerator();
     }
     long durationNanos = clock.getElapsedNanos() - startNanos;
     nextListingNanos =
         startNanos
-            + Math.max(
-                definition.config().watermarkInterval().toNanos(),
+            + Math.max(intervalNanos,
                 enumerator == null ? 0 : (1 + IDLE_TIME_PER_LISTING_TIME) * durationNanos);
   }
 
