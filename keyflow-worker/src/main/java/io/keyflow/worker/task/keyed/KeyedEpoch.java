@@ -1,5 +1,6 @@
 package io.keyflow.worker.task.keyed;
 
+import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.operators.HeldEvents;
@@ -102,6 +103,7 @@ final class KeyedEpoch<O> {
     this.memoryAccount = epoch.memoryQuota().openAccount(statistics.getStateStatistics());
     operator.advanceWatermark(clocks.getEventTimeMillis());
     statistics.setWatermarkMillis(clocks.getEventTimeMillis());
+if (clocks.hasMaxExpiredTimeMillis()) { operator.expireKeysUpTo(clocks.getMaxExpiredTimeMillis()); }
     operator.advanceSourceTime(clocks.getSourceTimeMillis());
   }
 
@@ -281,7 +283,8 @@ final class KeyedEpoch<O> {
               - barrier.sourceTimeMillis()
               - SplitLag.END_VALIDITY_NANOS / 1_000_000);
     }
-    var outputs = output.writeBarrier(forwarded);
+    recordExpiredTime();
+var outputs = output.writeBarrier(forwarded);
     StageWatermark barrierClocks = clocks.build();
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
     operator.startSnapshot(
@@ -304,7 +307,13 @@ final class KeyedEpoch<O> {
     task.afterSnapshot(barrier.checkpointId(), barrierClocks);
   }
 
-  private void applyProgress(Progress progress) {
+  /** A snapshot has expired keys that no sweep has removed yet. A longer TTL must not revive them. */
+private void recordExpiredTime() {
+Duration timeToLive = definition.stage().timeToLive();
+if (timeToLive != null && clocks.getSourceTimeMillis() >= MILLISECONDS.convert(timeToLive)) {
+clocks.setMaxExpiredTimeMillis(Math.max(clocks.getMaxExpiredTimeMillis(), clocks.getSourceTimeMillis() - MILLISECONDS.convert(timeToLive))); } }
+
+private void applyProgress(Progress progress) {
 
     input.consumeElement();
     if (progress.isCaughtUp() && !isInputCaughtUp) {
