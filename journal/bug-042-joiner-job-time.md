@@ -10,4 +10,4 @@ Found by an independent tester (a model). A worker joined just after a leader ch
 
 **Test.** `DataflowExpiryTest.continuesTheJobTimeOnAJoinerWhosePlanHasNone`.
 
-**On real processes.** `joiner_resets_ttl_clock.py` has not been rerun.
+**On real processes.** `joiner_resets_ttl_clock.py` passed.

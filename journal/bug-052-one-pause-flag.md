@@ -10,4 +10,4 @@ Found by an independent tester (a model). `MEMORY_FULL` never ended because the 
 
 **Test.** `DataflowTimerProgressTest.firesTheFirstStagesTimersWhileMemoryIsFull` and `retriesInTheFirstStageWhileTheSecondIsAtItsHeldLimit`.
 
-**On real processes.** `memory_pause_stops_timers.py` passed. `held_limit_stops_upstream_retries.py` has not been rerun.
+**On real processes.** `memory_pause_stops_timers.py` passed. `held_limit_stops_upstream_retries.py` passed.

@@ -10,4 +10,4 @@ Found by an independent tester (a model). An event that was 20 s old was late, a
 
 **Test.** `DataflowLatenessTest.advancesWhileIdleByTheGreatestDisorderOfItsSources`.
 
-**On real processes.** `idle_advance_two_sources.py` has not been rerun.
+**On real processes.** `idle_advance_two_sources.py` passed.

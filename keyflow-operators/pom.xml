@@ -19,5 +19,10 @@
       <groupId>io.keyflow</groupId>
       <artifactId>keyflow-state</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
