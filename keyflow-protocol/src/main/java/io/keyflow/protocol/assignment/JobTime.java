@@ -44,7 +44,10 @@ public final class JobTime {
     if (left.hasJobTimeMillis()) {
       merged.setJobTimeMillis(Math.max(left.getJobTimeMillis(), merged.getJobTimeMillis()));
     }
-    if (left.hasMaxExpiredTimeMillis()) { merged.setMaxExpiredTimeMillis(Math.max(left.getMaxExpiredTimeMillis(), merged.getMaxExpiredTimeMillis())); }
-return merged.build();
+    if (left.hasMaxExpiredTimeMillis()) {
+      merged.setMaxExpiredTimeMillis(
+          Math.max(left.getMaxExpiredTimeMillis(), merged.getMaxExpiredTimeMillis()));
+    }
+    return merged.build();
   }
 }

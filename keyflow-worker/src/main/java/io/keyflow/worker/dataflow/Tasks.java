@@ -48,7 +48,9 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
           requireNonNull(connectors.get(node.name()), "no connector for source " + node.name());
       var definition =
           new SourceTask.Definition<>(
-              node, hasTimeToLive(graph, node.name()), connector,
+              node,
+              hasTimeToLive(graph, node.name()),
+              connector,
               settings.source(),
               settings.failures().jobFingerprint(),
               environment.getClock(),
@@ -165,9 +167,13 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
   }
 
   private static boolean hasTimeToLive(JobGraph graph, String sourceName) {
-return graph.stages().stream().filter(stage -> stage.timeToLive() != null).flatMap(stage -> stage.inputs().stream()).anyMatch(input -> input.origins().sourceNames().contains(sourceName)); }
+    return graph.stages().stream()
+        .filter(stage -> stage.timeToLive() != null)
+        .flatMap(stage -> stage.inputs().stream())
+        .anyMatch(input -> input.origins().sourceNames().contains(sourceName));
+  }
 
-private static <O> KeyedTask.Definition<O> defineStage(
+  private static <O> KeyedTask.Definition<O> defineStage(
       NodeEnvironment environment,
       DataflowSettings settings,
       StageNode<O> stage,

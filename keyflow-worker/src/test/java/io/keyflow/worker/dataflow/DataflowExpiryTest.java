@@ -199,18 +199,19 @@ class DataflowExpiryTest {
   }
 
   @Test
-void keepsAKeyWhoseNextEventIsInAPartitionThatIsNotAssignedYet() {
-appendRecord(0, KEY, -1);
-runForSeconds(TTL_SECONDS - 2);
-cluster.source.addSplit();
-appendRecord(2, KEY, -1);
-runForSeconds(5);
-cluster.startAttempt(cluster.workers);
-runForSeconds(1);
+  void keepsAKeyWhoseNextEventIsInAPartitionThatIsNotAssignedYet() {
+    appendRecord(0, KEY, -1);
+    runForSeconds(TTL_SECONDS - 2);
+    cluster.source.addSplit();
+    appendRecord(2, KEY, -1);
+    runForSeconds(5);
+    cluster.startAttempt(cluster.workers);
+    runForSeconds(1);
 
-assertThat(cluster.readCount(0, KEY)).isEqualTo(2); }
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(2);
+  }
 
-private void assertExpiryAfterTtl() {
+  private void assertExpiryAfterTtl() {
     runForSeconds(TTL_SECONDS - 1);
     assertThat(cluster.readCount(0, KEY)).isEqualTo(1);
     runForSeconds(2);

@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.keyed;
 
-import java.time.Duration;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.operators.HeldEvents;
@@ -24,6 +23,7 @@ import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;
 import io.keyflow.worker.task.source.SplitLag;
+import java.time.Duration;
 
 /**
  * One ownership epoch of a keyed task that has its key groups: it feeds the aligned input to the
@@ -103,7 +103,9 @@ final class KeyedEpoch<O> {
     this.memoryAccount = epoch.memoryQuota().openAccount(statistics.getStateStatistics());
     operator.advanceWatermark(clocks.getEventTimeMillis());
     statistics.setWatermarkMillis(clocks.getEventTimeMillis());
-if (clocks.hasMaxExpiredTimeMillis()) { operator.expireKeysUpTo(clocks.getMaxExpiredTimeMillis()); }
+    if (clocks.hasMaxExpiredTimeMillis()) {
+      operator.expireKeysUpTo(clocks.getMaxExpiredTimeMillis());
+    }
     operator.advanceSourceTime(clocks.getSourceTimeMillis());
   }
 
@@ -284,7 +286,7 @@ if (clocks.hasMaxExpiredTimeMillis()) { operator.expireKeysUpTo(clocks.getMaxExp
               - SplitLag.END_VALIDITY_NANOS / 1_000_000);
     }
     recordExpiredTime();
-var outputs = output.writeBarrier(forwarded);
+    var outputs = output.writeBarrier(forwarded);
     StageWatermark barrierClocks = clocks.build();
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
     operator.startSnapshot(
@@ -307,13 +309,20 @@ var outputs = output.writeBarrier(forwarded);
     task.afterSnapshot(barrier.checkpointId(), barrierClocks);
   }
 
-  /** A snapshot has expired keys that no sweep has removed yet. A longer TTL must not revive them. */
-private void recordExpiredTime() {
-Duration timeToLive = definition.stage().timeToLive();
-if (timeToLive != null && clocks.getSourceTimeMillis() >= MILLISECONDS.convert(timeToLive)) {
-clocks.setMaxExpiredTimeMillis(Math.max(clocks.getMaxExpiredTimeMillis(), clocks.getSourceTimeMillis() - MILLISECONDS.convert(timeToLive))); } }
+  /**
+   * A snapshot has expired keys that no sweep has removed yet. A longer TTL must not revive them.
+   */
+  private void recordExpiredTime() {
+    Duration timeToLive = definition.stage().timeToLive();
+    if (timeToLive != null && clocks.getSourceTimeMillis() >= MILLISECONDS.convert(timeToLive)) {
+      clocks.setMaxExpiredTimeMillis(
+          Math.max(
+              clocks.getMaxExpiredTimeMillis(),
+              clocks.getSourceTimeMillis() - MILLISECONDS.convert(timeToLive)));
+    }
+  }
 
-private void applyProgress(Progress progress) {
+  private void applyProgress(Progress progress) {
 
     input.consumeElement();
     if (progress.isCaughtUp() && !isInputCaughtUp) {

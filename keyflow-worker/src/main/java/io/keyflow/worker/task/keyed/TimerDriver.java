@@ -35,7 +35,8 @@ final class TimerDriver {
   }
 
   /**
-   * Fires due timers for one step, unless the input has priority. Returns whether input may follow.
+   * Fires due timers for one step, unless the input has priority. Returns false if more timers must
+   * follow.
    */
   boolean fireDueTimers(boolean hasInput) {
     long startNanos = clock.getElapsedNanos();
@@ -59,7 +60,7 @@ final class TimerDriver {
     }
     timerPhaseStartNanos = NO_PHASE;
     inputPhaseEndNanos = nowNanos + phaseNanos / TIMER_TIME_PER_INPUT_TIME;
-    return true;
+    return hasInput;
   }
 
   /**

@@ -109,7 +109,8 @@ final class SourceEpoch<T> {
     }
     splitFailures = new SplitFailures(definition.node().name(), splits.size());
     splits.forEach(split -> splitsById.put(split.getId(), split));
-    checksSplitList = (definition.node().eventTime() != null || definition.hasTimeToLive())
+    checksSplitList =
+        (definition.node().eventTime() != null || definition.hasTimeToLive())
             && splits.stream().anyMatch(split -> epoch.splits().isFirstOfSource(split.getNumber()));
     if (!checksSplitList) {
       task.getUnassignedSplits().releaseEnumerator();
@@ -315,7 +316,10 @@ final class SourceEpoch<T> {
     }
     List<SplitPosition> positions = listPositions();
     long jobTime = epoch.jobClock().convertToJobMillis(clock.getElapsedNanos());
-    long sourceTime = checksSplitList ? Math.min(jobTime, task.getUnassignedSplits().getSourceTimeMillis(epoch.jobClock())) : jobTime;
+    long sourceTime =
+        checksSplitList
+            ? Math.min(jobTime, task.getUnassignedSplits().getSourceTimeMillis(epoch.jobClock()))
+            : jobTime;
     for (SplitState split : splits) {
       sourceTime = Math.min(sourceTime, split.getSourceTimeMillis(epoch.jobClock()));
     }

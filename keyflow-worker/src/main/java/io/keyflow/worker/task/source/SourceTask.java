@@ -49,13 +49,14 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   private static final long MAX_CONNECTOR_CALL_NANOS = 6_000_000_000L;
 
   /**
- * What the tasks of one source share.
- *
- * @param hasTimeToLive whether a stage downstream of the source has a TTL
- */
+   * What the tasks of one source share.
+   *
+   * @param hasTimeToLive whether a stage downstream of the source has a TTL
+   */
   public record Definition<T>(
       SourceNode<T> node,
-      boolean hasTimeToLive, Source connector,
+      boolean hasTimeToLive,
+      Source connector,
       SourceConfig config,
       String jobFingerprint,
       Clock clock,

@@ -1,10 +1,10 @@
 package io.keyflow.worker.task.source;
 
-import io.keyflow.worker.task.JobClock;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.SplitCatalog;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -35,8 +35,8 @@ final class UnassignedSplits {
 
   private final SourceTask.Definition<?> definition;
   private final Clock clock;
-private final boolean hasEventTime;
-private final long intervalNanos;
+  private final boolean hasEventTime;
+  private final long intervalNanos;
   private @Nullable SplitEnumerator enumerator;
   private CompletableFuture<@Nullable Void> listing = CompletableFuture.completedFuture(null);
   private volatile long nextListingNanos = Long.MIN_VALUE;
@@ -47,8 +47,11 @@ private final long intervalNanos;
   UnassignedSplits(SourceTask.Definition<?> definition) {
     this.definition = definition;
     clock = definition.clock();
-hasEventTime = definition.node().eventTime() != null;
-intervalNanos = hasEventTime ? definition.config().watermarkInterval().toNanos() : SplitLag.END_VALIDITY_NANOS;
+    hasEventTime = definition.node().eventTime() != null;
+    intervalNanos =
+        hasEventTime
+            ? definition.config().watermarkInterval().toNanos()
+            : SplitLag.END_VALIDITY_NANOS;
   }
 
   /** Starts a listing if one is due, and returns the watermark from those that have ended. */
@@ -57,11 +60,17 @@ intervalNanos = hasEventTime ? definition.config().watermarkInterval().toNanos()
       listing =
           CompletableFuture.runAsync(() -> listSplits(assignedSplits), definition.decodeExecutor());
     }
-    return hasEventTime ? new Watermark(Long.MIN_VALUE, true, emptyNanos + UNUSED_MARGIN_NANOS) : Watermark.NONE; }
+    return hasEventTime
+        ? new Watermark(Long.MIN_VALUE, true, emptyNanos + UNUSED_MARGIN_NANOS)
+        : Watermark.NONE;
+  }
 
-/** Returns the job time up to which all splits were assigned, or {@code Long.MIN_VALUE}. */
-long getSourceTimeMillis(JobClock jobClock) {
-return emptyNanos == SplitWatermark.NEVER_CONFIRMED_NANOS ? Long.MIN_VALUE : jobClock.convertToJobMillis(emptyNanos); }
+  /** Returns the job time up to which all splits were assigned, or {@code Long.MIN_VALUE}. */
+  long getSourceTimeMillis(JobClock jobClock) {
+    return emptyNanos == SplitWatermark.NEVER_CONFIRMED_NANOS
+        ? Long.MIN_VALUE
+        : jobClock.convertToJobMillis(emptyNanos);
+  }
 
   /** Returns why watermarks have been waiting for long, or null. */
   @Nullable String findWaitCause() {
@@ -107,7 +116,8 @@ return emptyNanos == SplitWatermark.NEVER_CONFIRMED_NANOS ? Long.MIN_VALUE : job
     long durationNanos = clock.getElapsedNanos() - startNanos;
     nextListingNanos =
         startNanos
-            + Math.max(intervalNanos,
+            + Math.max(
+                intervalNanos,
                 enumerator == null ? 0 : (1 + IDLE_TIME_PER_LISTING_TIME) * durationNanos);
   }
 
