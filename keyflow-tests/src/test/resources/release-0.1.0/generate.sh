@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Writes COMMIT/cluster.zip with a distribution of release 0.1.0. See README.md.
+# Writes release-VERSION/COMMIT/cluster.zip with a distribution of that release. See README.md.
 # Usage: generate.sh DISTRIBUTION COMMIT BASE_PORT
 set -euo pipefail
 distribution=$(realpath "$1") commit=$2 port=$3 output=$(realpath "$(dirname "$0")")
 jdk=$(dirname "$("$distribution/bin/find-java")")
+version=${distribution##*/keyflow-}
 directory=/tmp/keyflow-fixture
 start_millis=1767225600000 # 2026-01-01T00:00:00Z
 
@@ -27,7 +28,8 @@ mkdir "$directory" && cd "$directory"
 trap 'run_keyflow local stop; rm -rf "$directory"' EXIT
 "$jdk/javac" -cp "$distribution/lib/*" -d classes "$output/ReleasedJob.java"
 "$jdk/jar" cf job.jar -C classes .
-mkdir client && cp "$distribution"/lib/keyflow-{client,routing}-0.1.0.jar client
+mkdir client && cp "$distribution"/lib/keyflow-{client,routing}-"$version".jar client
+[ "$version" = 0.1.0 ] || cp "$distribution/lib/keyflow-codec-$version.jar" client
 append_lines 2000 2009
 run_keyflow local start --base-port "$port" --coordinators 1 --workers 2 --partitions 2 \
   --job-jar job.jar --job-class ReleasedJob --set checkpoint.interval=2s
@@ -46,4 +48,4 @@ run_keyflow local stop
 
 # Kafka rebuilds its indexes, and lock files name the host.
 find kafka coordinator-0 \( -name '*.index' -o -name '*.timeindex' -o -name '*.lock' \) -delete
-"$jdk/jar" cMf "$output/$commit/cluster.zip" job.jar client lines.csv archive savepoint checkpoints coordinator-0/raft kafka
+"$jdk/jar" cMf "$output/../release-$version/$commit/cluster.zip" job.jar client lines.csv archive savepoint checkpoints coordinator-0/raft kafka

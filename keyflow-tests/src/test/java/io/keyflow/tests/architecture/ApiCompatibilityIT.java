@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Compares the distribution's public jars with those of both builds of 0.1.0, using japicmp. */
+/** Compares the distribution's public jars with those of every release, using japicmp. */
 class ApiCompatibilityIT {
   private static final Path RELEASED_DIRECTORY = Path.of("src/test/resources/release-0.1.0");
 
@@ -41,6 +41,7 @@ class ApiCompatibilityIT {
         .containsExactlyInAnyOrderElementsOf(ACCEPTED_BREAKS_SINCE_4909EF5);
     assertThat(listBreaks("c92d8e4", jars))
         .containsExactlyInAnyOrderElementsOf(ACCEPTED_BREAKS_SINCE_C92D8E4);
+    assertThat(listBreaks("../release-0.2.0/472c5287", jars)).isEmpty();
   }
 
   /**

@@ -32,7 +32,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Continues the clusters that {@code release-0.1.0/README.md} describes. */
 @ParameterizedClass
-@ValueSource(strings = {"4909ef5", "c92d8e4"})
+@ValueSource(strings = {"0.1.0/4909ef5", "0.1.0/c92d8e4", "0.2.0/472c5287"})
 @Tag("long")
 class ReleaseCompatibilityIT {
   private static final int KEY_COUNT = 50;
@@ -40,7 +40,7 @@ class ReleaseCompatibilityIT {
   private static final long HOUR_MILLIS = 3_600_000;
   private static final int STORED_EVENT_COUNT = 1150;
 
-  @Parameter String commit;
+  @Parameter String versionAndCommit;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -54,7 +54,7 @@ class ReleaseCompatibilityIT {
 
   @BeforeEach
   void extractRelease() throws IOException {
-    release = new ReleasedCluster(commit, directory);
+    release = new ReleasedCluster(versionAndCommit, directory);
   }
 
   @Test

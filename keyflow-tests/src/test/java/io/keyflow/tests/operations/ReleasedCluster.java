@@ -21,17 +21,17 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import tools.jackson.databind.JsonNode;
 
-/** The files of {@code release-0.1.0/COMMIT/cluster.zip}, and the Java client among them. */
+/** The files of {@code release-VERSION/COMMIT/cluster.zip}, and the Java client among them. */
 final class ReleasedCluster implements NodeCustomizer {
   private final Path directory;
   private Optional<String> storeOwner = Optional.empty();
 
   /** Extracts the archive into {@code directory}, where a local cluster expects its files. */
-  ReleasedCluster(String commit, Path directory) throws IOException {
+  ReleasedCluster(String versionAndCommit, Path directory) throws IOException {
     this.directory = directory;
     try (var archive =
         new ZipInputStream(
-            getClass().getResourceAsStream("/release-0.1.0/" + commit + "/cluster.zip"))) {
+            getClass().getResourceAsStream("/release-" + versionAndCommit + "/cluster.zip"))) {
       for (ZipEntry entry; (entry = archive.getNextEntry()) != null; ) {
         Path target = directory.resolve(entry.getName());
         Files.createDirectories(entry.isDirectory() ? target : target.getParent());
