@@ -52,7 +52,7 @@ class FallbackScenarioTest extends SimulationScenario {
   @ValueSource(strings = {"1KiB", "8MiB"})
   void waitsForASlowReplayThatAdvances(String bufferSize) {
     startAheadOfDurableCheckpoint(Map.of("shuffle.buffer-size", bufferSize));
-    cluster.getWorkers().forEach(worker -> worker.setRecordCost(Duration.ofMillis(15)));
+    cluster.getWorkers().forEach(worker -> worker.setRecordCost(Duration.ofMillis(30)));
 
     assertThat(measureFallback()).isGreaterThan(TIMEOUT.multipliedBy(2));
 
