@@ -38,7 +38,7 @@ final class ReleasedCluster implements NodeCustomizer {
         if (!entry.isDirectory()) {
           Files.copy(archive, target);
           if (entry.getName().startsWith("checkpoints/owners/")) {
-            storeOwner = Optional.of(target.getFileName().toString());
+            storeOwner = Optional.of(target.getFileName().toString().replaceFirst("\\..*", ""));
           }
         }
       }
