@@ -130,6 +130,12 @@ final class SubsetReader implements SourceReader {
   }
 
   @Override
+  public long getLastCompactedOffset(int splitIndex) {
+    int index = findReaderIndex(splitIndex);
+    return index < 0 ? -1 : reader.getLastCompactedOffset(index);
+  }
+
+  @Override
   public void limitPollSize(long maxBytes) {
     reader.limitPollSize(maxBytes);
   }
