@@ -4,7 +4,7 @@ Found by an independent tester (a model). An insert and a tombstone of `readChan
 
 **Cause.** The policy compared every record's timestamp with the watermark, which does not wait for such a source.
 
-**Fix.** An event is late only if its own source declares event time. That is checked for each event behind the watermark, so it also holds in merged streams and later stages.
+**Fix.** An event is late only if its own source declares event time. That is checked for each event behind the watermark, so it also holds in merged streams and later stages. A closed window cannot count such an event, and rejects it instead of dropping it.
 
 **Cost.** None for events after the watermark.
 

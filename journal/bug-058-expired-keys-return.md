@@ -10,4 +10,4 @@ Found by an independent tester (a model). Keys that had answered as absent had t
 
 **Test.** `DataflowTtlChangeTest`.
 
-**On real processes.** `expired_keys_return_after_upgrade.py` has not been rerun.
+**On real processes.** `expired_keys_return_after_upgrade.py` passed.

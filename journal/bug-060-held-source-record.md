@@ -10,4 +10,4 @@ Found by an independent tester (a model). A record that failed for 16 s was appl
 
 **Test.** `DataflowSourceFailureTest.blocksThePartitionOfAFailingRecordByDefault`.
 
-**On real processes.** `held_source_record_is_stale_and_reordered.py` has not been rerun.
+**On real processes.** `held_source_record_is_stale_and_reordered.py` passed.

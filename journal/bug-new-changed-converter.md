@@ -10,4 +10,4 @@ Found by an independent tester (a model). An upgrade from `EpochSeconds` to `Epo
 
 **Test.** `FieldChangeTest.refusesAnotherConverterWithTheSameWireType`.
 
-**On real processes.** `changed_converter.py` has not been rerun.
+**On real processes.** `changed_converter.py` passed.

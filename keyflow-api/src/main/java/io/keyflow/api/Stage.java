@@ -142,6 +142,9 @@ public final class Stage<O> extends EventStream<O> {
           applyLatePolicy(
               inputs.get(index), describeOrigins(originsByInput.get(index)), latePolicy));
     }
+    if (timerFunction instanceof WindowFunction<?, ?> windows) {
+      windows.setOrigins(guardedInputs.getFirst().origins());
+    }
     return new StageNode<>(
         name, guardedInputs, timerFunction, states, views, timeToLive, failurePolicy, outputs);
   }

@@ -1,11 +1,13 @@
 package io.keyflow.api;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.graph.InputOrigins;
 import io.keyflow.api.graph.PartialRejection;
 import io.keyflow.api.graph.StageContext;
 import io.keyflow.api.state.MapState;
@@ -21,6 +23,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Implements {@link Windows} with a map from window start to aggregate, and two timers per window:
@@ -37,6 +40,7 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
   private final MapStateDescriptor<Long, A> descriptor;
   private final Supplier<A> initialValue;
   private final BiFunction<A, T, A> accumulator;
+  private @Nullable InputOrigins origins;
 
   WindowFunction(
       Windows windows,
@@ -61,6 +65,11 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
     return slideMillis < sizeMillis;
   }
 
+  /** Called when the job is defined, and its sources are final. */
+  void setOrigins(InputOrigins origins) {
+    this.origins = origins;
+  }
+
   StateDescriptor getStateDescriptor() {
     return descriptor;
   }
@@ -79,8 +88,7 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
     for (long start = latestStart; start > timestamp - sizeMillis; start -= slideMillis) {
       long closeTime = start + sizeMillis - 1;
       if (addSaturated(closeTime, allowedLatenessMillis) <= context.getWatermark()) {
-        if (latePolicy != LatePolicy.DROP
-            || ((StageContext<WindowResult<A>>) context).isReplayed()) {
+        if (!mayDropEvent((StageContext<WindowResult<A>>) context)) {
           context.rejectEvent(
               "Late event: timestamp %d is not counted in windows that end by %d, because the watermark is %d"
                   .formatted(timestamp, closeTime + 1, context.getWatermark()));
@@ -122,6 +130,12 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
         .forEach((start, aggregate) -> results.add(createResult(state, start, aggregate)));
     results.sort(Comparator.comparingLong(WindowResult::windowStart));
     return results;
+  }
+
+  private boolean mayDropEvent(StageContext<?> context) {
+    return latePolicy == LatePolicy.DROP
+        && !context.isReplayed()
+        && requireNonNull(origins).hasEventTime(context.findSourceName());
   }
 
   private WindowResult<A> createResult(StateReader state, long start, A aggregate) {

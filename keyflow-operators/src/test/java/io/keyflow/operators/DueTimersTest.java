@@ -1,10 +1,13 @@
 package io.keyflow.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.TimeDomain;
+import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +62,43 @@ class DueTimersTest {
       test.rejectFailedItems(false);
       assertThat(test.listFailedItems()).isEmpty();
       assertThat(test.operator.fireTimers()).isTrue();
+    }
+  }
+
+  @Test
+  void keepsARecordWhoseKeysTimerIsAbandonedBeforeIt() {
+    var guard = new CallGuard();
+    guard.bindThread();
+    var function =
+        new KeyedFunction<String, String>() {
+          @Override
+          public void processEvent(String event, KeyedContext<String> context) {
+            context.registerTimer(TimeDomain.EVENT_TIME, 1);
+          }
+
+          @Override
+          public void onTimer(TimeDomain domain, long timestamp, KeyedContext<String> context) {
+            Duration second = Duration.ofSeconds(1);
+            IntStream.range(1, 9)
+                .forEach(index -> guard.supervise(index * second.toNanos(), second, second));
+          }
+        };
+    try (var test = new TestOperator(function, _ -> {});
+        KeyedOperator operator = test.factory.createOperator(test, guard, "")) {
+      operator.rollBack(0);
+      operator.adoptKeyGroup(test.factory.createDetachedKeyGroup(0));
+      byte[] batch = TestOperator.encodeBatch("key", 0, List.of("a", "b"));
+      int secondStart = operator.processBatch(batch, 0, batch.length / 2);
+      operator.advanceWatermark(1);
+      assertThatThrownBy(() -> operator.processBatch(batch, secondStart, batch.length))
+          .isInstanceOf(CallAbandonedError.class);
+
+      assertThat(
+              operator.recoverFromAbandonedCall(guard.getAbandonedCallFailure(), new CallGuard()))
+          .isEqualTo(secondStart);
+      assertThat(operator.getHeldEvents().listFailedItems("", 9))
+          .map(HeldEventDescription::valueJson)
+          .containsExactly(OperatorOutput.describeTimer(TimeDomain.EVENT_TIME, 1));
     }
   }
 }

@@ -150,6 +150,11 @@ final class TestOperator implements OperatorOutput<String>, AutoCloseable {
   }
 
   @Override
+  public OperatorOutput<String> createSuccessor() {
+    return this;
+  }
+
+  @Override
   public boolean isFull() {
     return outputs.size() >= outputCapacity;
   }

@@ -141,6 +141,22 @@ class TimeSemanticsTest {
   }
 
   @Test
+  void rejectsAnEventWithoutEventTimeThatAWindowWouldDrop() {
+    Windows windows = Windows.ofTumbling(Duration.ofSeconds(1)).withLatePolicy(LatePolicy.DROP);
+    try (var harness =
+        new JobHarness(
+            job ->
+                countInWindows(
+                    "windows",
+                    readEvents(job).mergeWith(job.readJson("changes", Long.class)),
+                    windows))) {
+      List.of("9000", "1000").forEach(time -> harness.sendRecord("events", time));
+      harness.sendTextRecord("changes", new TopicRecord<>("key", "7", 1000, List.of()));
+      assertThat(harness.getRejectedRecords()).map(RejectedRecord::content).containsExactly("7");
+    }
+  }
+
+  @Test
   void keepsWindowsWithTheGreatestRetention() {
     Windows windows =
         Windows.ofTumbling(Duration.ofSeconds(1))

@@ -47,6 +47,12 @@ public final class SplitCatalog {
                 .equals(splits.get(splitNumber).getSource()));
   }
 
+  /** Returns whether only other sources have splits. */
+  public boolean lacksSource(String sourceName) {
+    return !splits.isEmpty()
+        && splits.stream().noneMatch(split -> split.getSource().equals(sourceName));
+  }
+
   /** Returns the splits with that name, in any source. */
   public List<SplitId> listSplitsNamed(String splitName) {
     return splits.stream().filter(split -> split.getSplit().equals(splitName)).toList();

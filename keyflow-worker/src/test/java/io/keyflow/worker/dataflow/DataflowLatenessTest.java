@@ -49,6 +49,26 @@ class DataflowLatenessTest {
   }
 
   @Test
+  void waitsForTheFirstPartitionOfASourceThatHadNone() {
+    cluster.startJob(
+        job ->
+            countPunctualEvents(
+                readEvents(job)
+                    .withEventTime(EVENT_TIME)
+                    .mergeWith(job.readJson("table", Event.class).withEventTime(EVENT_TIME))),
+        2,
+        SETTINGS);
+    cluster.source.appendRecord(0, formatEvent(1000));
+    cluster.advanceMillis(3000);
+    cluster.table.addSplit();
+    cluster.source.appendRecord(0, formatEvent(1500));
+    cluster.advanceMillis(3000);
+    cluster.takeCheckpoint();
+
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis()).isEqualTo(899);
+  }
+
+  @Test
   void advancesWhileIdleByTheGreatestDisorderOfItsSources() {
     cluster.addSecondSource();
     cluster.startJob(

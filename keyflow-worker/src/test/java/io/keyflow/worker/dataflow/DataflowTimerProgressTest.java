@@ -70,7 +70,13 @@ class DataflowTimerProgressTest {
     appendEvent(KEY, "", cluster.events.getWallMillis() + 5000);
     cluster.waitUntil(() -> cluster.readCount(0, KEY) == 1);
     cluster.workers.getFirst().memory.limits = new MemoryLimits(Long.MAX_VALUE, 1, "the cgroup");
-    cluster.advanceMillis(6000);
+    cluster.workers.getFirst().dataflow.sampleStatistics(); // It measures the state.
+
+    cluster.advanceMillis(3000);
+    assertThat(cluster.workers.getFirst().dataflow.getWaitConditions(false))
+        .asString()
+        .contains("MEMORY_FULL");
+    cluster.advanceMillis(3000);
 
     assertThat(cluster.readCount(0, KEY)).isZero();
   }

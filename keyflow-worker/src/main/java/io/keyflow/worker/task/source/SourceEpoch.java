@@ -61,7 +61,7 @@ final class SourceEpoch<T> {
   private final CatchUpTracker catchUp;
   private final SplitFailures splitFailures;
 
-  /** One task of a source with event time or before a TTL does. */
+  /** One task of a source with event time or before a TTL does, or all if it has no split. */
   private final boolean checksSplitList;
 
   private Watermark eventTime;
@@ -111,7 +111,8 @@ final class SourceEpoch<T> {
     splits.forEach(split -> splitsById.put(split.getId(), split));
     checksSplitList =
         (definition.node().eventTime() != null || definition.hasTimeToLive())
-            && splits.stream().anyMatch(split -> epoch.splits().isFirstOfSource(split.getNumber()));
+            && (splits.stream().anyMatch(split -> epoch.splits().isFirstOfSource(split.getNumber()))
+                || epoch.splits().lacksSource(definition.node().name()));
     if (!checksSplitList) {
       task.getUnassignedSplits().releaseEnumerator();
     }
@@ -183,6 +184,11 @@ final class SourceEpoch<T> {
         return OutputQuota.RETRY_NANOS;
       }
       return output.hasCredit() ? replaySegment() : Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    if (splits.isEmpty() && checksSplitList) {
+      writeProgress();
+      output.flush();
+      return LAG_REFRESH_INTERVAL_NANOS;
     }
     if (splits.isEmpty() || !poller.canPoll()) {
       return Tasklet.WAIT_FOR_WAKE_UP;
