@@ -39,6 +39,8 @@ final class KafkaSinkPublisher implements SinkPublisher {
   /** Lower than any usual {@code max.message.bytes}. */
   private static final int LARGE_RECORD_BYTES = 16 << 10;
 
+  private static final long MAX_CLOCK_STEP_MILLIS = 5000;
+
   private record RefusedRecord(long index, Exception refusal) {}
 
   private final TopicClient topic;
@@ -49,6 +51,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
   private RefusalFinder refusals = new RefusalFinder(this::probeRecord);
   private final boolean isUncompressed;
   private boolean hasUnflushedLargeRecord;
+  private final long initialClockOffsetMillis = MonotonicTime.measureWallClockOffsetMillis();
   private boolean isInitialized;
   private long lastPublishedId;
 
@@ -85,6 +88,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
     lastPublishedId =
         progress.readLastPublishedId(
             producer, topic.describeTopic().partitions().getFirst().replicas().size());
+    progressCopy.checkTopicPermission();
     if (lastPublishedId < 0) {
       lastPublishedId = progressCopy.readId();
     }
@@ -96,6 +100,12 @@ final class KafkaSinkPublisher implements SinkPublisher {
     fenceEarlierPublishers();
     if (checkpointId <= lastPublishedId) {
       return;
+    }
+    long stepMillis = initialClockOffsetMillis - MonotonicTime.measureWallClockOffsetMillis();
+    if (stepMillis > MAX_CLOCK_STEP_MILLIS) {
+      throw new IOException(
+          "The wall clock has stepped back by %d ms, which extends the backoffs of Kafka's producer. It is replaced"
+              .formatted(stepMillis));
     }
     try {
       refusals.checkBatch(batch);

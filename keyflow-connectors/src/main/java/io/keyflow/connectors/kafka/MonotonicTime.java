@@ -12,6 +12,10 @@ enum MonotonicTime implements Time {
   private static final long OFFSET_MILLIS =
       System.currentTimeMillis() - NANOSECONDS.toMillis(System.nanoTime());
 
+  static long measureWallClockOffsetMillis() {
+    return System.currentTimeMillis() - INSTANCE.milliseconds();
+  }
+
   @Override
   public long milliseconds() {
     return OFFSET_MILLIS + NANOSECONDS.toMillis(System.nanoTime());

@@ -33,6 +33,13 @@ final class ProgressCopy {
     this.groupId = transactionalId;
   }
 
+  /** Call it first. The producer does not survive an offset for a topic that it may not read. */
+  void checkTopicPermission() throws IOException {
+    if (!topic.isReadAuthorized()) {
+      disableCopy();
+    }
+  }
+
   /**
    * Stops keeping the copy if {@code failure} of {@link #sendId} is a lack of permission, and
    * returns whether it has.

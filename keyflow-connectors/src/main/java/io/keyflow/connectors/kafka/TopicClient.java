@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -32,6 +34,7 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -107,6 +110,16 @@ final class TopicClient implements Closeable {
     var descriptions =
         awaitResult("describe", admin.describeTopics(List.of(topicName)).allTopicNames());
     return requireNonNull(descriptions.get(topicName));
+  }
+
+  /** Returns false also for a broker before Kafka 2.3, which does not tell. */
+  boolean isReadAuthorized() throws IOException {
+    var options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+    var descriptions =
+        awaitResult("describe", admin.describeTopics(List.of(topicName), options).allTopicNames());
+    Set<AclOperation> operations =
+        requireNonNull(descriptions.get(topicName)).authorizedOperations();
+    return operations != null && operations.contains(AclOperation.READ);
   }
 
   /** Returns offsets in the order of {@code partitions}. The latest is the last stable offset. */

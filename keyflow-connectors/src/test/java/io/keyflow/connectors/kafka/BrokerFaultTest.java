@@ -66,7 +66,7 @@ class BrokerFaultTest {
       try (SourceReader reader = createReader(cluster.createSource())) {
         assertThat(reader.fetchEndOffsets()).containsExactly(1);
       } catch (IOException e) {
-        assertThat(e).hasMessageContaining("a deposed leader has answered");
+        assertThat(e).hasMessageContaining("confirm the end offsets");
       }
     }
   }

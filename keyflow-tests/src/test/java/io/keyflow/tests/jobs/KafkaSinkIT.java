@@ -35,7 +35,15 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
@@ -100,6 +108,50 @@ class KafkaSinkIT implements SinkContract {
       second.publish(2, createBatch("2"));
     }
     assertCommittedValues("1", "2");
+  }
+
+  @Test
+  void publishesWithoutThePermissionsForTheCopyOfItsProgress(@TempDir Path directory)
+      throws Exception {
+    Map<String, String> authorizer =
+        Map.of(
+            "authorizer.class.name",
+            "org.apache.kafka.metadata.authorizer.StandardAuthorizer",
+            "allow.everyone.if.no.acl.found",
+            "true");
+    try (var securedBroker = new KafkaBroker(directory, _ -> authorizer);
+        var client =
+            Admin.create(Map.of("bootstrap.servers", securedBroker.getBootstrapServers()))) {
+      // A resource with an entry permits nothing else.
+      var onlyWrite =
+          new AccessControlEntry(
+              "User:ANONYMOUS", "*", AclOperation.WRITE, AclPermissionType.ALLOW);
+      client
+          .createAcls(
+              List.of(
+                  new AclBinding(
+                      new ResourcePattern(ResourceType.TOPIC, "no-read", PatternType.LITERAL),
+                      onlyWrite),
+                  new AclBinding(
+                      new ResourcePattern(
+                          ResourceType.GROUP, "keyflow-a-no-group", PatternType.LITERAL),
+                      onlyWrite)))
+          .all()
+          .get();
+      await()
+          .atMost(CommittedOutput.WAIT_TIMEOUT)
+          .until(() -> client.describeAcls(AclBindingFilter.ANY).values().get().size() == 2);
+
+      for (String name : List.of("no-read", "no-group")) {
+        var sink =
+            new KafkaSink(name, Map.of("bootstrap.servers", securedBroker.getBootstrapServers()));
+        try (SinkPublisher publisher = sink.createPublisher("a", name);
+            var output = new CommittedOutput(securedBroker.getBootstrapServers(), name)) {
+          publisher.publish(1, createBatch("1"));
+          await().atMost(CommittedOutput.WAIT_TIMEOUT).until(() -> output.readValues().size() == 1);
+        }
+      }
+    }
   }
 
   @Test
