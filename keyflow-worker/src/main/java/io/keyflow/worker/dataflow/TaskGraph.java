@@ -87,10 +87,14 @@ public final class TaskGraph implements Dataflow {
     clock = environment.getClock();
     this.controlExecutor = controlExecutor;
     this.listener = listener;
+    tasks = Tasks.startTasks(environment, settings, graph, sources);
     exchange =
         new Exchange(
-            environment, settings.shuffle(), settings.incarnation(), settings.shufflePort());
-    tasks = Tasks.startTasks(environment, settings, graph, sources);
+            environment,
+            settings.shuffle(),
+            tasks.getTables(),
+            settings.incarnation(),
+            settings.shufflePort());
     backups =
         new BackupService(
             environment,

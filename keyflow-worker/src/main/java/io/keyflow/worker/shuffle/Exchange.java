@@ -44,6 +44,7 @@ public final class Exchange {
   private record RunningEpoch(EpochChannels channels, FlushPolicy flushPolicy) {}
 
   private final ShuffleConfig config;
+  private final TableSynchronizer tables;
   private final Clock clock;
   private final Scheduler scheduler;
   private final BatchPool pool = new BatchPool();
@@ -62,7 +63,13 @@ public final class Exchange {
   private boolean hasReceived;
 
   /** Starts to accept connections from other workers on {@code port}. */
-  public Exchange(NodeEnvironment environment, ShuffleConfig config, long incarnation, int port) {
+  public Exchange(
+      NodeEnvironment environment,
+      ShuffleConfig config,
+      TableSynchronizer tables,
+      long incarnation,
+      int port) {
+    this.tables = tables;
     this.config = config;
     this.clock = environment.getClock();
     transport =
@@ -79,7 +86,8 @@ public final class Exchange {
     connections =
         new PeerConnections(
             transport,
-            new PeerConnection.Context(incarnation, codec, clock, roundClock, sentMessageBytes),
+            new PeerConnection.Context(
+                incarnation, codec, clock, roundClock, tables, sentMessageBytes),
             this::listSparePeers,
             () -> {
               hasReceived = true;
@@ -183,6 +191,10 @@ public final class Exchange {
   }
 
   private void runEpoch(EpochChannels channels) {
+    for (ChannelWriter taskInput : channels.getTaskInputs()) {
+      taskInput.setBatchObserver(
+          batch -> batch.setTableRequirementNumber(tables.getRequirementNumber()));
+    }
     epochs.add(
         new RunningEpoch(
             channels,

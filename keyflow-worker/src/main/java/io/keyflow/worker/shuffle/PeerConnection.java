@@ -8,6 +8,7 @@ import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.worker.shuffle.ShuffleMessage.Hello;
 import io.keyflow.worker.shuffle.ShuffleMessage.Ping;
 import io.keyflow.worker.shuffle.ShuffleMessage.Pong;
+import io.keyflow.worker.shuffle.ShuffleMessage.TableUpdate;
 import io.keyflow.worker.shuffle.ShuffleMessage.Transfer;
 import io.micrometer.core.instrument.DistributionSummary;
 import io.netty.buffer.ByteBuf;
@@ -38,6 +39,7 @@ final class PeerConnection implements ConnectionHandler {
       ShuffleCodec codec,
       Clock clock,
       RoundClock roundClock,
+      TableSynchronizer tables,
       DistributionSummary sentMessageBytes) {}
 
   private static final long UNKNOWN_INCARNATION = 0;
@@ -56,6 +58,7 @@ final class PeerConnection implements ConnectionHandler {
   private boolean isEstablished;
   private boolean isClosed;
   private long lastReceiveNanos;
+  private long sentTableChangeCount;
   private long unansweredSinceNanos = NO_REQUEST;
 
   PeerConnection(Context context, Listener listener) {
@@ -91,6 +94,15 @@ final class PeerConnection implements ConnectionHandler {
 
   boolean isEstablished() {
     return isEstablished;
+  }
+
+  /** Call it before a transfer with records, and after those were written. */
+  void sendTableUpdateIfChanged() {
+    long changeCount = context.tables().getShuffleChangeCount();
+    if (changeCount != sentTableChangeCount) {
+      sentTableChangeCount = changeCount;
+      sendMessage(new TableUpdate(context.tables().getShuffleVersions()));
+    }
   }
 
   void sendMessage(ShuffleMessage message) {
@@ -175,6 +187,7 @@ final class PeerConnection implements ConnectionHandler {
     switch (message) {
       case Transfer transfer -> listener.onTransfer(this, transfer);
       case Hello hello -> completeHandshake(hello);
+      case TableUpdate update -> context.tables().addPeerVersions(update.versions());
       case Ping _ -> sendMessage(new Pong());
       case Pong _ -> {}
     }

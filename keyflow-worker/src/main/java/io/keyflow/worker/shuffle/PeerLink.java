@@ -183,6 +183,8 @@ final class PeerLink {
         }
         if (element instanceof Progress progress) {
           element = connection.getPeerClock().convertProgress(progress);
+        } else if (element instanceof RecordBatch) {
+          connection.sendTableUpdateIfChanged();
         }
         deliveries.add(new Delivery(outbound.channelId(), element));
         messageBytes += element.getSizeBytes();

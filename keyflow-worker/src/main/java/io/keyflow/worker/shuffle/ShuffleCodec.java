@@ -1,6 +1,7 @@
 package io.keyflow.worker.shuffle;
 
 import io.keyflow.operators.RecordLayout;
+import io.keyflow.protocol.backup.TableVersions;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.worker.shuffle.ShuffleMessage.Credit;
@@ -8,6 +9,7 @@ import io.keyflow.worker.shuffle.ShuffleMessage.Delivery;
 import io.keyflow.worker.shuffle.ShuffleMessage.Hello;
 import io.keyflow.worker.shuffle.ShuffleMessage.Ping;
 import io.keyflow.worker.shuffle.ShuffleMessage.Pong;
+import io.keyflow.worker.shuffle.ShuffleMessage.TableUpdate;
 import io.keyflow.worker.shuffle.ShuffleMessage.Transfer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -22,6 +24,7 @@ import java.util.List;
  * frame     = message sendTime:i64 (appended by {@link PeerConnection})
  * message   = 1 sender:i64 receiver:i64 | 2 (ping) | 3 (pong)
  *           | 4 epoch:i64 hopCount:u8 creditCount:u16 credit* (channel:u16 element)*
+ *           | 5 tableVersions:protobuf
  * credit    = channel:u16 limit:i64 pauseRequest:u8
  * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
  *           | 3 watermark caughtUp:u8 readUpTo:i64
@@ -33,6 +36,7 @@ final class ShuffleCodec {
   private static final byte PING = 2;
   private static final byte PONG = 3;
   private static final byte TRANSFER = 4;
+  private static final byte TABLE_UPDATE = 5;
 
   private static final byte BATCH = 1;
   private static final byte BARRIER = 2;
@@ -61,6 +65,8 @@ final class ShuffleCodec {
               .writeByte(HELLO)
               .writeLong(hello.senderIncarnation())
               .writeLong(hello.receiverIncarnation());
+      case TableUpdate update ->
+          allocator.ioBuffer().writeByte(TABLE_UPDATE).writeBytes(update.versions().toByteArray());
       case Ping _ -> allocator.ioBuffer(MAX_FIELD_BYTES).writeByte(PING);
       case Pong _ -> allocator.ioBuffer(MAX_FIELD_BYTES).writeByte(PONG);
     };
@@ -74,6 +80,7 @@ final class ShuffleCodec {
         case HELLO -> new Hello(frame.readLong(), frame.readLong());
         case PING -> new Ping();
         case PONG -> new Pong();
+        case TABLE_UPDATE -> new TableUpdate(TableVersions.parseFrom(frame.nioBuffer()));
         case TRANSFER -> decodeTransfer(frame);
         default -> throw new IOException("Unknown shuffle message type " + type);
       };

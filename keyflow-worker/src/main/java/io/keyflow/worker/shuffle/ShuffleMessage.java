@@ -1,5 +1,6 @@
 package io.keyflow.worker.shuffle;
 
+import io.keyflow.protocol.backup.TableVersions;
 import java.util.List;
 
 /** One transport frame between two workers. {@link ShuffleCodec} defines the encoding. */
@@ -20,6 +21,9 @@ sealed interface ShuffleMessage {
    */
   record Transfer(long epoch, int hopCount, List<Credit> credits, List<Delivery> deliveries)
       implements ShuffleMessage {}
+
+  /** The table rows that the records of later transfers may have seen. */
+  record TableUpdate(TableVersions versions) implements ShuffleMessage {}
 
   /** A new credit limit for one channel. */
   record Credit(int channelId, long limit, PauseRequest pauseRequest) {}

@@ -213,6 +213,22 @@ class DataflowTableTest {
     assertSumAfterEvent(20);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void stageSeesNoOlderRowThanItsSourceDid(int delayedWorkerIndex) {
+    startJob(Map.of());
+    cluster.advanceMillis(1000);
+    cluster.tableOutages.get(delayedWorkerIndex).activateFor(Duration.ofSeconds(3));
+    updateRow(0, "1");
+    TestCluster.KEYS.forEach(
+        key -> cluster.source.appendRecord(0, new Event(key, "row", 0).toJson()));
+    cluster.advanceMillis(5000);
+
+    assertThat(missingRowCount).isZero();
+    assertThat(cluster.sumCounts(0) + (long) sumMeters("keyflow.job.counter"))
+        .isEqualTo(TestCluster.KEYS.size());
+  }
+
   @Test
   void viewOfTheNextOwnerWaitsForARowThatThePreviousOneHasShown() {
     cluster.table.appendKeyedRecord(0, "row", "1");

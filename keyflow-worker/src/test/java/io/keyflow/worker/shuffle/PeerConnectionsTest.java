@@ -41,6 +41,7 @@ class PeerConnectionsTest implements ConnectionHandler {
             new ShuffleCodec(UnpooledByteBufAllocator.DEFAULT, new BatchPool()),
             process.getClock(),
             new RoundClock(),
+            TableSynchronizer.NONE,
             process.getMeterRegistry().summary("sent"));
     var connections = new PeerConnections(transport, context, List::of, () -> {});
     connections.startListening(port);

@@ -184,7 +184,7 @@ final class KeyedEpoch<O> {
                 computeTimerWaitNanos(wallMillis),
                 isFull() ? Tasklet.WAIT_FOR_WAKE_UP : heldEventDriver.computeWaitNanos());
       }
-      case RecordBatch _ when !areTablesCurrent -> {
+      case RecordBatch batch when !areTablesCurrent || !definition.tables().hasRowsOf(batch) -> {
         return ReferenceTables.RETRY_NANOS;
       }
       case RecordBatch _ when isFull() -> {
@@ -235,7 +235,8 @@ final class KeyedEpoch<O> {
     while (remainingBytes > 0
         && statistics.getProcessingNanos() < endProcessingNanos
         && !isFull()
-        && input.peekElement() instanceof RecordBatch batch) {
+        && input.peekElement() instanceof RecordBatch batch
+        && definition.tables().hasRowsOf(batch)) {
       int processedBytes = processRecords(batch, Math.min(callBytes, remainingBytes));
       remainingBytes -= processedBytes;
       callBytes += processedBytes;
