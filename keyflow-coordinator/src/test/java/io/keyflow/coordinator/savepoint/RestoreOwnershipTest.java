@@ -71,6 +71,18 @@ class RestoreOwnershipTest extends RestoreScenario {
   }
 
   @Test
+void movedClusterPublishesNoOutputThatItsTakeoverDiscards() throws IOException {
+services.sinkOutage.activate();
+cluster.completeCheckpoint(10, "alerts", "a");
+cluster.process.killProcess();
+services.sinkOutage.deactivate();
+
+startCluster("second", cluster.getMetadata()).restoreState(new RestoreRequest(null, null, false, false, true, cluster.getMetadata().getClusterId()));
+
+assertThat(services.output).isEmpty();
+}
+
+@Test
   void stopsPublishingItsBacklogAtATakeover() throws IOException {
     services.sinkOutage.activate();
     for (String value : List.of("a", "b", "c")) {
