@@ -232,10 +232,14 @@ public final class RestoreProcedure {
           start.predecessorId().get(),
           start.activity().orElseThrow(),
           () -> {
-// A cluster that has moved with its log publishes as soon as it owns the store.
-if (start.request().discardUnpublishedOutput()) { operations.markPublished(MetadataQueries.getDurableCheckpointId(start.metadata()).value()).join(); }
-operations.claimStore(true).join();
-});
+            // A cluster that has moved with its log publishes as soon as it owns the store.
+            if (start.request().discardUnpublishedOutput()) {
+              operations
+                  .markPublished(MetadataQueries.getDurableCheckpointId(start.metadata()).value())
+                  .join();
+            }
+            operations.claimStore(true).join();
+          });
     } else {
       operations.claimStore(false).join();
     }

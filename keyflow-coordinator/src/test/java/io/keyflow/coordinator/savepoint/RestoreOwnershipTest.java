@@ -71,18 +71,21 @@ class RestoreOwnershipTest extends RestoreScenario {
   }
 
   @Test
-void movedClusterPublishesNoOutputThatItsTakeoverDiscards() throws IOException {
-services.sinkOutage.activate();
-cluster.completeCheckpoint(10, "alerts", "a");
-cluster.process.killProcess();
-services.sinkOutage.deactivate();
+  void movedClusterPublishesNoOutputThatItsTakeoverDiscards() throws IOException {
+    services.sinkOutage.activate();
+    cluster.completeCheckpoint(10, "alerts", "a");
+    cluster.process.killProcess();
+    services.sinkOutage.deactivate();
 
-startCluster("second", cluster.getMetadata()).restoreState(new RestoreRequest(null, null, false, false, true, cluster.getMetadata().getClusterId()));
+    startCluster("second", cluster.getMetadata())
+        .restoreState(
+            new RestoreRequest(
+                null, null, false, false, true, cluster.getMetadata().getClusterId()));
 
-assertThat(services.output).isEmpty();
-}
+    assertThat(services.output).isEmpty();
+  }
 
-@Test
+  @Test
   void stopsPublishingItsBacklogAtATakeover() throws IOException {
     services.sinkOutage.activate();
     for (String value : List.of("a", "b", "c")) {
