@@ -150,6 +150,18 @@ public final class TableRows<V> implements ReferenceTable<V> {
       byte @Nullable [] value,
       RecordAttributes attributes,
       @Nullable String readFailure) {
+    return applyRecord(splitId, offset, timestamp, value, attributes, readFailure, () -> {});
+  }
+
+  /** Calls {@code beforeChange} once the record is decoded, before any lookup can see it. */
+  public @Nullable String applyRecord(
+      String splitId,
+      long offset,
+      long timestamp,
+      byte @Nullable [] value,
+      RecordAttributes attributes,
+      @Nullable String readFailure,
+      Runnable beforeChange) {
     String key;
     try {
       key = decodeKey(timestamp, attributes);
@@ -158,6 +170,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
     }
     Row<V> row = decodeRow(key, splitId, offset, timestamp, value, readFailure);
 
+    beforeChange.run();
     putRow(key, row);
     return row.error();
   }

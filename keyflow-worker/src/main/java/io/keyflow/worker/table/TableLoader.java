@@ -449,9 +449,8 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     if (decoderFailure != null) {
       return;
     }
-    if (isPublished) {
-      offsets.raiseUpperBound(positions.get(splitIndex), offset);
-    }
+    Runnable beforeChange =
+        isPublished ? () -> offsets.raiseUpperBound(positions.get(splitIndex), offset) : () -> {};
     String splitId = positions.get(splitIndex).position().splitId();
     try {
       if (offset < rereadEndOffsetsBySplit.getOrDefault(splitId, 0L)) {
@@ -462,7 +461,8 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
       }
       String error =
           requireNonNull(rows)
-              .applyRecord(splitId, offset, timestamp, value, attributes, readFailure);
+              .applyRecord(
+                  splitId, offset, timestamp, value, attributes, readFailure, beforeChange);
       if (error != null) {
         logWarning(error);
       }
