@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
@@ -78,7 +79,7 @@ class ManifestFileTest {
   private static Manifest createManifest() {
     Manifest.Builder manifest =
         Manifest.newBuilder()
-            .setFormatVersion(3)
+            .setFormatVersion(ProtocolVersions.MANIFEST_FORMAT)
             .setClusterId("cluster")
             .setCheckpointId(24)
             .setStateBytes(7)

@@ -144,7 +144,7 @@ class FieldTypesTest {
       'count':32768                              | type short
       'bytes':'a b'                              | Base64
       'by_id':{'x':'a'}                          | Expected a number
-      'by_status':{'new':1,'newer':2}            | more than once
+      'by_status':{'new':1,'newer':2}            | several keys with different values
       'proofs':[{'size':1}]                      | 'type' is missing
       'proofs':[{'type':'Video'}]                | Expected one of [Photo, none]
       'charge':{'chargeId':'1x','netAmount':1}   | closing quote
