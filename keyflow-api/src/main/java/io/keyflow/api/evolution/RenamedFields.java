@@ -22,14 +22,31 @@ final class RenamedFields {
         (removedNames, removedType) ->
             addedFields.forEach(
                 (addedNames, addedType) -> {
-                  if (ConverterCompiler.isConvertible(removedType, addedType)
-                      || ConverterCompiler.isConvertible(addedType, removedType)) {
+                  if (areSimilar(removedType, addedType)) {
                     throw new IncompatibleSchemaException(
                         path + "." + String.join(".", removedNames),
-                        "the added field '%s' has a compatible type, which suggests a rename. To keep the values, keep the field in its record and annotate it with @JsonName(\"%s\"). To discard them, add the new field in a later upgrade."
+                        "the added field '%s' has a similar type, which suggests a rename. To keep the values, keep the field in its record and annotate it with @JsonName(\"%s\"). To discard them, add the new field in a later upgrade."
                             .formatted(String.join(".", addedNames), removedNames.getLast()));
                   }
                 }));
+  }
+
+  /** The names within a type can have been changed together with that of its field. */
+  private static boolean areSimilar(Schema left, Schema right) {
+    if (left.kind() == Schema.Kind.OPTIONAL) {
+      return areSimilar(left.children().getFirst(), right);
+    }
+    if (right.kind() == Schema.Kind.OPTIONAL) {
+      return areSimilar(left, right.children().getFirst());
+    }
+    if (left.kind() != right.kind()) {
+      return ConverterCompiler.isConvertible(left, right)
+          || ConverterCompiler.isConvertible(right, left);
+    }
+    return switch (left.kind()) {
+      case LIST, MAP -> areSimilar(left.children().getLast(), right.children().getLast());
+      default -> true;
+    };
   }
 
   /** Returns the fields of nested records that are not records, by the names that lead to them. */

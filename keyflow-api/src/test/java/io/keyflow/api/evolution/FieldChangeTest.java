@@ -8,7 +8,9 @@ import io.keyflow.api.codec.ConvertWith;
 import io.keyflow.api.codec.FieldConverter;
 import io.keyflow.api.codec.Schema;
 import java.util.Currency;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +93,20 @@ class FieldChangeTest {
             JobSchema.encodeSchema(Codecs.of(RequiredCurrency.class).getSchema()));
     assertThatThrownBy(() -> ValueConverter.create("totals", stored, Codecs.of(type).getSchema()))
         .hasMessageContaining("totals.currency: converter CurrencyCode became CountryCode");
+  }
+
+  @Test
+  void refusesARenamedContainerWhoseElementHasARenamedField() {
+    record Before(Map<String, List<Totals>> totals) {}
+    record After(Map<String, List<Moved>> amounts) {}
+
+    assertThatThrownBy(
+            () ->
+                ValueConverter.create(
+                    "state",
+                    Codecs.of(Before.class).getSchema(),
+                    Codecs.of(After.class).getSchema()))
+        .hasMessageContainingAll("state.totals", "suggests a rename");
   }
 
   private static ValueConverter createConverter(Class<?> type) {
