@@ -18,6 +18,8 @@ public enum AvailabilityLimit {
   /** The detection of a lost machine or an ended process, a lease and a restore. */
   QUICK_RECOVERY("All, for %d s at a time", Duration.ofSeconds(2)),
   ONE_RECOVERY("All, for %d s at a time", Duration.ofSeconds(5)),
+  /** A fallback waits for the input of the checkpoint that it has lost (R2). */
+  UNTIL_INPUT_RETURNS("All, until %d s after the input has returned", Duration.ofSeconds(5)),
   /** The duration covers the start of every process, an election and a restore. */
   UNTIL_REPAIRED("All, until %d s after the fault has ended", Duration.ofSeconds(30));
 
@@ -46,8 +48,18 @@ public enum AvailabilityLimit {
    */
   public long computeExcessMillis(long startMillis, long endMillis, long faultEndMillis) {
     long limitStartMillis =
-        this == UNTIL_REPAIRED ? Math.max(startMillis, faultEndMillis) : startMillis;
+        this == UNTIL_REPAIRED || this == UNTIL_INPUT_RETURNS
+            ? Math.max(startMillis, faultEndMillis)
+            : startMillis;
     return endMillis - limitStartMillis - duration.toMillis();
+  }
+
+  /** Returns the limit of {@code faults} if the job has returned to its durable checkpoint. */
+  static AvailabilityLimit combineFallbackLimits(List<ChaosFault> faults) {
+    AvailabilityLimit limit = combineLimits(faults);
+    return limit == ONE_RECOVERY && faults.stream().anyMatch(ChaosFault::blocksInput)
+        ? UNTIL_INPUT_RETURNS
+        : limit;
   }
 
   /** Describes the violation if a fault that needs no recovery has changed the attempt. */

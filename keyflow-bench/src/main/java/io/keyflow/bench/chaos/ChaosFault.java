@@ -244,4 +244,16 @@ public enum ChaosFault {
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
+
+  boolean blocksInput() {
+    return switch (this) {
+      case KILL_KAFKA,
+          PAUSE_KAFKA,
+          KILL_WORKER_WITHOUT_KAFKA,
+          FAIL_STATELESS_FUNCTION,
+          HANG_STATELESS_FUNCTION ->
+          true;
+      default -> false;
+    };
+  }
 }

@@ -261,7 +261,8 @@ final class ChaosInjector {
         .waitForStatus(
             "the replacement of " + worker,
             status ->
-                status.state() == ClusterStatus.State.RUNNING
+                (status.state() == ClusterStatus.State.RUNNING
+                        || ChaosRun.isFallbackWithoutInput(status))
                     && status.workers().stream()
                         .noneMatch(
                             other -> other.name().equals(worker) && other.keyGroupCount() > 0));

@@ -13,6 +13,7 @@ import io.keyflow.bench.workload.Workload;
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.admin.AdminClient;
 import io.keyflow.cli.local.NodeRole;
+import io.keyflow.coordinator.status.CheckpointKind;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.status.WorkerStatus;
@@ -132,6 +133,12 @@ public final class ChaosRun {
     return status.waitReasons().stream().anyMatch(reason -> reason.code() == code);
   }
 
+  static boolean isFallbackWithoutInput(ClusterStatus status) {
+    return status.restoredCheckpointKind() == CheckpointKind.DURABLE
+        && (hasReason(status, WaitReason.Code.SOURCE_UNAVAILABLE)
+            || hasReason(status, WaitReason.Code.SOURCE_RECORD_FAILING));
+  }
+
   private void executeStep(ChaosStep step, CommandLoad commands, AvailabilityRecord availability)
       throws IOException, InterruptedException {
     long initialAttempt = cluster.getAdmin().waitForLeader().attempt();
@@ -154,9 +161,12 @@ public final class ChaosRun {
     ClusterStatus status = waitUntilHealthy();
     long healthyMillis = LoadClock.getMillis();
     waitUntilAnswered(availability, healthyMillis);
+    List<ChaosFault> faults = step.faults().stream().map(ChaosStep.TimedFault::fault).toList();
     AvailabilityLimit limit =
-        AvailabilityLimit.combineLimits(
-            step.faults().stream().map(ChaosStep.TimedFault::fault).toList());
+        status.attempt() > initialAttempt
+                && status.restoredCheckpointKind() == CheckpointKind.DURABLE
+            ? AvailabilityLimit.combineFallbackLimits(faults)
+            : AvailabilityLimit.combineLimits(faults);
     AvailabilityRecord.Result result =
         availability.finishPeriod(limit, availabilitySlack, undoneMillis, LoadClock.getMillis());
     result

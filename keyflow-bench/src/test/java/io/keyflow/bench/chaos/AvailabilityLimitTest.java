@@ -59,4 +59,15 @@ class AvailabilityLimitTest {
     assertThat(AvailabilityLimit.NO_KEY.findNeedlessRollback(2, 2)).isEmpty();
     assertThat(AvailabilityLimit.QUICK_RECOVERY.findNeedlessRollback(1, 2)).isEmpty();
   }
+
+  @Test
+  void countsAFallbackWithoutInputFromTheReturnOfTheInput() {
+    assertThat(
+            AvailabilityLimit.combineFallbackLimits(
+                    List.of(ChaosFault.PAUSE_KAFKA, ChaosFault.KILL_OWNER_AND_BACKUP))
+                .computeExcessMillis(0, 25_001, 20_000))
+        .isOne();
+    assertThat(AvailabilityLimit.combineFallbackLimits(List.of(ChaosFault.KILL_OWNER_AND_BACKUP)))
+        .isEqualTo(AvailabilityLimit.ONE_RECOVERY);
+  }
 }

@@ -129,7 +129,8 @@ final class Rebalancer {
             : Optional.empty();
     Optional<Assignment> target = promotions.or(() -> launcher.planAssignment(workers, job));
     if (target.isEmpty()) {
-      return Decision.waitFor(launcher.describeShortage(workers));
+      return decideSplitMove(job)
+          .orElseGet(() -> Decision.waitFor(launcher.describeShortage(workers)));
     }
     if (!needsAttempt) {
       return MetadataQueries.isServing(context.getMetadata())
@@ -151,6 +152,20 @@ final class Rebalancer {
     var cause = new AttemptCause(description, moveStartNanos.getAsLong());
     moveStartNanos = OptionalLong.empty();
     return new Decision.Start(target.get(), job, cause);
+  }
+
+  /** Splits that need a reader do not wait for a removal for which no worker has room. */
+  private Optional<Decision> decideSplitMove(JobDescriptor job) {
+    String description = describeMove(Optional.empty(), List.of(), List.of());
+    if (description.isEmpty()
+        || handoffs.isInProgress()
+        || !MetadataQueries.isServing(context.getMetadata())) {
+      return Optional.empty();
+    }
+    return launcher
+        .planAssignment(listOwners(), job)
+        .filter(target -> !target.equals(context.getAssignment()))
+        .map(target -> new Decision.HandOver(target, description));
   }
 
   /**

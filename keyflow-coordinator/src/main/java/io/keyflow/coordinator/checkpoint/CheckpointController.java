@@ -55,6 +55,9 @@ public final class CheckpointController implements LeaderComponent {
   /** The ID of the latest barrier that this leader has sent, or that another may have sent. */
   private long lastUsedId;
 
+  /** Whether a prepared handoff has asked for its barrier since the previous step. */
+  private boolean isHandoffWaiting;
+
   private boolean isFirstStep = true;
   private Duration uploadSpread = Duration.ZERO;
 
@@ -98,6 +101,7 @@ public final class CheckpointController implements LeaderComponent {
    * that barrier uploaded (M8). Call it in every step.
    */
   public void allocateHandoffBarrier(OwnershipEpoch epoch) {
+    isHandoffWaiting = true;
     if (canTrigger()
         && lifecycle.findUpload().stream()
             .allMatch(
@@ -192,6 +196,7 @@ public final class CheckpointController implements LeaderComponent {
       uploadSpread = computeHandoffSpread(context);
       startBarrier(handoff.getCheckpointId(), !handoff.getOnlyReplicated());
     }
+    isHandoffWaiting = false;
   }
 
   @Override
@@ -214,6 +219,7 @@ public final class CheckpointController implements LeaderComponent {
             || membership.getMembers().stream()
                 .anyMatch(member -> member.getAttemptReport().getCheckpointRequested());
     if (context.isStoreOwner()
+        && !isHandoffWaiting
         && lifecycle.findUpload().isEmpty()
         && schedule.isUploadDue(isRequested)) {
       if (canTrigger()) {

@@ -48,6 +48,9 @@ public final class Membership implements LeaderComponent {
 
   private static final int MIN_STARVATION_REPORT_COUNT = 3;
 
+  /** For a minority of the members. A silent majority has a wait reason of its own. */
+  private static final long MIN_REPORTED_SILENCE_MILLIS = 1000;
+
   private final LeaderContext context;
   private final FailureDetector detector;
   private final NeedlessRollbacks needlessRollbacks;
@@ -110,14 +113,13 @@ public final class Membership implements LeaderComponent {
         .toList();
   }
 
-  /**
-   * Returns how far the slowest member is behind the input. Without a report, the checkpoint is.
-   */
+  /** Returns how far the slowest owner is behind the input. Without a report, the checkpoint is. */
   public long getJobLagMillis() {
     long checkpointLagMillis =
         Math.max(
             0, context.getWallMillis() - MetadataQueries.getReadUpToMillis(context.getMetadata()));
     return members.stream()
+        .filter(this::isOwner)
         .mapToLong(member -> member.getLagMillis().orElse(checkpointLagMillis))
         .max()
         .orElse(checkpointLagMillis);
@@ -153,6 +155,14 @@ public final class Membership implements LeaderComponent {
   /** Returns the silence after which a machine that answers no probe counts as lost at present. */
   public Duration getMachineLossTimeout() {
     return detector.getMachineLossTimeout();
+  }
+
+  /** Returns the known workers of {@code machine}, including silent ones that may return. */
+  public List<WorkerSession> listMachineWorkers(String machine) {
+    return sessions.values().stream()
+        .filter(worker -> worker.getDescriptor().getMachine().equals(machine))
+        .filter(worker -> isMember(worker) || worker.getTerminationEvidence().isEmpty())
+        .toList();
   }
 
   public Optional<WorkerSession> findSession(long incarnation) {
@@ -269,6 +279,15 @@ public final class Membership implements LeaderComponent {
     storeProofs.collectWaitReasons(reasons);
     for (WorkerSession member : members) {
       if (member.isSuspected()) {
+        long silenceMillis = context.getMillisSince(member.getSilenceStartNanos());
+        if (silenceMillis >= MIN_REPORTED_SILENCE_MILLIS && 2 * suspects.size() <= members.size()) {
+          reasons.add(
+              new WaitReason(
+                  WaitReason.Code.UNHEALTHY_WORKER,
+                  member.getName(),
+                  "%s has been silent for %d ms. Checkpoints wait until it returns or is evicted."
+                      .formatted(member.getName(), silenceMillis)));
+        }
         continue; // Its last report may no longer hold.
       }
       for (WaitCondition condition : member.getAttemptReport().getWaitConditionsList()) {

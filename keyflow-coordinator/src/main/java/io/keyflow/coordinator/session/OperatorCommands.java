@@ -65,10 +65,7 @@ public final class OperatorCommands implements LeaderComponent {
 
   /** Returns the names of the machine's workers once they are drained. */
   public CompletableFuture<List<String>> drainMachine(String machine) {
-    List<WorkerSession> workers =
-        membership.getWorkers().stream()
-            .filter(worker -> worker.getDescriptor().getMachine().equals(machine))
-            .toList();
+    List<WorkerSession> workers = membership.listMachineWorkers(machine);
     if (workers.isEmpty()) {
       throw new OperationException(
           OperationException.Reason.NOT_FOUND,

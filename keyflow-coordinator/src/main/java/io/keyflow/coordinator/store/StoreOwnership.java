@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreOwnership implements LeaderComponent {
   static final Duration RENEWAL_INTERVAL = Duration.ofSeconds(2);
+
+  private static final Duration MIN_REPORTED_DELAY = Duration.ofSeconds(5);
 
   private record Request(boolean isTakeover, CompletableFuture<Void> result) {}
 
@@ -122,6 +125,7 @@ public final class StoreOwnership implements LeaderComponent {
     caller
         .getFailure()
         .or(() -> writeFailure)
+        .or(this::describeLateRenewal)
         .ifPresent(
             failure ->
                 reasons.add(
@@ -132,6 +136,15 @@ public final class StoreOwnership implements LeaderComponent {
                                 isClaimed ? "renew the ownership" : "check the owner",
                                 location.getStore(),
                                 failure))));
+  }
+
+  private Optional<Exception> describeLateRenewal() {
+    long delayMillis = context.getMillisSince(nextRenewalNanos);
+    return context.getStoreAccess() == StoreAccess.OWNED_BUT_UNREACHABLE
+            && delayMillis >= MIN_REPORTED_DELAY.toMillis()
+        ? Optional.of(
+            new TimeoutException("the store has not replied for %d ms".formatted(delayMillis)))
+        : Optional.empty();
   }
 
   private void startRenewal(ClusterMetadata metadata) {

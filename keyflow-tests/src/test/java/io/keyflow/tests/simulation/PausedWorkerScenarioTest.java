@@ -2,6 +2,7 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
 import java.time.Duration;
@@ -63,6 +64,18 @@ class PausedWorkerScenarioTest extends SimulationScenario {
     assertNoRollback();
     assertThat(cluster.getEventCount("handoff_cancelled")).isZero();
     assertThat(unprotectedCounts).containsOnly(0);
+  }
+
+  @Test
+  void namesThePausedWorkersForWhichItWaits() {
+    startCluster(6);
+
+    pauseOwnerAndBackup();
+    runForSeconds(2);
+
+    assertThat(driver.getStatus().waitReasons())
+        .extracting(WaitReason::code)
+        .contains(WaitReason.Code.UNHEALTHY_WORKER);
   }
 
   @Test

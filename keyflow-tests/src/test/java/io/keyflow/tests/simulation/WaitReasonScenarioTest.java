@@ -6,7 +6,9 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -95,5 +97,17 @@ class WaitReasonScenarioTest extends SimulationScenario {
     pollStatus(
         Duration.ofMillis(2),
         status -> status.waitReasons().forEach(reason -> reportedCodes.add(reason.code())));
+  }
+
+  @Test
+  void reportsAStoreThatHangsBeforeAnUploadHasStalled() {
+    startCluster(3);
+    List<WaitReason> reasons = new ArrayList<>();
+    pollStatus(Duration.ofMillis(500), status -> reasons.addAll(status.waitReasons()));
+
+    cluster.getStore().getStall().activateFor(Duration.ofSeconds(9));
+    runForSeconds(9);
+
+    assertThat(reasons).extracting(WaitReason::code).contains(WaitReason.Code.STORE_UNAVAILABLE);
   }
 }

@@ -66,9 +66,13 @@ public final class ChannelWriter {
     rounds = newRounds;
   }
 
+  public long getWrittenBytes() {
+    return flushedBytes + buffer.getPosition();
+  }
+
   /** Returns whether more records may be written. If not, new credit wakes up the writer. */
   public boolean hasCredit() {
-    return channel.hasCreditAfter(flushedBytes + buffer.getPosition());
+    return channel.hasCreditAfter(getWrittenBytes());
   }
 
   /** Returns the reader's latest {@link ChannelReader#setPauseRequest}. */

@@ -231,6 +231,15 @@ public final class TaskOutput<T> {
     return !quota.isOverrun();
   }
 
+  /** Returns the size of all that was written here, to channels and to sinks. */
+  public long sumWrittenBytes() {
+    long totalBytes = sumSinkBytes();
+    for (ChannelWriter channel : channels) {
+      totalBytes += channel.getWrittenBytes();
+    }
+    return totalBytes;
+  }
+
   /** Returns the size of all sink records and rejected records that were committed here. */
   public long sumSinkBytes() {
     long totalBytes = rejectedRecords.getTotalBytes();

@@ -9,6 +9,7 @@ import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,35 @@ class DataflowQueueLimitTest {
 
     assertThat(cluster.attempt).isOne();
     assertThat(cluster.workers).allMatch(worker -> worker.dataflow.checkQueues() == 0);
+  }
+
+  @Test
+  void endsAPollWhoseRecordsHaveLargeOutput() {
+    String text = "x".repeat(500_000);
+    cluster.source.addSplit();
+    cluster.source.addSplit();
+    for (int index = 0; index < 32; index++) {
+      cluster.source.appendRecord(index % 2 * 2, new Event("key", "", index).toJson());
+    }
+    cluster.startJob(
+        job ->
+            CountingJob.readEvents(job)
+                .flatMap(event -> Collections.nCopies(10, new Event(event.key(), text, 0)))
+                .writeJson("output", Event.class, Event::key),
+        1,
+        Map.of("shuffle.output-buffer-size", "1MiB"));
+
+    int outputCount = 0;
+    while (cluster.saved.sumOffsets() < 32) {
+      pollWorkers();
+      cluster.takeCheckpoint();
+      outputCount += cluster.saved.getOutput(0).size();
+      cluster.saved.getOutput(0).clear();
+      cluster.workers.getFirst().snapshots.remove(cluster.checkpointId).close();
+    }
+
+    assertThat(maxBufferedBytes).isLessThan(22L << 20);
+    assertThat(outputCount).isEqualTo(320);
   }
 
   private void runBacklog() {

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class SourceRecordHandler<T> implements AttributedRecordHandler {
   private static final long NO_OFFSET = Long.MIN_VALUE;
 
+  /** Credit is checked only between polls, so the records after this much output are read again. */
+  private static final long MAX_POLL_OUTPUT_BYTES = 16 << 20;
+
   private final SourceCaller<T> caller;
   private final boolean isParallel;
   private final boolean rejectsFailures;
@@ -41,6 +44,8 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
 
   private final PolledEventTimes eventTimes = new PolledEventTimes();
   private boolean isInBatch;
+  private long outputLimitBytes;
+  private boolean hasExceededOutputLimit;
   private long wallMillis;
   private long jobMillis;
   private int callSplitIndex;
@@ -88,7 +93,9 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
 
   /** Keeps the record of the latest call from being passed to the job's code when it returns. */
   void markCallFailed(Throwable failure) {
-    splits[callSplitIndex].getRedelivery().markFailed(callOffset, failure);
+    if (!hasExceededOutputLimit) {
+      splits[callSplitIndex].getRedelivery().markFailed(callOffset, failure);
+    }
   }
 
   /**
@@ -143,6 +150,7 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
   long resolveTimestamp(long timestampMillis) {
     if (!isInBatch) {
       isInBatch = true;
+      outputLimitBytes = getOutput().sumWrittenBytes() + MAX_POLL_OUTPUT_BYTES;
       long nowNanos = clock.getElapsedNanos();
       batchStart.accept(nowNanos);
       wallMillis = clock.getWallMillis();
@@ -183,6 +191,15 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
         }
         return;
       }
+    }
+    if (getOutput().sumWrittenBytes() > outputLimitBytes) {
+      if (isParallel) {
+        hasExceededOutputLimit = true;
+        parallelFailure = new IllegalStateException("The output of the poll exceeds its limit");
+      } else {
+        split.getBlockedRecords().dropRecord(recordOffset);
+      }
+      return;
     }
     long pastTimestamp = Math.min(timestamp, wallMillis);
     recordTimes[splitIndex] = Math.max(recordTimes[splitIndex], pastTimestamp);
