@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.bench.StepLog;
 import io.keyflow.bench.check.Violations;
+import io.keyflow.bench.cluster.KafkaTopic;
 import io.keyflow.bench.cluster.TestCluster;
 import io.keyflow.bench.load.LoadClock;
 import io.keyflow.bench.load.LoadGenerator;
@@ -150,6 +151,11 @@ public final class ChaosRun {
       }
     } finally {
       injector.undoFaults();
+    }
+    if (step.faults().stream().anyMatch(timed -> timed.fault().blocksInput())) {
+      try (var topic = new KafkaTopic(cluster.createLoadTarget())) {
+        var _ = topic.getEndOffsets(); // The fault of a killed broker ends when it answers again.
+      }
     }
     long undoneMillis = LoadClock.getMillis();
     JobFaults.waitUntil(

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.metadata;
 import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
@@ -98,6 +99,40 @@ public final class InputPositions {
   private static InputPosition clearRegainOffsets(InputPosition positions) {
     InputPosition.Builder input = positions.toBuilder();
     input.getSplitsBuilderList().forEach(SplitPosition.Builder::clearRegainOffset);
+    return clearRegainTimes(input.build());
+  }
+
+  /** Makes the {@code restored} stages remember the times of a later checkpoint (R2). */
+  static InputPosition addRegainTimes(
+      InputPosition restored, InputPosition replaced, long triggerTimeMillis) {
+    Map<String, StageWatermark> stages = new TreeMap<>();
+    restored.getWatermarksList().forEach(stage -> stages.put(stage.getStage(), stage));
+    for (StageWatermark later : replaced.getWatermarksList()) {
+      StageWatermark initial =
+          StageWatermark.newBuilder()
+              .setStage(later.getStage())
+              .setEventTimeMillis(Long.MIN_VALUE)
+              .setSourceTimeMillis(Long.MIN_VALUE)
+              .build();
+      StageWatermark stage = stages.getOrDefault(later.getStage(), initial);
+      long eventTimeMillis = later.getEventTimeMillis();
+      for (StageWatermark clocks : List.of(stage, later)) {
+        if (clocks.hasRegainTimes()) {
+          eventTimeMillis = Math.max(eventTimeMillis, clocks.getRegainTimes().getEventTimeMillis());
+        }
+      }
+      RegainTimes.Builder times =
+          RegainTimes.newBuilder()
+              .setEventTimeMillis(eventTimeMillis)
+              .setProcessingTimeMillis(triggerTimeMillis);
+      stages.put(stage.getStage(), stage.toBuilder().setRegainTimes(times).build());
+    }
+    return restored.toBuilder().clearWatermarks().addAllWatermarks(stages.values()).build();
+  }
+
+  static InputPosition clearRegainTimes(InputPosition positions) {
+    InputPosition.Builder input = positions.toBuilder();
+    input.getWatermarksBuilderList().forEach(StageWatermark.Builder::clearRegainTimes);
     return input.build();
   }
 }

@@ -45,6 +45,16 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
           .setInput(
               InputPositions.addRegainOffsets(
                   current.getInput(), current.getReplicatedCheckpoint().getInput()));
+      ReplicatedCheckpoint lost = current.getReplicatedCheckpoint();
+      if (lost.getCheckpointId() > MetadataQueries.getDurableCheckpointId(current).value()) {
+        next.setInput(
+            InputPositions.addRegainTimes(
+                next.getInput(), lost.getInput(), lost.getTriggerTimeMillis()));
+      }
+    }
+    if (command.hasJob()) {
+      // Another job may compute other watermarks from the same input.
+      next.setInput(InputPositions.clearRegainTimes(next.getInput()));
     }
     next.clearReservedCheckpointId();
     if (current.getPendingCheckpointId() > 0 && current.getPendingCheckpointId() <= restoredId) {

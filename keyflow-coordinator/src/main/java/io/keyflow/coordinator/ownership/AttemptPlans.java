@@ -13,6 +13,7 @@ import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -54,7 +55,9 @@ final class AttemptPlans {
             .flatMap(member -> member.getSplitsList().stream())
             .collect(groupingBy(SplitId::getSource, TreeMap::new, toList()));
     startReadUpToMillis = MetadataQueries.getReadUpToMillis(metadata);
-    hasOffsetsToRegain = startPositions.values().stream().anyMatch(SplitPosition::hasRegainOffset);
+    hasOffsetsToRegain =
+        startPositions.values().stream().anyMatch(SplitPosition::hasRegainOffset)
+            || startInput.getWatermarksList().stream().anyMatch(StageWatermark::hasRegainTimes);
     // Every attempt from one checkpoint starts at the same job time, on every leader.
     startJobMillis =
         metadata.getCheckpointsCount() == 0

@@ -105,7 +105,7 @@ class WaitReasonScenarioTest extends SimulationScenario {
     List<WaitReason> reasons = new ArrayList<>();
     pollStatus(Duration.ofMillis(500), status -> reasons.addAll(status.waitReasons()));
 
-    cluster.getStore().getStall().activateFor(Duration.ofSeconds(9));
+    cluster.getLeader().getProcess().setHoldsBlockingCalls(true);
     runForSeconds(9);
 
     assertThat(reasons).extracting(WaitReason::code).contains(WaitReason.Code.STORE_UNAVAILABLE);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
@@ -49,6 +50,14 @@ final class SavedCheckpoints {
 
   void setRegainOffset(long offset) {
     positions.replaceAll((_, position) -> position.toBuilder().setRegainOffset(offset).build());
+  }
+
+  void setRegainEventTime(long millis) {
+    clocks.replaceAll(
+        (_, stage) ->
+            stage.toBuilder()
+                .setRegainTimes(RegainTimes.newBuilder().setEventTimeMillis(millis))
+                .build());
   }
 
   /** Moves every position, as the repair of a truncation does. */

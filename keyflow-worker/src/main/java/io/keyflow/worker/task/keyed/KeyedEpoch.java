@@ -6,6 +6,7 @@ import io.keyflow.operators.HeldEvents;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Tasklet;
@@ -328,6 +329,13 @@ final class KeyedEpoch<O> {
     input.consumeElement();
     if (progress.isCaughtUp() && !isInputCaughtUp) {
       memoryAccount.finishReplay();
+      if (clocks.hasRegainTimes()) {
+        // The lost checkpoint had this watermark with no more input (R2).
+        // An earlier stage may now hold an event, whose output must not become late.
+        long maxMillis =
+            definition.eventTime().followsStage() ? progress.eventTime().millis() : Long.MAX_VALUE;
+        advanceEventTime(Math.min(clocks.getRegainTimes().getEventTimeMillis(), maxMillis));
+      }
     }
     isInputCaughtUp = progress.isCaughtUp();
     boolean hasLagDropped =
@@ -345,7 +353,10 @@ final class KeyedEpoch<O> {
       return; // A sender that has not reported in this epoch must not cancel the pending
       // watermarks.
     }
-    long watermarkMillis = watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos());
+    advanceEventTime(watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos()));
+  }
+
+  private void advanceEventTime(long watermarkMillis) {
     if (watermarkMillis > clocks.getEventTimeMillis()) {
       clocks.setEventTimeMillis(watermarkMillis);
       operator.advanceWatermark(watermarkMillis);
@@ -353,7 +364,23 @@ final class KeyedEpoch<O> {
     }
   }
 
+  /** Returns whether the task has all input and has fired all timers of a lost checkpoint (R2). */
+  private boolean checkRegained() {
+    if (isInputCaughtUp && clocks.hasRegainTimes()) {
+      RegainTimes times = clocks.getRegainTimes();
+      long eventTimerMillis = operator.getNextEventTimerMillis();
+      if ((eventTimerMillis == Long.MAX_VALUE || eventTimerMillis > times.getEventTimeMillis())
+          && operator.getNextProcessingTimerMillis()
+              > Math.min(times.getProcessingTimeMillis(), clock.getWallMillis())) {
+        clocks.clearRegainTimes();
+        isProgressPending = true;
+      }
+    }
+    return isInputCaughtUp && !clocks.hasRegainTimes();
+  }
+
   private void forwardProgress() {
+    boolean hasRegained = checkRegained();
     long watermarkMillis = getOutputWatermarkMillis();
     // Tasks resume one by one. The next stage's WatermarkGate waits for those that still seem idle.
     boolean isIdle =
@@ -375,9 +402,9 @@ final class KeyedEpoch<O> {
             isIdle
                 ? new Watermark(watermarkMillis, true, inputWatermark.idleReadUpToNanos())
                 : new Watermark(watermarkMillis, !definition.eventTime().isDeclared()),
-            isInputCaughtUp,
+            hasRegained,
             heldEventDriver.limitReadUpToNanos(readUpToNanos)));
-    if (isInputCaughtUp && !isCaughtUp) {
+    if (hasRegained && !isCaughtUp) {
       isCaughtUp = true;
       epoch.listener().onCaughtUp();
     }

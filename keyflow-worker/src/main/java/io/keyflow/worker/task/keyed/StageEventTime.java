@@ -22,9 +22,13 @@ import java.util.Set;
  *     idle. Empty unless a source with idle advance allows less disorder than another source
  * @param forwardsIdleness whether a later stage also has event time from other sources, which this
  *     stage must not hold back while its own are idle
+ * @param followsStage whether an input is the output of another stage
  */
 public record StageEventTime(
-    boolean isDeclared, OptionalLong idleDisorderMillis, boolean forwardsIdleness) {
+    boolean isDeclared,
+    OptionalLong idleDisorderMillis,
+    boolean forwardsIdleness,
+    boolean followsStage) {
   public static StageEventTime of(JobGraph graph, StageNode<?> stage) {
     Set<String> sourceNames = listEventTimeSources(stage);
     long maxDisorderMillis = 0;
@@ -44,7 +48,13 @@ public record StageEventTime(
         minAdvancingDisorderMillis < maxDisorderMillis
             ? OptionalLong.of(maxDisorderMillis)
             : OptionalLong.empty(),
-        meetsOtherSources(graph, stage, sourceNames));
+        meetsOtherSources(graph, stage, sourceNames),
+        graph.stages().stream()
+            .flatMap(other -> other.outputs().stream())
+            .anyMatch(
+                edge ->
+                    edge instanceof KeyedEdge<?, ?> keyed
+                        && graph.stages().get(keyed.stageIndex()).name().equals(stage.name())));
   }
 
   /** Applies {@link #idleDisorderMillis} to the watermark of the stage's input. */

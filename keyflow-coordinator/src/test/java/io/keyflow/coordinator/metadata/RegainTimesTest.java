@@ -1,0 +1,29 @@
+package io.keyflow.coordinator.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.StageWatermark;
+import org.junit.jupiter.api.Test;
+
+/** R2. */
+class RegainTimesTest {
+  @Test
+  void keepsTheGreatestEventTimeOfSeveralFallbacksUntilARestore() {
+    InputPosition first =
+        InputPositions.addRegainTimes(InputPosition.getDefaultInstance(), createInput(900), 1);
+    InputPosition second = InputPositions.addRegainTimes(first, createInput(500), 2);
+
+    assertThat(second.getWatermarks(0).getEventTimeMillis()).isEqualTo(Long.MIN_VALUE);
+    assertThat(second.getWatermarks(0).getRegainTimes().getEventTimeMillis()).isEqualTo(900);
+    assertThat(InputPositions.applyRestore(second, second).getWatermarks(0).hasRegainTimes())
+        .isFalse();
+  }
+
+  private static InputPosition createInput(long eventTimeMillis) {
+    return InputPosition.newBuilder()
+        .addWatermarks(
+            StageWatermark.newBuilder().setStage("stage").setEventTimeMillis(eventTimeMillis))
+        .build();
+  }
+}
