@@ -13,3 +13,4 @@
 **Test.** `FallbackScenarioTest.refusesQueriesWhileTheInputOfTheDiscardedCheckpointIsOutOfReach` replaces a test that demanded the stale answer, with the same faults and limit. Also `DataflowCatchUpTest` and `MetadataStateMachineTest`.
 
 **Rerun.** Refusals during the outage of 10 s, then the count 50.
+An older script that demands an answer from a fallback while the function fails now gets refusals, as intended.

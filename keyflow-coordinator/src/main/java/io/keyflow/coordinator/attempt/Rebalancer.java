@@ -129,8 +129,7 @@ final class Rebalancer {
             : Optional.empty();
     Optional<Assignment> target = promotions.or(() -> launcher.planAssignment(workers, job));
     if (target.isEmpty()) {
-      return decideSplitMove(job)
-          .orElseGet(() -> Decision.waitFor(launcher.describeShortage(workers)));
+      return decideSplitMove(job).orElse(Decision.waitFor(launcher.describeShortage(workers)));
     }
     if (!needsAttempt) {
       return MetadataQueries.isServing(context.getMetadata())

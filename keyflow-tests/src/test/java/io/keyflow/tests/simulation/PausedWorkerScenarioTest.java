@@ -50,11 +50,11 @@ class PausedWorkerScenarioTest extends SimulationScenario {
     new FaultInjector(cluster).degradeMachine(1, PERMANENT);
     var stallCount = new AtomicInteger();
     events.scheduleRepeatedly(
-        () -> Duration.ofMillis(4500),
+        () -> Duration.ofMillis(5100),
         () ->
             getWorker(3 + stallCount.getAndIncrement() % 3)
                 .getProcess()
-                .pauseFor(Duration.ofMillis(3600)));
+                .pauseFor(Duration.ofMillis(3900)));
     List<Integer> unprotectedCounts = new ArrayList<>();
     pollStatus(
         Duration.ofMillis(100), status -> unprotectedCounts.add(status.unprotectedKeyGroupCount()));
@@ -63,6 +63,7 @@ class PausedWorkerScenarioTest extends SimulationScenario {
 
     assertNoRollback();
     assertThat(cluster.getEventCount("handoff_cancelled")).isZero();
+    assertThat(cluster.getEventCount("backup_interrupted")).isZero();
     assertThat(unprotectedCounts).containsOnly(0);
   }
 

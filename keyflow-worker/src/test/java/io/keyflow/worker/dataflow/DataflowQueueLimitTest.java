@@ -34,6 +34,7 @@ class DataflowQueueLimitTest {
   @Test
   void boundsTheOutputOfQueuedRecords() {
     output = "x".repeat(10_000);
+    recordCost = Duration.ofMillis(1);
 
     runBacklog();
 
