@@ -52,6 +52,7 @@ final class KeyWatches {
   private final BitSet adoptedKeyGroups = new BitSet();
   private boolean hasRolledBack;
   private long nextCheckSourceTime = Long.MIN_VALUE;
+  private long lastCheckMillis;
 
   KeyWatches(TableSchema schema, KeyGroupLookup groups, ExpiryClock clock) {
     this.schema = schema;
@@ -88,13 +89,17 @@ final class KeyWatches {
     nextCheckSourceTime = Long.MIN_VALUE;
   }
 
-  /** Reports the changes that no write has caused. */
-  void runMaintenance() {
+  /** Reports the changes that no write has caused, also after the source time has stopped. */
+  void runMaintenance(long nowMillis) {
     long sourceTime = clock.getSourceTime();
-    boolean checksExpiry = schema.getLayout().hasTtl() && sourceTime > nextCheckSourceTime;
+    boolean checksExpiry =
+        schema.getLayout().hasTtl()
+            && (sourceTime > nextCheckSourceTime
+                || Math.abs(nowMillis - lastCheckMillis) > EXPIRY_CHECK_INTERVAL_MILLIS);
     if (watchCount.get() > 0 && (checksExpiry || !adoptedKeyGroups.isEmpty())) {
       watchesByKeyHash.values().forEach(watches -> watches.forEach(this::checkWatch));
       nextCheckSourceTime = sourceTime + EXPIRY_CHECK_INTERVAL_MILLIS;
+      lastCheckMillis = nowMillis;
       hasRolledBack = false;
     }
     adoptedKeyGroups.clear();
@@ -112,6 +117,7 @@ final class KeyWatches {
 
   private void runListeners(int keyHash) {
     for (Watch watch : watchesByKeyHash.getOrDefault(keyHash, List.of())) {
+      watch.minTimestamp = 0; // A held event is written with the source time of its arrival.
       watch.listener.run();
     }
   }

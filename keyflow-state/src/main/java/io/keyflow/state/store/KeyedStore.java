@@ -233,7 +233,7 @@ public final class KeyedStore implements AutoCloseable {
     undoLog.setLimitBytes(Math.max(minUndoLimitBytes, undoLimitBytes));
     snapshotter.setHistoryLimitBytes(
         Math.max(minUndoLimitBytes, maintenance.getStateBytes() / STATE_BYTES_PER_HISTORY_BYTE));
-    watches.runMaintenance();
+    watches.runMaintenance(nowMillis);
     pageMaintenance.runStep(nowMillis, maintenance.getStateBytes());
     return continueSnapshot(SNAPSHOT_STEP_BYTES) || maintenance.runStep(nowMillis);
   }

@@ -40,8 +40,11 @@ final class PageCopier {
   private final TableSchema schema;
   private final ReadSection section;
   private final EntryCopier copier;
-  private final int mapCheck;
   private final ByteWriter elements = new ByteWriter(0);
+
+  /** Identifies the key and the state of the present page, under this hash seed. */
+  private int stateCheck;
+
   private int size;
   private boolean isFirst;
   private long nextCursor;
@@ -50,11 +53,12 @@ final class PageCopier {
     this.schema = schema;
     this.section = section;
     this.copier = copier;
-    mapCheck = new SplittableRandom(schema.getHashSeed()).nextInt();
   }
 
   void copyPage(int slot, long cursor, int pageSize) {
     elements.reset();
+    long stateId = ((long) section.getKey().getHash() << Integer.SIZE) | slot;
+    stateCheck = new SplittableRandom(schema.getHashSeed() ^ stateId).nextInt();
     if (schema.getLayout().isMapSlot(slot)) {
       copyMapPage(schema.getMapField(slot), cursor, pageSize);
     } else {
@@ -74,7 +78,7 @@ final class PageCopier {
   private void copyMapPage(MapField map, long cursor, int pageSize) {
     size = map.getSize(section.getEntry());
     int position = (int) cursor;
-    isFirst = position <= 0 || cursor != createCursor(mapCheck, position);
+    isFirst = position <= 0 || cursor != createCursor(stateCheck, position);
     nextCursor = 0;
     if (isFirst && size <= pageSize && tryCopyWholeMap(map)) {
       return;
@@ -94,7 +98,7 @@ final class PageCopier {
         scan.requestStop();
       }
     }
-    nextCursor = scan.hasEnded() ? 0 : createCursor(mapCheck, scan.getNextHash());
+    nextCursor = scan.hasEnded() ? 0 : createCursor(stateCheck, scan.getNextHash());
   }
 
   private boolean tryCopyWholeMap(MapField map) {
@@ -157,7 +161,8 @@ final class PageCopier {
     list.copyTo(section.getEntry(), position, checkedBytes, checked.array(), Integer.BYTES);
     var checksum = new CRC32C();
     checksum.update(checked.array());
-    return createCursor(((int) checksum.getValue() << Byte.SIZE) | checkedBytes, stablePosition);
+    return createCursor(
+        (((int) checksum.getValue() ^ stateCheck) << Byte.SIZE) | checkedBytes, stablePosition);
   }
 
   private static long createCursor(int check, int position) {

@@ -3,6 +3,7 @@ package io.keyflow.state.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.api.codec.Codecs;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +41,33 @@ class KeyWatchesTest {
     assertThat(changeCount).hasValue(0);
 
     advanceTime(TestStore.TTL_MILLIS);
+    assertThat(changeCount).hasValue(1);
+  }
+
+  @Test
+  void reportsExpiryAfterSourceTimeHasStopped() {
+    advanceTime(TestStore.TTL_MILLIS - 1);
+    advanceTime(TestStore.TTL_MILLIS);
+    test.finishMaintenance(1000);
+
+    assertThat(changeCount).hasValue(1);
+  }
+
+  @Test
+  void reportsExpiryOfKeyWrittenWithEarlierClock() {
+    test.updateKey("key", key -> key.clearElements(TestStore.VALUE));
+    test.store.getHeldEntries().writeHeader(new GroupedKey(0, "key"), new byte[1]);
+    advanceTime(5400);
+    test.updateKey(
+        "key",
+        key -> {
+          key.setHeldSourceTime(5000);
+          key.addElement(TestStore.VALUE, Codecs.STRING, "released");
+        });
+    test.store.getHeldEntries().deleteHeader(new GroupedKey(0, "key"));
+    changeCount.set(0);
+    advanceTime(5000 + TestStore.TTL_MILLIS);
+
     assertThat(changeCount).hasValue(1);
   }
 

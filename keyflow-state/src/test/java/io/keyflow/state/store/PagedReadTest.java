@@ -156,6 +156,25 @@ class PagedReadTest {
     assertThat(readPage(LIST, cursor).isFirst()).isTrue();
   }
 
+  @Test
+  void startsAgainForCursorOfAnotherKeyOrState() {
+    for (String element : listElements(30)) {
+      for (String key : List.of(KEY, "other")) {
+        putEntry(key, MAP, element);
+        putEntry(key, OTHER_MAP, element);
+        test.addElement(key, LIST, element);
+      }
+    }
+
+    assertThat(readPage(OTHER_MAP, readPage(MAP, 0).nextCursor()).isFirst()).isTrue();
+    for (int slot : List.of(MAP, LIST)) {
+      long cursor = readPage(slot, 0).nextCursor();
+      assertThat(reader.readPage(0, "other".getBytes(UTF_8), 0, 5, slot, cursor, PAGE_SIZE))
+          .isEqualTo(KeyReader.Result.FOUND);
+      assertThat(reader.getPage().isFirst()).isTrue();
+    }
+  }
+
   private static List<String> listElements(int count) {
     return IntStream.range(0, count).mapToObj(index -> "e" + index).toList();
   }
