@@ -58,7 +58,7 @@ function produceScan(parcelId) {
 /** Opens the dashboard on a status with `workerCount` workers, and returns that status, which the test may change. */
 async function openWithWorkers(workerCount) {
   const status = await fetchJson(`${await fetchLeaderUrl()}v1/status`);
-  const worker = { ...status.workers[0], state: "SERVING", state_bytes: 1000, nanos_per_record: 1000, statistics_age_ms: 0, hot_keys: [] };
+  const worker = { ...status.workers[0], state: "SERVING", state_bytes: 1000, nanos_per_record: 1000, statistics_age_ms: 0, statistics_current: true, hot_keys: [] };
   status.workers = Array.from({ length: workerCount }, (_, index) => ({ ...worker, name: `worker-${index}` }));
   Object.assign(status, { state: "RUNNING", wait_reasons: [], source_lag_outdated: false, lag_ms: 0 });
   await page.route("**/v1/status", (route) => route.fulfill({ json: status }));
@@ -173,6 +173,56 @@ test("keeps the selection and the focus while rows change and move", async () =>
 
   await waitForText("#workers tbody tr:first-child", "SUSPECTED");
   assert.deepEqual(await page.evaluate(() => [String(getSelection()), document.activeElement.textContent]), ["worker-2", "Name"]);
+});
+
+test("calls a lookup live only while its owner serves without lag", async () => {
+  const status = await openWithWorkers(3);
+  await lookUpKey("1Z001", "location");
+  await waitForText("#outcome", /Live/);
+
+  status.lag_ms = 18_000;
+  await waitForText("#answer:has(.outdated)", "now lags by 18.00 s");
+  Object.assign(status, { state: "WAITING", lag_ms: 0 });
+  status.workers.forEach((worker) => (worker.state = "RESTORING"));
+  await waitForText("#answer:has(.outdated)", "No current answer. The job is WAITING");
+});
+
+test("links a hot key to a view of its stage, and refuses an unknown view", async () => {
+  const job = await fetchJson(`${await fetchLeaderUrl()}v1/job`);
+  assert.deepEqual(job.views_by_stage, { parcels: job.views });
+  job.views_by_stage = { parcels: ["location"], second: ["history"] };
+  await page.route("**/v1/job", (route) => route.fulfill({ json: job }));
+  const status = await openWithWorkers(3);
+  status.workers[0].hot_keys = [{ stage: "second", key: "1Z001", record_fraction: 0.5 }];
+
+  await page.locator("#hot-keys a").click();
+  await waitForText("#answer", '"value": [');
+  await page.evaluate(() => (location.hash = "key=1Z001&view=typo"));
+  await waitForText("#outcome", "The job has no view 'typo'");
+  assert.equal(await page.textContent("#envelope"), "");
+});
+
+test("shows figures as unknown while an owner has no current sample", async () => {
+  const status = await openWithWorkers(3);
+  Object.assign(status.workers[1], { state: "SUSPECTED", key_group_count: 1, statistics_current: false, nanos_per_record: 0 });
+  status.source_lag_outdated = true;
+
+  await waitForText("#summary", "2 workers, 1 suspected · keys unknown");
+  await waitForText("#facts", "Held keysUnknown");
+  await waitForText("#charts", "Records/sunknown");
+  await waitForText("#extremes", "Slowest: unknown, worker-1 has no current sample");
+  await waitForText("#workers tr:has-text('worker-0')", "unknown");
+
+  await page.unroute("**/v1/status");
+  await waitForText("#summary", /3 workers · \d+ keys/);
+});
+
+test("dims its figures before a request to a silent leader times out", async () => {
+  await page.addInitScript(() => (AbortSignal.timeout = () => new AbortController().signal));
+  await openDashboard(await fetchLeaderUrl());
+  await page.route("**/v1/status", () => {});
+
+  await page.waitForSelector("#workers.outdated");
 });
 
 test("shows a degraded state while Kafka is paused", async () => {

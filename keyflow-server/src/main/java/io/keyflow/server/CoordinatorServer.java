@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Wires a coordinator, and the query server for its admin API, dashboard and location table. */
 public final class CoordinatorServer {
@@ -94,7 +95,12 @@ public final class CoordinatorServer {
         new JobDescription(
             context.config().kafka().getOrDefault("bootstrap.servers", ""),
             context.bindings().getInputTopic(),
-            context.job().graph().getViewNames());
+            context.job().graph().getViewNames(),
+            context.job().graph().stages().stream()
+                .collect(
+                    Collectors.toMap(
+                        stage -> stage.name(),
+                        stage -> stage.views().stream().map(view -> view.name()).toList())));
     ApiResponse response = ApiResponse.ofJson(200, Json.MAPPER.writeValueAsBytes(description));
     return HttpRoute.get(
         JobDescription.PATH, Permission.READ, _ -> CompletableFuture.completedFuture(response));

@@ -49,6 +49,8 @@ public final class WorkerSession {
   private WorkerReport lastReport = WorkerReport.getDefaultInstance();
   private WorkerStatistics statistics = WorkerStatistics.getDefaultInstance();
   private WorkerRates rates = WorkerRates.ZERO;
+  private boolean hasRates;
+  private boolean isSampleOfPresentPhase;
   private long lastReportNanos;
   private long responsiveSinceNanos;
   private long drainRequestNanos;
@@ -132,6 +134,14 @@ public final class WorkerSession {
   /** Returns the age of {@link #getStatistics}, or of the session if there are none. */
   public long getStatisticsAgeMillis() {
     return context.getMillisSince(statisticsReceiptNanos);
+  }
+
+  /**
+   * Returns whether this leader has the two samples that {@link #getRates} needs, and the later one
+   * is of the present attempt and phase.
+   */
+  public boolean hasCompleteStatistics() {
+    return hasRates && isSampleOfPresentPhase;
   }
 
   /** Returns whether {@link #getStatistics} and {@link #getRates} describe the present. */
@@ -269,6 +279,9 @@ public final class WorkerSession {
     if (received.getDrainRequested() && !lastReport.getDrainRequested()) {
       drainRequestNanos = context.getNowNanos();
     }
+    isSampleOfPresentPhase &=
+        received.getAttempt() == lastReport.getAttempt()
+            && received.getPhase() == lastReport.getPhase();
     lastReport = received;
 
     hasReportOnConnection = true;
@@ -279,12 +292,14 @@ public final class WorkerSession {
     if (received.getStatistics().getSampleTimeNanos() > statistics.getSampleTimeNanos()) {
       if (statistics.getSampleTimeNanos() > 0) {
         rates = WorkerRates.computeRates(statistics, received.getStatistics());
+        hasRates = true;
         if (rates.hasStalled()) {
           removeOldStallReports();
           stallReportTimesNanos.add(context.getNowNanos());
         }
       }
       statistics = received.getStatistics();
+      isSampleOfPresentPhase = true;
       statisticsReceiptNanos = lastReportNanos;
     }
   }

@@ -222,6 +222,7 @@ final class StatusReporter {
         owned.getSplitsCount(),
         context.getMillisSince(worker.getLastContactNanos()),
         worker.getStatisticsAgeMillis(),
+        worker.hasCurrentStatistics() && worker.hasCompleteStatistics(),
         load.getLoad(worker),
         rates.recordsPerSecond(),
         rates.queriesPerSecond(),

@@ -9,6 +9,7 @@ import java.util.List;
  * @param address the advertised host and {@code node.port}
  * @param statisticsAgeMs the age of the sizes and counts. The rates are 0, and there are no hot
  *     keys, unless the sample is current
+ * @param statisticsCurrent whether the sizes, counts and rates are known and describe the present
  * @param load the average that plans use: records read and processed per second, or 0
  */
 public record WorkerStatus(
@@ -23,6 +24,7 @@ public record WorkerStatus(
     int splitCount,
     long heartbeatAgeMs,
     long statisticsAgeMs,
+    boolean statisticsCurrent,
     double load,
     double recordsPerSecond,
     double queriesPerSecond,

@@ -5,6 +5,9 @@ const BYTE_UNITS = ["B", "kB", "MB", "GB", "TB"];
 
 export const formatCount = (count) => compactFormat.format(Math.round(count));
 
+/** Returns a form of `format` that also accepts null, for a figure that is unknown. */
+export const allowUnknown = (format) => (value) => (value === null ? "unknown" : format(value));
+
 export function formatTime(epochMillis) {
   const time = new Date(epochMillis);
   return time.toDateString() === new Date().toDateString() ? time.toLocaleTimeString() : time.toLocaleString();

@@ -1,6 +1,7 @@
 // Shows one key's live value. The URL fragment holds the key and the view, so a lookup can be linked.
 import { coordinatorHosts, createHeaders } from "./api.js";
-import { createElement, formatTime, setContent, setOutdated } from "./format.js";
+import { createElement, formatMillis, formatTime, setContent, setOutdated } from "./format.js";
+import { MAX_HEALTHY_LAG_MILLIS } from "./overview.js";
 import { subscribeToKey } from "./subscribe.js";
 
 /** A worker that the leader still lists as serving after this time is not down. */
@@ -9,7 +10,13 @@ const FAILURE_DETECTION_MILLIS = 5000;
 const keyInput = document.getElementById("key");
 const viewSelect = document.getElementById("view");
 let subscription = new AbortController();
-let isWorkerServing;
+let job;
+/** Undefined while no leader answers. */
+let currentStatus;
+/** The subscription's latest answer, unless a problem has followed it. */
+let lastAnswer;
+
+const isWorkerServing = (name) => currentStatus?.workers.some((worker) => worker.name === name && ["SERVING", "DRAINING"].includes(worker.state));
 
 /** Indents JSON without passing its numbers through floating point. */
 function indentJson(text) {
@@ -21,12 +28,25 @@ function renderOutcome(className, outcome, detail) {
   setContent("outcome", createElement("span", { className }, outcome), ` ${detail}`);
 }
 
+/** A subscription is silent during a recovery and while the input is late, so only the status shows those. */
+function renderAnswerState() {
+  const { owner, isFound, receiptMillis } = lastAnswer;
+  if (currentStatus && currentStatus.state !== "RUNNING" && !isWorkerServing(owner.worker)) {
+    renderProblem(`The job is ${currentStatus.state}, and ${owner.worker} is not serving.`);
+    return;
+  }
+  const isLagging = currentStatus?.lag_ms > MAX_HEALTHY_LAG_MILLIS;
+  let liveness = currentStatus ? "Live" : "The job's lag is unknown";
+  if (isLagging) liveness = `The job now lags by ${formatMillis(currentStatus.lag_ms)}`;
+  const origin = `Key group ${owner.key_group} on ${owner.worker}. ${liveness}, last update at ${formatTime(receiptMillis)}`;
+  renderOutcome(isFound && !isLagging ? "healthy" : "warning", isFound ? "Found." : "Not found.", origin);
+  setOutdated("envelope", isLagging);
+}
+
 function renderAnswer(envelope, owner) {
-  const origin = `Key group ${owner.key_group} on ${owner.worker}. Live, last update at ${formatTime(Date.now())}`;
-  if (JSON.parse(envelope).value === null) renderOutcome("warning", "Not found.", origin);
-  else renderOutcome("healthy", "Found.", origin);
+  lastAnswer = { owner, isFound: JSON.parse(envelope).value !== null, receiptMillis: Date.now() };
   setContent("envelope", indentJson(envelope));
-  setOutdated("envelope", false);
+  renderAnswerState();
 }
 
 function renderProblem(message) {
@@ -43,12 +63,17 @@ function describeProblem(error, owner, durationMillis) {
   return `${owner.worker} is serving, but this browser cannot reach ${owner.http_address}, does not trust its certificate, or ${location.origin} is not in query.cors-origins.`;
 }
 
+function stopLookup() {
+  subscription.abort();
+  lastAnswer = undefined;
+  setContent("envelope");
+}
+
 function lookUpKey() {
   const target = { key: keyInput.value, view: viewSelect.value };
   history.replaceState(null, "", `#${new URLSearchParams(target)}`);
   setContent("outcome", "Reading…");
-  setContent("envelope");
-  subscription.abort();
+  stopLookup();
   subscription = new AbortController();
   let problemStartMillis;
   subscribeToKey({
@@ -61,24 +86,40 @@ function lookUpKey() {
       renderAnswer(envelope, owner);
     },
     onProblem(error, owner) {
+      lastAnswer = undefined;
       problemStartMillis ??= performance.now();
       renderProblem(describeProblem(error, owner, performance.now() - problemStartMillis));
     },
-  }).catch((error) => renderProblem(error.message));
+  }).catch((error) => {
+    lastAnswer = undefined;
+    renderProblem(error.message);
+  });
 }
 
 function lookUpLinkedKey() {
   const fragment = new URLSearchParams(location.hash.slice(1));
   if (!fragment.has("key")) return;
   keyInput.value = fragment.get("key");
-  viewSelect.value = fragment.get("view") ?? viewSelect.value;
-  lookUpKey();
+  const stage = fragment.get("stage");
+  const views = stage === null ? job.views : (new Map(Object.entries(job.views_by_stage ?? {})).get(stage) ?? []);
+  const view = fragment.get("view") ?? (views.includes(viewSelect.value) ? viewSelect.value : views[0]);
+  if (views.includes(view)) {
+    viewSelect.value = view;
+    lookUpKey();
+  } else {
+    stopLookup();
+    renderProblem(`${stage === null ? "The job" : `The stage '${stage}'`} has no view${view === undefined ? "" : ` '${view}'`}.`);
+  }
 }
 
-/** `servingPredicate` tells whether the current status lists a worker of that name as serving. */
-export function startLookup(views, servingPredicate) {
-  isWorkerServing = servingPredicate;
-  setContent("view", ...views.map((view) => createElement("option", {}, view)));
+export function updateLookup(status) {
+  currentStatus = status;
+  if (lastAnswer) renderAnswerState();
+}
+
+export function startLookup(jobDescription) {
+  job = jobDescription;
+  setContent("view", ...job.views.map((view) => createElement("option", {}, view)));
   window.onhashchange = lookUpLinkedKey;
   viewSelect.onchange = () => keyInput.value && lookUpKey();
   document.querySelector("#lookup fieldset").disabled = false;

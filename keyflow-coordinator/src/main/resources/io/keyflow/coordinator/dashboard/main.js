@@ -1,12 +1,14 @@
 // Polls the admin API. Each path has its own loop, so a failure dates and dims only the panels that it concerns.
 import { coordinatorHosts, fetchJson, fetchStatus, hasToken, storeToken } from "./api.js";
 import { createElement, formatTime, setContent, setOutdated } from "./format.js";
-import { startLookup } from "./lookup.js";
+import { startLookup, updateLookup } from "./lookup.js";
 import { renderOverview, renderUnknownState } from "./overview.js";
 import { renderCheckpoints, renderCoordinators, renderRecoveries, renderRejectedRecords } from "./panels.js";
 import { renderWorkers } from "./workers.js";
 
 const POLL_INTERVAL_MILLIS = 1000;
+/** A paused leader fails a request only at its timeout. */
+const MAX_UNDIMMED_WAIT_MILLIS = 1000;
 const STATUS_ELEMENT_IDS = ["summary", "facts", "charts", "extremes", "workers", "hot-keys", "coordinators", "recoveries"];
 const signInForm = document.getElementById("sign-in");
 const tokenInput = document.getElementById("token");
@@ -14,11 +16,10 @@ const tokenInput = document.getElementById("token");
 let currentStatus;
 let job;
 
-const isWorkerServing = (name) => currentStatus?.workers.some((worker) => worker.name === name && worker.state === "SERVING");
-
 /** After a failure, calls `onFailure` with the error and a sentence that dates what the elements show. */
 async function pollForever(elementIds, refresh, onFailure) {
   for (let refreshMillis; ; await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLIS))) {
+    const timer = setTimeout(() => elementIds.forEach((id) => setOutdated(id, true)), MAX_UNDIMMED_WAIT_MILLIS);
     try {
       await refresh();
       refreshMillis = Date.now();
@@ -27,6 +28,7 @@ async function pollForever(elementIds, refresh, onFailure) {
       elementIds.forEach((id) => setOutdated(id, true));
       onFailure(error, refreshMillis ? `Not updated since ${formatTime(refreshMillis)}. ` : "");
     }
+    clearTimeout(timer);
   }
 }
 
@@ -34,17 +36,19 @@ async function refreshStatus() {
   currentStatus = await fetchStatus();
   signInForm.hidden = true;
   renderOverview(currentStatus);
-  renderWorkers(currentStatus.workers);
+  renderWorkers(currentStatus);
+  updateLookup(currentStatus);
   renderCoordinators(currentStatus.coordinators);
   renderRecoveries(currentStatus.recoveries.toReversed());
   if (!job) {
     job = await fetchJson("/v1/job");
-    startLookup(job.views, isWorkerServing);
+    startLookup(job);
   }
 }
 
 function renderStatusFailure(error, dateText) {
   currentStatus = undefined;
+  updateLookup(undefined);
   if (error.status === 401) {
     signInForm.hidden = false;
     renderUnknownState(dateText, hasToken() ? "The cluster refused the token." : "Enter a read or admin token.");

@@ -2,9 +2,10 @@
 import { createChart } from "./chart.js";
 import { createElement, formatBytes, formatCount, formatMillis, setContent } from "./format.js";
 import { createStateLabel } from "./panels.js";
+import { findUnsampledOwner } from "./workers.js";
 
 const MAX_NOTICE_COUNT = 5;
-const MAX_HEALTHY_LAG_MILLIS = 5000;
+export const MAX_HEALTHY_LAG_MILLIS = 5000;
 const chartsByField = {
   records_per_second: createChart("Records/s", formatCount),
   queries_per_second: createChart("Queries/s", formatCount),
@@ -12,13 +13,22 @@ const chartsByField = {
   lag_ms: createChart("Lag in time", formatMillis),
 };
 
+/** The status sums the samples of the workers, so its totals are too low unless every owner has a current one. */
+const hasTotals = (status) => status.state === "RUNNING" && !findUnsampledOwner(status.workers);
+
+function describeHeldKeys(status) {
+  const count = status.held_key_count;
+  if (!hasTotals(status)) return [count > 0 ? `Unknown, ${count} last reported` : "Unknown", true];
+  return [count > 0 ? `${count}, ${formatBytes(status.held_bytes)}` : "None", count > 0];
+}
+
 /** Each function returns a fact's text, and whether it needs attention. */
 const FACTS = {
   Redundancy: ({ redundancy_gaps: gaps }) => [gaps.join(" ") || "One machine can be lost", gaps.length > 0],
   Backups: ({ unprotected_key_group_count: count }) => [count > 0 ? `${count} key groups have none` : "Every key group has one", count > 0],
   "Durable checkpoint": (status) => [`${status.completed_checkpoint_id}, ${formatMillis(status.checkpoint_age_ms)} old`, false],
   Handoff: ({ handoff }) => [handoff ? `${handoff.phase}: ${handoff.cause}` : "None", Boolean(handoff)],
-  "Held keys": ({ held_key_count: count, held_bytes: bytes }) => [count > 0 ? `${count}, ${formatBytes(bytes)}` : "None", count > 0],
+  "Held keys": describeHeldKeys,
   Zones: ({ zones }) => [zones.map((zone) => `${zone.name}: ${zone.worker_count} workers`).join(", ") || "None", false],
 };
 
@@ -41,18 +51,20 @@ function renderWaitReasons(reasons) {
 
 export function renderOverview(status) {
   setContent("state", createStateLabel(describeState(status)));
+  const suspectedCount = status.workers.filter((worker) => worker.state === "SUSPECTED").length;
   const totals = [
     `leader ${status.leader}`,
     `attempt ${status.attempt}`,
-    `${status.workers.length} workers`,
-    `${formatCount(status.key_count)} keys`,
-    formatBytes(status.state_bytes),
+    `${status.workers.length - suspectedCount} workers${suspectedCount > 0 ? `, ${suspectedCount} suspected` : ""}`,
+    ...(hasTotals(status) ? [`${formatCount(status.key_count)} keys`, formatBytes(status.state_bytes)] : ["keys unknown"]),
   ];
   setContent("summary", totals.join(" · "));
   setContent("facts", ...Object.entries(FACTS).map(([title, describeFact]) => createFact(title, describeFact(status))));
   setContent("rejected-count", formatCount(status.rejected_record_count));
   renderWaitReasons(status.wait_reasons);
-  const values = status.source_lag_outdated ? { ...status, source_lag_records: null } : status;
+  const values = { ...status };
+  if (status.source_lag_outdated) values.source_lag_records = null;
+  if (!hasTotals(status)) Object.assign(values, { records_per_second: null, queries_per_second: null });
   Object.entries(chartsByField).forEach(([field, addSample]) => addSample(values[field]));
 }
 
