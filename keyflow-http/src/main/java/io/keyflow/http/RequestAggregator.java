@@ -17,16 +17,20 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Netty's aggregator without its own final responses, which would overtake those of queued
- * requests. An oversized request is passed on as a decoder failure and its body is discarded. An
- * unknown expectation is ignored, as RFC 9110 permits.
+ * Netty's aggregator without its own responses, which would overtake those of queued requests. An
+ * oversized request is passed on as a decoder failure and its body is discarded. An unknown
+ * expectation is ignored, as RFC 9110 permits.
  */
 public final class RequestAggregator extends HttpObjectAggregator {
   /** Beyond this many parts, a body is copied into one buffer. */
   private static final int MAX_BODY_PART_COUNT = 16;
 
-  public RequestAggregator(int maxBodyBytes) {
+  private final Runnable continueListener;
+
+  /** Runs {@code continueListener} when the incomplete request awaits {@code 100 Continue}. */
+  public RequestAggregator(int maxBodyBytes, Runnable continueListener) {
     super(maxBodyBytes);
+    this.continueListener = continueListener;
     setMaxCumulationBufferComponents(MAX_BODY_PART_COUNT);
   }
 
@@ -49,9 +53,12 @@ public final class RequestAggregator extends HttpObjectAggregator {
   @Override
   protected @Nullable Object newContinueResponse(
       HttpMessage start, int maxBodyBytes, ChannelPipeline pipeline) {
-    return HttpUtil.is100ContinueExpected(start) && !isContentLengthInvalid(start, maxBodyBytes)
-        ? super.newContinueResponse(start, maxBodyBytes, pipeline)
-        : null;
+    if (HttpUtil.is100ContinueExpected(start)
+        && start.decoderResult().isSuccess()
+        && !isContentLengthInvalid(start, maxBodyBytes)) {
+      continueListener.run();
+    }
+    return null;
   }
 
   @Override

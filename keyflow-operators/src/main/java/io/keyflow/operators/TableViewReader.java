@@ -43,10 +43,9 @@ public record TableViewReader(
   private Result checkLookups(int keyGroup, Supplier<Result> read) {
     boolean hadRequiredRows = hasRequiredRows.getAsBoolean();
     long[] lookupCount = LOOKUP_COUNT.get();
-    long previousCount = lookupCount[0];
+    lookupCount[0] = 0;
     Result result = read.get();
-    return lookupCount[0] == previousCount
-            || (hadRequiredRows && !isAheadOfNextOwner.test(keyGroup))
+    return lookupCount[0] == 0 || (hadRequiredRows && !isAheadOfNextOwner.test(keyGroup))
         ? result
         : Result.BUSY;
   }
@@ -64,6 +63,11 @@ public record TableViewReader(
   @Override
   public void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int keyLength) {
     delegate.addPrefetchKey(prefetcher, keyGroup, key, keyLength);
+  }
+
+  @Override
+  public boolean hasTableLookup() {
+    return LOOKUP_COUNT.get()[0] > 0;
   }
 
   @Override

@@ -49,6 +49,11 @@ public interface ViewReader {
   /** Returns the key's version, which never decreases between two rollbacks. */
   long getVersion();
 
+  /** Returns whether the view has looked up a reference table. */
+  default boolean hasTableLookup() {
+    return false;
+  }
+
   /** Returns a reused array that starts with the UTF-8 JSON value. */
   byte[] getJsonArray();
 

@@ -88,6 +88,7 @@ public final class QueryServer implements AutoCloseable {
   }
 
   private final ReadPool readPool;
+  private final QueryMetrics metrics;
   private final ViewWatchdog watchdog;
   private final SocketApi.KeepAliveOptions keepAliveOptions;
   private final Optional<ChannelOption<Long>> maxUnsentBytesOption;
@@ -102,7 +103,9 @@ public final class QueryServer implements AutoCloseable {
   private volatile @Nullable SocketAddress respAddress;
   private volatile @Nullable ClockResponder clockResponder;
 
-  private QueryServer(QueryConfig config, ReadPool readPool, ViewWatchdog watchdog) {
+  private QueryServer(
+      QueryConfig config, ReadPool readPool, ViewWatchdog watchdog, QueryMetrics metrics) {
+    this.metrics = metrics;
     this.readPool = readPool;
     this.watchdog = watchdog;
     SocketApi.EventLoops created =
@@ -219,7 +222,7 @@ public final class QueryServer implements AutoCloseable {
           configureQueryThread(config);
           return watchdog.watchReads(executorFactory.apply(ReadLimits.MAX_SMALL_READ_BYTES));
         };
-    var server = new QueryServer(config, readPool, watchdog);
+    var server = new QueryServer(config, readPool, watchdog, metrics);
     try {
       var router =
           new HttpRouter(allRoutes, policy, server.handlerExecutor, StandardRoutes::isProbePath);
@@ -275,6 +278,24 @@ public final class QueryServer implements AutoCloseable {
   /** Closes the listeners and all connections, which sends clients to other nodes. */
   public void closeConnections() {
     channels.close().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+  }
+
+  /**
+   * Waits while clients with an older location table still send queries: until none arrives in one
+   * {@code idleInterval}, or for {@code timeout}. Returns at once if there has never been a query.
+   */
+  public void waitUntilRedirectsEnd(Duration idleInterval, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long queryCount = 0;
+    try {
+      while (metrics.getQueryCount() != queryCount && deadlineNanos - System.nanoTime() > 0) {
+        queryCount = metrics.getQueryCount();
+        TimeUnit.NANOSECONDS.sleep(
+            Math.min(idleInterval.toNanos(), deadlineNanos - System.nanoTime()));
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** Closes all connections and readers. Only a stalled read can outlast this method. */

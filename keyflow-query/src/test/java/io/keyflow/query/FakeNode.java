@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.http.HttpRoute;
 import io.keyflow.protocol.NodeAddress;
+import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.ReadResult;
@@ -20,6 +21,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,6 +55,10 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile byte[] largeValue = LARGE_VALUE;
   private volatile List<String> viewProblems = List.of();
   private volatile boolean areKeyGroupsArriving;
+  private volatile boolean isDefaultViewLarge;
+  private volatile boolean isJobSuspended;
+  private volatile boolean hasTableLookup;
+  private volatile int handoffCount;
   private volatile boolean ready = true;
   private volatile boolean tableCurrent = true;
 
@@ -134,6 +140,43 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   /** Makes the value of the view {@code large} a string of {@code length} times {@code x}. */
   public void setLargeValueLength(int length) {
     largeValue = ('"' + "x".repeat(length) + '"').getBytes(UTF_8);
+  }
+
+  public void useLargeValueInDefaultView() {
+    isDefaultViewLarge = true;
+  }
+
+  /** Marks each later answer as one that depends on a reference table. */
+  public void enableTableLookups() {
+    hasTableLookup = true;
+  }
+
+  /** Stops the job. As on a worker, the last location table stays current. */
+  public void suspendJob() {
+    ready = false;
+    isJobSuspended = true;
+  }
+
+  /** Sets the number of epochs by which the table is ahead of its attempt. */
+  public void setHandoffCount(int count) {
+    handoffCount = count;
+  }
+
+  @Override
+  public AttemptLocations getAttemptLocations() {
+    LocationTable current = table;
+    return current == null
+        ? null
+        : new AttemptLocations(current.getEpoch() - handoffCount, current);
+  }
+
+  public void waitUntilRedirectsEnd(Duration idleInterval, Duration timeout) {
+    server.waitUntilRedirectsEnd(idleInterval, timeout);
+  }
+
+  @Override
+  public boolean isJobSuspended() {
+    return isJobSuspended;
   }
 
   public List<String> getViewProblems() {
@@ -242,7 +285,10 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
     readListener.accept(new String(key, 0, keyLength, UTF_8));
     byte[] json =
         switch (viewIndex) {
-          case 0 -> ("{\"key_length\":" + keyLength + "}").getBytes(UTF_8);
+          case 0 ->
+              isDefaultViewLarge
+                  ? largeValue
+                  : ("{\"key_length\":" + keyLength + "}").getBytes(UTF_8);
           case 1 -> largeValue;
           default -> throw new IllegalStateException("first line\r\n+second line");
         };
@@ -251,6 +297,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
     } else {
       result.setValue(served.getEpoch(), readVersion, 5, json, json.length);
     }
+    result.setTableLookup(hasTableLookup);
     return true;
   }
 

@@ -53,6 +53,9 @@ class HttpServerTest {
       GET /v1/state/length/bar            | 200 | "value":{"key_length":3}}
       GET /v1/state/length/a+b/%C3%A9%3F  | 200 | {"key":"a+b/é?"
       GET /v1/state/length/absent         | 404 | "attempt":1,"version":42,"lag_ms":5,"value":null}
+      GET /v1/state/length?key={bar};1    | 200 | {"key":"{bar};1"
+      GET /v1/locations?key=;{foo}        | 200 | "key_group":12182
+      GET http://localhost/v1/state/length/bar | 200 | "value":{"key_length":3}}
       GET /v1/state/typo/bar              | 400 | Unknown view
       GET /v1/state/length/%FF            | 400 | not valid UTF-8
       GET /v1/state/length/%F             | 400 | error
@@ -115,6 +118,29 @@ class HttpServerTest {
 
     assertThat(executeHttp("GET /v1/locations", condition))
         .contains("\"attempt\":2", "{\"first\":0,\"last\":16383}");
+  }
+
+  @Test
+  void reportsAttemptAndEpochOfLocationsSeparately() throws IOException {
+    node.setHandoffCount(2);
+    node.setTable(FakeNode.createTable("cluster", 3, node));
+
+    assertThat(executeHttp("GET /v1/locations")).contains("\"attempt\":1,\"ownership_epoch\":3");
+  }
+
+  @Test
+  void sendsContinueAfterEarlierResponses() throws IOException {
+    try (var connection = new RawConnection(node.getAddress().getHttpEndpoint())) {
+      connection.sendBytes(
+          "GET /v1/state/large/bar HTTP/1.1\r\n\r\nPOST /admin/first HTTP/1.1\r\n\r\n"
+              + "POST /admin/second HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n");
+      assertThat(connection.readUntil("HTTP/1.1 100 Continue\r\n\r\n")).endsWith("first");
+
+      connection.sendBytes("{}");
+      assertThat(connection.executeHttp("HEAD /healthz"))
+          .contains("secondHTTP/1.1 200")
+          .endsWith("\r\n\r\n");
+    }
   }
 
   @Test

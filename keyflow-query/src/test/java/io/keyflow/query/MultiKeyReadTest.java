@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -89,6 +91,38 @@ class MultiKeyReadTest {
     assertThat(connection.readReply())
         .isEqualTo(
             "*" + Stream.of("{t}1", "{t}2", "{t}3").map(MultiKeyReadTest::formatEnvelope).toList());
+  }
+
+  @Test
+  void answersOrRefusesConcurrentLargeRepliesAndReleasesTheirMemory() throws IOException {
+    int keyCount = 1500;
+    String key = "k".repeat(60);
+    String command =
+        RawConnection.encodeCommand(("MGET" + (" " + key).repeat(keyCount)).split(" ", -1));
+    List<RawConnection> clients = new ArrayList<>();
+    try (var limited =
+        new FakeNode(
+            Map.of("thread-count", "1", "max-buffered-size", "16MiB", "max-queue-delay", "1m"),
+            NodeSecurity.DISABLED)) {
+      limited.setLargeValueLength(2000);
+      limited.useLargeValueInDefaultView();
+      for (int index = 0; index < 24; index++) {
+        clients.add(new RawConnection(limited.getAddress().getRespEndpoint()));
+        clients.getLast().sendBytes(command);
+      }
+
+      for (RawConnection client : clients) {
+        assertThat(client.readReply().substring(0, 9)).isIn("*[{\"key\":", "-TRYAGAIN");
+      }
+      for (RawConnection client : clients) {
+        client.sendBytes(command);
+        assertThat(client.readReply().length()).isGreaterThan(keyCount * 2000);
+      }
+    } finally {
+      for (RawConnection client : clients) {
+        client.close();
+      }
+    }
   }
 
   @Test

@@ -65,6 +65,28 @@ class SubscriptionTest {
   }
 
   @Test
+  void endsSubscriptionsOfStoppedJob() throws IOException {
+    subscribeToKey();
+    node.suspendJob();
+
+    assertThat(connection.readReply()).isEqualTo("*[sunsubscribe, k, :0]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100_000})
+  void pushesValueThatTableRowHasChanged(int valueLength) throws IOException {
+    node.enableTableLookups();
+    node.useLargeValueInDefaultView();
+    node.setLargeValueLength(valueLength);
+    subscribeToKey();
+
+    for (int length = valueLength + 1; length <= valueLength + 2; length++) {
+      node.setLargeValueLength(length);
+      assertThat(connection.readReply()).contains("\"version\":42", '"' + "x".repeat(length) + '"');
+    }
+  }
+
+  @Test
   void pushesNewAttemptWithoutChange() throws IOException {
     subscribeToKey();
     node.setTable(FakeNode.createTable("cluster", 2, node));

@@ -4,6 +4,7 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.assignment.LocationTables;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.routing.LocationTable;
 import io.keyflow.runtime.Clock;
@@ -23,7 +24,7 @@ public final class RegistryBackend implements QueryBackend {
   private final Duration validity;
   private ClusterMetadata tableMetadata = ClusterMetadata.getDefaultInstance();
   private boolean wasCurrent;
-  private volatile @Nullable LocationTable table;
+  private volatile @Nullable AttemptLocations locations;
   private volatile long validUntilNanos;
 
   /** The table stays current for {@code validity} without a leader, which covers a failover. */
@@ -45,14 +46,16 @@ public final class RegistryBackend implements QueryBackend {
             || !metadata.getRegistry().equals(tableMetadata.getRegistry());
     if (tableChanged) {
       tableMetadata = metadata;
-      table =
+      locations =
           attempt.getAssignment().getWorkersCount() == 0
               ? null
-              : LocationTables.createTable(
-                  metadata.getClusterId(),
-                  MetadataQueries.getEpoch(metadata).value(),
-                  attempt.getAssignment(),
-                  metadata.getRegistry());
+              : new AttemptLocations(
+                  attempt.getNumber(),
+                  LocationTables.createTable(
+                      metadata.getClusterId(),
+                      MetadataQueries.getEpoch(metadata).value(),
+                      attempt.getAssignment(),
+                      metadata.getRegistry()));
     }
     if (caughtUp) {
       validUntilNanos = clock.getElapsedNanos() + validity.toNanos();
@@ -64,7 +67,13 @@ public final class RegistryBackend implements QueryBackend {
 
   @Override
   public @Nullable LocationTable getLocationTable() {
-    return table;
+    AttemptLocations current = locations;
+    return current == null ? null : current.table();
+  }
+
+  @Override
+  public @Nullable AttemptLocations getAttemptLocations() {
+    return locations;
   }
 
   @Override

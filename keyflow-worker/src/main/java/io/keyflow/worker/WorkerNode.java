@@ -27,6 +27,9 @@ public final class WorkerNode implements AutoCloseable {
   /** A longer pause would delay a handoff's last steps. See journal/query-starvation.md. */
   private static final Duration MAX_TASK_PAUSE = Duration.ofMillis(30);
 
+  private static final Duration REDIRECT_IDLE_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration REDIRECT_TIMEOUT = Duration.ofSeconds(5);
+
   private final WorkerController controller;
   private final QueryServer queryServer;
   private final @Nullable ProcessLocks processLocks;
@@ -110,11 +113,13 @@ public final class WorkerNode implements AutoCloseable {
 
   /**
    * Waits until other workers own this worker's key groups, none can take them, or {@code
-   * worker.drain-timeout} elapses without progress. Then closes the clients' connections.
+   * worker.drain-timeout} elapses without progress. Then redirects the active clients, and closes
+   * all connections.
    */
   public void drain() {
     if (controller.requestDrain(drainTimeout).join()) {
       LOG.info("Drained: this worker owns no key groups");
+      queryServer.waitUntilRedirectsEnd(REDIRECT_IDLE_INTERVAL, REDIRECT_TIMEOUT);
     } else {
       LOG.warn(
           "Stopping without a drain: this worker's key groups will be restored from the latest checkpoint");

@@ -4,6 +4,7 @@ import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.KeyGroups;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class KeySubscription implements QueryListener, QueryTransport.PushListene
   private String clusterId = "";
   private long attempt;
   private long version;
+  private long valueChecksum;
   private boolean hasReportedError;
   private boolean isClosed;
 
@@ -125,11 +127,16 @@ final class KeySubscription implements QueryListener, QueryTransport.PushListene
     return router.getTable().getOwner(KeyGroups.getKeyGroup(key)).respAddress();
   }
 
+  /** A row of a reference table can change the value without a new version. */
   private void deliverAnswer(Envelope envelope) {
+    var checksum = new CRC32C();
+    checksum.update(envelope.getBytes(), envelope.getValueOffset(), envelope.getValueLength());
     if (hasReportedError
         || !clusterId.equals(router.getTable().getClusterId())
         || envelope.getAttempt() > attempt
-        || envelope.getVersion() > version) {
+        || envelope.getVersion() > version
+        || (envelope.getVersion() == version && checksum.getValue() != valueChecksum)) {
+      valueChecksum = checksum.getValue();
       hasReportedError = false;
       clusterId = router.getTable().getClusterId();
       attempt = envelope.getAttempt();

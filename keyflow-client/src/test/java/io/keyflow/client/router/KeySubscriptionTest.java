@@ -37,6 +37,16 @@ class KeySubscriptionTest implements QueryListener {
   }
 
   @Test
+  void deliversChangedValueOfSameVersionOnce() {
+    String json = new String(FakeCluster.createEnvelope(5, 0).getBytes(), UTF_8);
+    Envelope changed = Envelope.parse(json.replace(":1}", ":2}").getBytes(UTF_8));
+    owner.subscribers.get(0).onAnswer(changed);
+    owner.subscribers.get(0).onAnswer(changed);
+
+    assertThat(outcomes).containsExactly("5.0", "5.0");
+  }
+
+  @Test
   void leavesSilentOwnerAsSoonAsNextAttemptStarts() {
     push(owner, 5, 9);
     owner.silent = true;

@@ -25,6 +25,16 @@ public interface QueryBackend {
    */
   @Nullable LocationTable getLocationTable();
 
+  /** Like {@link #getLocationTable}, with the attempt. Without it, HTTP serves no table. */
+  default @Nullable AttemptLocations getAttemptLocations() {
+    return null;
+  }
+
+  /** Returns whether an operator has stopped the job, so that the table names former owners. */
+  default boolean isJobSuspended() {
+    return false;
+  }
+
   /**
    * Returns whether the node has heard from the leader within the time that a failover can take.
    * Otherwise the server neither serves the table nor redirects by it.

@@ -8,6 +8,7 @@ public final class ReadResult {
   private long version;
   private long lagMillis;
   private boolean present;
+  private boolean hasTableLookup;
   private byte[] json = JSON_NULL;
   private int jsonLength;
 
@@ -30,6 +31,15 @@ public final class ReadResult {
   public void setAbsent(long attempt, long version, long lagMillis) {
     setValue(attempt, version, lagMillis, JSON_NULL, JSON_NULL.length);
     present = false;
+  }
+
+  public void setTableLookup(boolean hasTableLookup) {
+    this.hasTableLookup = hasTableLookup;
+  }
+
+  /** Returns whether the view has looked up a reference table. */
+  public boolean hasTableLookup() {
+    return hasTableLookup;
   }
 
   public long getAttempt() {

@@ -95,7 +95,7 @@ public final class ConnectionScheduler {
     return executor.getReader().isArriving(keyGroup) && arrivalWaiters.tryAddConnection(connection);
   }
 
-  ReadPool getPool() {
+  public ReadPool getPool() {
     return pool;
   }
 

@@ -15,6 +15,8 @@ public final class DeferredResult implements QueryResult {
   private final byte[] envelope;
   private final long attempt;
   private final long version;
+  private final boolean hasTableLookup;
+  private final long tableValueChecksum;
 
   private DeferredResult(Outcome outcome, @Nullable WorkerLocation owner, String errorMessage) {
     this.outcome = outcome;
@@ -23,6 +25,8 @@ public final class DeferredResult implements QueryResult {
     envelope = NO_ENVELOPE;
     attempt = 0;
     version = 0;
+    hasTableLookup = false;
+    tableValueChecksum = 0;
   }
 
   private DeferredResult(QueryResult answer, byte[] envelope) {
@@ -32,6 +36,8 @@ public final class DeferredResult implements QueryResult {
     this.envelope = envelope;
     attempt = answer.getAttempt();
     version = answer.getVersion();
+    hasTableLookup = answer.hasTableLookup();
+    tableValueChecksum = answer.getTableValueChecksum();
   }
 
   public static DeferredResult ofError(Outcome outcome, String message) {
@@ -65,6 +71,16 @@ public final class DeferredResult implements QueryResult {
   @Override
   public long getVersion() {
     return version;
+  }
+
+  @Override
+  public boolean hasTableLookup() {
+    return hasTableLookup;
+  }
+
+  @Override
+  public long getTableValueChecksum() {
+    return tableValueChecksum;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.keyflow.query.execution;
 
+import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
@@ -45,6 +46,12 @@ public final class LocationService {
   public @Nullable LocationTable lookUpTable() {
     metrics.countLocationLookup();
     return getCurrentTable();
+  }
+
+  /** Like {@link #lookUpTable}, with the table's attempt. */
+  public @Nullable AttemptLocations lookUpAttemptLocations() {
+    metrics.countLocationLookup();
+    return backend.isTableCurrent() ? backend.getAttemptLocations() : null;
   }
 
   public List<Endpoint> getJoiningWorkers() {

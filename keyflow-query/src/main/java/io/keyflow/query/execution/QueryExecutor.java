@@ -15,6 +15,7 @@ import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -211,6 +212,21 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   @Override
   public long getVersion() {
     return result.getVersion();
+  }
+
+  @Override
+  public boolean hasTableLookup() {
+    return result.hasTableLookup();
+  }
+
+  @Override
+  public long getTableValueChecksum() {
+    if (!hasTableLookup()) {
+      return 0;
+    }
+    var checksum = new CRC32C();
+    checksum.update(result.getJson(), 0, result.getJsonLength());
+    return checksum.getValue();
   }
 
   @Override

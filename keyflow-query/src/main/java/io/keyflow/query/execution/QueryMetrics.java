@@ -50,6 +50,10 @@ public final class QueryMetrics {
     evictedConnections.increment();
   }
 
+  public long getQueryCount() {
+    return queries.values().stream().mapToLong(counter -> (long) counter.count()).sum();
+  }
+
   void countQuery(Outcome outcome) {
     Objects.requireNonNull(queries.get(outcome)).increment();
   }

@@ -12,6 +12,12 @@ public interface QueryResult {
   /** Returns the version of an answer. */
   long getVersion();
 
+  /** Returns whether an answer depends on a reference table, which its version does not cover. */
+  boolean hasTableLookup();
+
+  /** Returns a checksum of the value if {@link #hasTableLookup}, and otherwise 0. */
+  long getTableValueChecksum();
+
   /** Returns the owner after {@code REDIRECTED}. */
   WorkerLocation getOwner();
 

@@ -146,6 +146,24 @@ public final class ReadPool implements AutoCloseable {
     }
   }
 
+  /**
+   * Raises the reservation of a reply that an event loop assembles from {@code reservedBytes} to
+   * {@code requiredBytes}. Returns false if other unsent replies fill the large lane's limit.
+   */
+  public synchronized boolean tryReserveReplyBytes(long reservedBytes, long requiredBytes) {
+    if (largeLane.unsentReplyBytes - reservedBytes >= largeLane.limits.maxReplyBytes()) {
+      return false;
+    }
+    largeLane.unsentReplyBytes += requiredBytes - reservedBytes;
+    return true;
+  }
+
+  /** Ends a reservation of {@link #tryReserveReplyBytes}. */
+  public synchronized void releaseReplyBytes(long reservedBytes) {
+    largeLane.unsentReplyBytes -= reservedBytes;
+    startReads(largeLane);
+  }
+
   /** Records that the reply to {@code read} was sent or discarded. */
   synchronized void releaseReply(PooledRead read) {
     read.lane.unsentReplyBytes -= read.unsentReplyBytes;

@@ -1,5 +1,7 @@
 package io.keyflow.query.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.keyflow.http.AccessPolicy;
 import io.keyflow.http.HttpRouter;
 import io.keyflow.http.RequestAggregator;
@@ -23,6 +25,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -31,8 +34,10 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.codec.http.TooLongHttpContentException;
@@ -80,6 +85,8 @@ public final class HttpConnection extends ScheduledConnection
   private @Nullable FullHttpResponse refusal;
 
   private boolean isLastResponse;
+  private int unfinishedResponseCount;
+  private boolean isContinueExpected;
 
   /** The connection's last response, if that is a subscription. */
   private @Nullable EventStream eventStream;
@@ -130,7 +137,7 @@ public final class HttpConnection extends ScheduledConnection
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES),
                 MAX_QUEUED_REQUESTS),
-            new RequestAggregator(MAX_BODY_BYTES),
+            new RequestAggregator(MAX_BODY_BYTES, this::requestContinue),
             new IdleStateHandler(0, 0, idleTimeout.toNanos(), TimeUnit.NANOSECONDS),
             this);
   }
@@ -138,9 +145,12 @@ public final class HttpConnection extends ScheduledConnection
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
     var request = (FullHttpRequest) message;
+    isContinueExpected = false;
     if (isClosing() || eventStream != null) {
       request.release();
     } else {
+      RequestTargets.convertToOriginForm(request);
+      unfinishedResponseCount++;
       requests.add(request);
       meter.addRequest(request);
       recordValidToken(request);
@@ -292,7 +302,7 @@ public final class HttpConnection extends ScheduledConnection
     } else {
       awaitResult(
           router.routeRequest(
-              request, new QueryStringDecoder(request.uri()), isCorsEnabled(request)),
+              request, RequestTargets.createDecoder(request, UTF_8), isCorsEnabled(request)),
           response -> sendResponse(request, Responses.from(response)));
     }
   }
@@ -356,8 +366,29 @@ public final class HttpConnection extends ScheduledConnection
 
   private void writeResponsePart(HttpObject part) {
     var _ = channel.write(part).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-    if (isLastResponse && part instanceof LastHttpContent) {
-      closeAfterReplies();
+    if (part instanceof LastHttpContent) {
+      unfinishedResponseCount--;
+      if (isLastResponse) {
+        closeAfterReplies();
+      }
+      sendContinueIfDue();
+    }
+  }
+
+  private void requestContinue() {
+    isContinueExpected = true;
+    sendContinueIfDue();
+  }
+
+  /** An interim response must follow the responses to all earlier requests. */
+  private void sendContinueIfDue() {
+    if (isContinueExpected && unfinishedResponseCount == 0 && !isClosing()) {
+      isContinueExpected = false;
+      var _ =
+          channel
+              .writeAndFlush(
+                  new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))
+              .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }
   }
 

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.keyflow.http.ApiRequest;
 import io.keyflow.http.ApiResponse;
 import io.keyflow.http.HttpRoute;
+import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.execution.LocationService;
 import io.keyflow.query.execution.TableEncoding;
 import io.keyflow.routing.KeyGroupRange;
@@ -42,7 +43,8 @@ public final class StandardRoutes {
 
   public static List<HttpRoute> createRoutes(
       LocationService locations, BooleanSupplier readiness, MeterRegistry registry) {
-    TableEncoding<ApiResponse> encoding = new TableEncoding<>(StandardRoutes::encodeLocations);
+    TableEncoding<AttemptLocations, ApiResponse> encoding =
+        new TableEncoding<>(StandardRoutes::encodeLocations);
     return List.of(
         HttpRoute.get(
             LOCATIONS_PATH,
@@ -92,12 +94,14 @@ public final class StandardRoutes {
   }
 
   private static ApiResponse getLocations(
-      ApiRequest request, LocationService locations, TableEncoding<ApiResponse> encoding) {
+      ApiRequest request,
+      LocationService locations,
+      TableEncoding<AttemptLocations, ApiResponse> encoding) {
     String key = request.queryParameters().get("key");
     if (key != null) {
       return getOwner(key, locations);
     }
-    LocationTable table = locations.lookUpTable();
+    AttemptLocations table = locations.lookUpAttemptLocations();
     if (table == null) {
       return ApiResponse.ofError(503, LocationService.ISOLATED_MESSAGE);
     }
@@ -126,12 +130,14 @@ public final class StandardRoutes {
             }));
   }
 
-  private static ApiResponse encodeLocations(LocationTable table) {
+  private static ApiResponse encodeLocations(AttemptLocations locations) {
+    LocationTable table = locations.table();
     byte[] body =
         encodeObject(
             json -> {
               json.writeStringProperty("cluster_id", table.getClusterId());
-              json.writeNumberProperty("attempt", table.getEpoch());
+              json.writeNumberProperty("attempt", locations.attempt());
+              json.writeNumberProperty("ownership_epoch", table.getEpoch());
               json.writeNumberProperty("key_group_count", table.getKeyGroupCount());
               json.writeArrayPropertyStart("workers");
               table.getWorkers().forEach(worker -> writeWorker(json, worker));

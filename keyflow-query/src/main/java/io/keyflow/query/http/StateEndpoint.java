@@ -44,7 +44,7 @@ final class StateEndpoint {
     if (refusal != null) {
       return Responses.from(refusal);
     }
-    var target = new QueryStringDecoder(request.uri(), ISO_8859_1);
+    var target = RequestTargets.createDecoder(request, ISO_8859_1);
     String rawPath = target.rawPath();
     int separatorIndex = rawPath.indexOf('/', PATH_PREFIX.length());
     List<String> keys = separatorIndex < 0 ? target.parameters().get("key") : null;

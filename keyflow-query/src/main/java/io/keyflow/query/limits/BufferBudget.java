@@ -21,6 +21,11 @@ public final class BufferBudget {
   public interface RequestHolder {
     /** Returns the memory of the incomplete and the unanswered requests. */
     long getRetainedBytes();
+
+    /** Returns the memory of the unsent replies that another limit has admitted. */
+    default long getReservedReplyBytes() {
+      return 0;
+    }
   }
 
   /** The memory of one ordinary request, which the limit on connections bounds instead. */
@@ -106,7 +111,9 @@ public final class BufferBudget {
 
     void updateBufferedBytes() {
       long currentBytes =
-          released || !channel.isActive() ? 0 : getRequestBytes() + getUnsentBytes();
+          released || !channel.isActive()
+              ? 0
+              : getRequestBytes() + Math.max(0, getUnsentBytes() - getExemptBytes());
       totalBytes += currentBytes - bufferedBytes;
       bufferedBytes = currentBytes;
     }
@@ -123,6 +130,13 @@ public final class BufferBudget {
       return channel.pipeline().last() instanceof RequestHolder holder
           ? Math.max(bytesReadSinceReply, holder.getRetainedBytes() - UNCOUNTED_REQUEST_BYTES)
           : bytesReadSinceReply;
+    }
+
+    /** The factor covers the unused capacity of TLS buffers. */
+    private long getExemptBytes() {
+      return channel.pipeline().last() instanceof RequestHolder holder
+          ? 2 * holder.getReservedReplyBytes()
+          : 0;
     }
 
     private long getUnsentBytes() {

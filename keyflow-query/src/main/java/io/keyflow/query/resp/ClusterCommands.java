@@ -12,12 +12,15 @@ import org.jspecify.annotations.Nullable;
 /** Answers the topology commands from replies that are encoded once per table. Thread-safe. */
 final class ClusterCommands {
   private final LocationService locations;
-  private final TableEncoding<byte[]> slots = cacheReply(false, TopologyEncoder::writeSlots);
-  private final TableEncoding<byte[]> resp2Shards = cacheReply(false, TopologyEncoder::writeShards);
-  private final TableEncoding<byte[]> resp3Shards = cacheReply(true, TopologyEncoder::writeShards);
-  private final TableEncoding<byte[]> binaryTable =
+  private final TableEncoding<LocationTable, byte[]> slots =
+      cacheReply(false, TopologyEncoder::writeSlots);
+  private final TableEncoding<LocationTable, byte[]> resp2Shards =
+      cacheReply(false, TopologyEncoder::writeShards);
+  private final TableEncoding<LocationTable, byte[]> resp3Shards =
+      cacheReply(true, TopologyEncoder::writeShards);
+  private final TableEncoding<LocationTable, byte[]> binaryTable =
       cacheReply(false, (writer, table) -> writer.writeBulkBytes(table.encode()));
-  private final TableEncoding<byte[]> nodes;
+  private final TableEncoding<LocationTable, byte[]> nodes;
 
   ClusterCommands(LocationService locations) {
     this.locations = locations;
@@ -56,7 +59,7 @@ final class ClusterCommands {
     writeTable(writer, binaryTable);
   }
 
-  private void writeTable(RespWriter writer, TableEncoding<byte[]> encoding) {
+  private void writeTable(RespWriter writer, TableEncoding<LocationTable, byte[]> encoding) {
     LocationTable table = locations.lookUpTable();
     if (table == null) {
       writer.writeError("CLUSTERDOWN", LocationService.ISOLATED_MESSAGE);
@@ -73,7 +76,7 @@ final class ClusterCommands {
     }
   }
 
-  private static TableEncoding<byte[]> cacheReply(
+  private static TableEncoding<LocationTable, byte[]> cacheReply(
       boolean resp3, BiConsumer<RespWriter, LocationTable> encoder) {
     return new TableEncoding<>(
         table -> RespWriter.encode(resp3, writer -> encoder.accept(writer, table)));

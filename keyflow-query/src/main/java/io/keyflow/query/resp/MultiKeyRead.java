@@ -6,6 +6,7 @@ import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.QueryResult;
+import io.keyflow.query.execution.ReadPool;
 import io.netty.buffer.ByteBuf;
 
 /**
@@ -13,13 +14,19 @@ import io.netty.buffer.ByteBuf;
  * the start of the input meanwhile. The reply is buffered, so that it consists of answers of one
  * attempt, or else is one error that a stock client can retry.
  *
+ * <p>A large reply reserves its memory in the {@link ReadPool} until the socket has accepted it,
+ * and does not count against the budget that closes connections.
+ *
  * <p>Thread ownership: confined to the connection's event loop.
  */
 final class MultiKeyRead {
   private static final int MAX_REPLY_BYTES = 4 << 20;
+  private static final int MAX_UNRESERVED_BYTES = 16 << 10;
+  private static final int MAX_FRAMING_BYTES = 32;
 
   private final RespWriter writer;
   private final RespWriter envelopes;
+  private final ReadPool pool;
   private final boolean returnsEnvelopes;
   private final int requestBytes;
 
@@ -30,11 +37,13 @@ final class MultiKeyRead {
   private int answerCount;
   private int foundCount;
   private long attempt;
+  private long reservedBytes;
   private boolean hasFailed;
 
   /** {@code request} starts at the reader index of its buffer. */
-  MultiKeyRead(Command command, RespRequest request, RespWriter writer) {
+  MultiKeyRead(Command command, RespRequest request, RespWriter writer, ReadPool pool) {
     this.writer = writer;
+    this.pool = pool;
     envelopes = new RespWriter(request.getBuffer().alloc());
     returnsEnvelopes = command == Command.MGET;
     requestBytes = request.getSizeBytes();
@@ -84,8 +93,11 @@ final class MultiKeyRead {
     return !hasFailed && answerCount < keyOffsets.length;
   }
 
-  /** Writes the reply, unless an error has been written, and consumes the request. */
-  void finishReply(ByteBuf input) {
+  /**
+   * Writes the reply, unless an error has been written, and consumes the request. Returns the size
+   * of the reservation that the caller must release.
+   */
+  long finishReply(ByteBuf input) {
     if (hasFailed) {
       release();
     } else if (returnsEnvelopes) {
@@ -94,15 +106,21 @@ final class MultiKeyRead {
       writer.writeInteger(foundCount);
     }
     input.skipBytes(requestBytes);
+    return reservedBytes;
   }
 
   /** A buffer doubles as it grows. */
   long getRetainedBytes() {
-    return 2L * envelopes.getBufferedBytes() + 2L * Integer.BYTES * keyOffsets.length;
+    return (reservedBytes > 0 ? 0 : 2L * envelopes.getBufferedBytes())
+        + 2L * Integer.BYTES * keyOffsets.length;
   }
 
   void release() {
     envelopes.takeBuffer().release();
+    if (reservedBytes > 0) {
+      pool.releaseReplyBytes(reservedBytes);
+      reservedBytes = 0;
+    }
   }
 
   /** Returns whether the reply needs the envelope. Writes the error that ends this read, if any. */
@@ -115,6 +133,9 @@ final class MultiKeyRead {
       writer.writeError(
           "ERR",
           "The reply to MGET exceeds %d bytes. Use fewer keys, or GET.".formatted(MAX_REPLY_BYTES));
+    } else if (returnsEnvelopes && !tryReserveMemory(envelopeBytes)) {
+      writer.writeError(
+          "TRYAGAIN", "Unsent replies fill query.max-buffered-size. Retry with backoff.");
     } else {
       attempt = result.getAttempt();
       answerCount++;
@@ -123,5 +144,18 @@ final class MultiKeyRead {
     }
     hasFailed = true;
     return false;
+  }
+
+  private boolean tryReserveMemory(int envelopeBytes) {
+    int replyBytes = envelopes.getBufferedBytes() + envelopeBytes + MAX_FRAMING_BYTES;
+    if (replyBytes <= Math.max(reservedBytes, MAX_UNRESERVED_BYTES)) {
+      return true;
+    }
+    long capacityBytes = 2L * Integer.highestOneBit(replyBytes);
+    if (!pool.tryReserveReplyBytes(reservedBytes, capacityBytes)) {
+      return false;
+    }
+    reservedBytes = capacityBytes;
+    return true;
   }
 }

@@ -5,6 +5,7 @@ import io.keyflow.query.execution.DeferredResult;
 import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryBatch;
 import io.keyflow.query.execution.QueryExecutor;
+import io.keyflow.query.execution.ReadPool;
 import io.keyflow.query.execution.ScheduledConnection;
 import io.keyflow.query.limits.BufferBudget;
 import io.keyflow.query.subscription.SubscriptionRegistry;
@@ -12,6 +13,7 @@ import io.keyflow.routing.NodeStatus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.time.Duration;
@@ -34,8 +36,10 @@ final class RespConnection extends ScheduledConnection
   private static final int MIN_BACKLOG_BYTES = 1024;
   private static final int PREFETCH_KEY_COUNT = 32;
   private static final int CHECKS_PER_TIMEOUT = 2;
+  private static final int REPLY_SLICE_BYTES = 64 << 10;
 
   private final RespWriter writer;
+  private final ReadPool pool;
   private final SubscriptionRegistry subscriptionRegistry;
   private final BiPredicate<RespRequest, QueryBatch> queryCollector;
   private final BiConsumer<RespConnection, RespRequest> dispatcher;
@@ -55,6 +59,7 @@ final class RespConnection extends ScheduledConnection
   private @Nullable MultiKeyRead multiKeyRead;
   private long checkedActivityNanos;
   private int stalledCheckCount;
+  private long reservedReplyBytes;
 
   /**
    * Creates the handler of {@code channel}.
@@ -71,6 +76,7 @@ final class RespConnection extends ScheduledConnection
       BiConsumer<RespConnection, RespRequest> dispatcher) {
     super(channel, scheduler);
     this.writer = writer;
+    pool = scheduler.getPool();
     delayedPushes = new RespWriter(channel.alloc());
     this.queryCollector = queryCollector;
     this.dispatcher = dispatcher;
@@ -134,6 +140,11 @@ final class RespConnection extends ScheduledConnection
   }
 
   @Override
+  public long getReservedReplyBytes() {
+    return reservedReplyBytes;
+  }
+
+  @Override
   public void onStatusChanged(NodeStatus status) {
     if (writer.isResp3()) {
       sendPush(
@@ -176,7 +187,7 @@ final class RespConnection extends ScheduledConnection
   void startMultiKeyRead(Command command) {
     sendPushBeforeRead();
     input.readerIndex(input.readerIndex() - request.getSizeBytes());
-    multiKeyRead = new MultiKeyRead(command, request, writer);
+    multiKeyRead = new MultiKeyRead(command, request, writer, pool);
   }
 
   @Override
@@ -258,7 +269,7 @@ final class RespConnection extends ScheduledConnection
   protected void flushReplies() {
     if (writer.getBufferedBytes() > 0) {
       var _ = channel.writeAndFlush(writer.takeBuffer(), channel.voidPromise());
-    } else if (multiKeyRead != null || isSendingEnvelope()) {
+    } else if (multiKeyRead != null || isSendingEnvelope() || reservedReplyBytes > 0) {
       channel.flush(); // Lets the BufferBudget count what is buffered here.
     }
   }
@@ -323,7 +334,10 @@ final class RespConnection extends ScheduledConnection
       MultiKeyRead read, QueryBatch batch, long waitStartNanos, long startNanos) {
     if (!read.needsResult()) {
       multiKeyRead = null;
-      read.finishReply(input);
+      long reservedBytes = read.finishReply(input);
+      if (reservedBytes > 0) {
+        writeReservedReply(reservedBytes);
+      }
       return;
     }
     int startIndex = batch.getSize();
@@ -339,8 +353,30 @@ final class RespConnection extends ScheduledConnection
     batch.truncate(startIndex);
   }
 
+  /** Writes the buffered replies in slices, each of which counts as the client's progress. */
+  private void writeReservedReply(long reservedBytes) {
+    reservedReplyBytes += reservedBytes;
+    ByteBuf replies = writer.takeBuffer();
+    while (replies.readableBytes() > REPLY_SLICE_BYTES) {
+      var _ =
+          channel
+              .write(replies.readRetainedSlice(REPLY_SLICE_BYTES))
+              .addListener(_ -> stalledCheckCount = 0);
+    }
+    var _ =
+        channel
+            .write(replies.slice())
+            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+            .addListener(
+                _ -> {
+                  reservedReplyBytes -= reservedBytes;
+                  pool.releaseReplyBytes(reservedBytes);
+                });
+  }
+
   private void checkProgress() {
-    boolean awaitsClient = hasUnreleasedReply() || (input.isReadable() && canAnswer());
+    boolean awaitsClient =
+        hasUnreleasedReply() || reservedReplyBytes > 0 || (input.isReadable() && canAnswer());
     if (!awaitsClient || getActivityNanos() != checkedActivityNanos) {
       stalledCheckCount = 0;
     }

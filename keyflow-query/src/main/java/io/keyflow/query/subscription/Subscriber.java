@@ -178,6 +178,9 @@ public final class Subscriber implements PushQueue {
   private boolean applyResult(Subscription subscription, QueryResult result) {
     switch (result.getOutcome()) {
       case FOUND, ABSENT -> {
+        if (result.hasTableLookup()) {
+          registry.pollLater(subscription);
+        }
         return subscription.recordAnswer(result);
       }
       case REDIRECTED, ISOLATED -> endSubscription(subscription);

@@ -11,6 +11,7 @@ public final class Subscription {
   private final String name;
   private long pushedAttempt = QueryBackend.NOT_SERVED;
   private long pushedVersion;
+  private long pushedChecksum;
   private boolean hasPushedFailure;
 
   Subscription(Subscriber subscriber, WatchedKey target, String name) {
@@ -36,10 +37,13 @@ public final class Subscription {
 
   /** Returns whether {@code answer} differs from what the client has last received. */
   boolean recordAnswer(QueryResult answer) {
+    long checksum = answer.getTableValueChecksum();
     boolean isNew =
         hasPushedFailure
             || answer.getAttempt() != pushedAttempt
-            || answer.getVersion() != pushedVersion;
+            || answer.getVersion() != pushedVersion
+            || checksum != pushedChecksum;
+    pushedChecksum = checksum;
     pushedAttempt = answer.getAttempt();
     pushedVersion = answer.getVersion();
     hasPushedFailure = false;

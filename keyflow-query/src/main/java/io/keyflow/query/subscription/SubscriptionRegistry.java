@@ -27,14 +27,16 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant Q4: a subscription either receives the key's latest envelope or is ended. It is read
  * again after each change, in each new attempt and after each refusal. It ends when this node does
- * not answer for the key, awaits no handoff of it, and is not its owner in a current location
- * table.
+ * not answer for the key, awaits no handoff of it, and is not its owner in a current location table
+ * of a running job. A change of a reference table is not reported, so a subscription whose answer
+ * has looked up one is also read periodically.
  *
  * <p>Thread ownership: confined to the event loop.
  */
 public final class SubscriptionRegistry {
   private static final long RETRY_INTERVAL_MILLIS = 100;
   private static final int RETRIES_PER_FAILURE_RETRY = 50;
+  private static final int RETRIES_PER_TABLE_POLL = 10;
 
   private final QueryBackend backend;
   private final LocationService locations;
@@ -45,6 +47,7 @@ public final class SubscriptionRegistry {
   private final Map<WatchedKey, WatchedKey> watchedKeys = new HashMap<>();
   private final Set<Subscription> refusedSubscriptions = new LinkedHashSet<>();
   private final Set<Subscription> failedSubscriptions = new LinkedHashSet<>();
+  private final Set<Subscription> polledSubscriptions = new LinkedHashSet<>();
   private final Set<Subscriber> unflushedSubscribers = new LinkedHashSet<>();
   private boolean isRetryScheduled;
   private int retryCount;
@@ -80,7 +83,7 @@ public final class SubscriptionRegistry {
 
   /** Applies a change of the node's table, attempt or served key groups. */
   public void checkOwnership() {
-    LocationTable table = locations.getCurrentTable();
+    LocationTable table = backend.isJobSuspended() ? null : locations.getCurrentTable();
     List<Subscription> ended = new ArrayList<>();
     for (WatchedKey key : watchedKeys.keySet()) {
       long attempt = backend.getServedAttempt(key.keyGroup);
@@ -144,6 +147,7 @@ public final class SubscriptionRegistry {
     budget.release(key.key.length);
     refusedSubscriptions.remove(subscription);
     failedSubscriptions.remove(subscription);
+    polledSubscriptions.remove(subscription);
     key.subscriptions.remove(subscription);
     if (key.subscriptions.isEmpty()) {
       watchedKeys.remove(key);
@@ -167,6 +171,10 @@ public final class SubscriptionRegistry {
   /** A view can also fail for a cause that ends without a change of the key, such as a timeout. */
   void retryAfterFailure(Subscription subscription) {
     failedSubscriptions.add(subscription);
+  }
+
+  void pollLater(Subscription subscription) {
+    polledSubscriptions.add(subscription);
   }
 
   /** Lets all pushes that the current task queues share one confirmation of the lease. */
@@ -198,10 +206,13 @@ public final class SubscriptionRegistry {
     if (++retryCount % RETRIES_PER_FAILURE_RETRY == 0) {
       refusedSubscriptions.addAll(removeAll(failedSubscriptions));
     }
+    if (retryCount % RETRIES_PER_TABLE_POLL == 0) {
+      refusedSubscriptions.addAll(removeAll(polledSubscriptions));
+    }
     if (backend.isReady()) {
       removeAll(refusedSubscriptions)
           .forEach(subscription -> subscription.subscriber.queuePush(subscription));
-    } else if (!backend.isTableCurrent()) {
+    } else if (!backend.isTableCurrent() || backend.isJobSuspended()) {
       checkOwnership(); // The lease and the table expire without an event.
     }
     scheduleRetry();

@@ -108,7 +108,7 @@ final class OwnershipController {
       publishLocationTable(Registry.getDefaultInstance());
     } else {
       publishedRegistry = prepared.registry();
-      serving.setLocationTable(prepared.table());
+      serving.setLocationTable(lifecycle.getProgress().attempt.value(), prepared.table());
       prepared = null;
     }
   }
@@ -207,6 +207,7 @@ final class OwnershipController {
     publishedRegistry = registry;
     if (progress.assignment.getWorkersCount() > 0) {
       serving.setLocationTable(
+          progress.attempt.value(),
           LocationTables.createTable(
               link.getClusterId(), progress.epoch.value(), progress.assignment, registry));
     }

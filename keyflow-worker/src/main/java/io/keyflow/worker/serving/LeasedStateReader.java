@@ -130,6 +130,7 @@ final class LeasedStateReader implements BackendReader {
         return false;
       }
     }
+    result.setTableLookup(reader.hasTableLookup());
     VarHandle.acquireFence(); // Orders the reads of the value before the check.
     return serving.isStillServing(ownership.attempt(), keyGroup);
   }

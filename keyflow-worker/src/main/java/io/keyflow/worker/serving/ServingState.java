@@ -2,6 +2,7 @@ package io.keyflow.worker.serving;
 
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.LeaseGrant;
+import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.WitnessedLease;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.routing.LocationTable;
@@ -33,7 +34,7 @@ public final class ServingState {
   private volatile Ownership ownership = NOT_SERVING;
   private volatile BitSet arrivingKeyGroups = new BitSet();
   private volatile BitSet recoveringKeyGroups = new BitSet();
-  private volatile @Nullable LocationTable locationTable;
+  private volatile @Nullable AttemptLocations locations;
   private volatile List<Endpoint> joiningWorkers = List.of();
   private volatile long leaderDeadlineNanos;
   private volatile boolean isJobSuspended;
@@ -97,8 +98,8 @@ public final class ServingState {
     }
   }
 
-  public void setLocationTable(LocationTable table) {
-    locationTable = table;
+  public void setLocationTable(long attempt, LocationTable table) {
+    locations = new AttemptLocations(attempt, table);
     statusListener.run();
   }
 
@@ -169,7 +170,12 @@ public final class ServingState {
   }
 
   @Nullable LocationTable getLocationTable() {
-    return locationTable;
+    AttemptLocations current = locations;
+    return current == null ? null : current.table();
+  }
+
+  @Nullable AttemptLocations getAttemptLocations() {
+    return locations;
   }
 
   Ownership getOwnership() {

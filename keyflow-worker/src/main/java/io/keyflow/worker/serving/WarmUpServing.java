@@ -43,7 +43,7 @@ public final class WarmUpServing {
     var keyGroups = new BitSet();
     keyGroups.set(REFUSED_KEY_GROUP_COUNT, KeyGroups.COUNT);
     serving = new ServingState(clock, lease, duration);
-    serving.setLocationTable(table);
+    serving.setLocationTable(ATTEMPT, table);
     serving.recordLeaderContact();
     serving.startServing(ATTEMPT, keyGroups);
     backend = new WorkerQueryBackend(graph, dataflow, serving, null);

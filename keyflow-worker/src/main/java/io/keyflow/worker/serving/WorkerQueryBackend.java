@@ -2,6 +2,7 @@ package io.keyflow.worker.serving;
 
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.query.backend.WitnessedLease;
@@ -34,6 +35,16 @@ public final class WorkerQueryBackend implements QueryBackend {
   @Override
   public @Nullable LocationTable getLocationTable() {
     return serving.getLocationTable();
+  }
+
+  @Override
+  public @Nullable AttemptLocations getAttemptLocations() {
+    return serving.getAttemptLocations();
+  }
+
+  @Override
+  public boolean isJobSuspended() {
+    return serving.isJobSuspended();
   }
 
   @Override
