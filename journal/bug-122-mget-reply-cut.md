@@ -3,6 +3,6 @@
 - **Found by:** an independent tester (a model).
 - **Symptom:** With 24 clients and replies of 3 MB, 73 of 240 connections were closed, some inside a reply.
 - **Cause:** The reply was assembled without admission control, and counted against the budget that closes connections.
-- **Fix:** A reply over 16 KiB reserves its buffer in the large lane of `ReadPool` until the socket has accepted it. If other replies fill that limit, the whole `MGET` gets `-TRYAGAIN`. It does not wait, because partial replies that wait for each other's memory would deadlock. A client that reads nothing for `query.request-timeout` is closed, as for other large replies.
-- **Cost:** One lock acquisition for each doubling of such a reply, and one for its release. Not timed.
+- **Fix:** A reply over 16 KiB reserves 4 MiB in the large lane of `ReadPool`, and keeps what it needs until the socket has accepted it. It waits for that like a large read, and gets `-TRYAGAIN` after `query.max-queue-delay`. A first version reserved as the reply grew and refused at once, which turned 217 of the script's 240 requests into `-TRYAGAIN`. A client that reads nothing for `query.request-timeout` is closed, as for other large replies.
+- **Cost:** Three lock acquisitions for such a reply, and a second read of one key after a wait. By default, 12 are assembled at a time. Not timed.
 - **Test:** `MultiKeyReadTest.answersOrRefusesConcurrentLargeRepliesAndReleasesTheirMemory`, which fails without the fix.

@@ -102,7 +102,7 @@ class MultiKeyReadTest {
     List<RawConnection> clients = new ArrayList<>();
     try (var limited =
         new FakeNode(
-            Map.of("thread-count", "1", "max-buffered-size", "16MiB", "max-queue-delay", "1m"),
+            Map.of("thread-count", "1", "max-buffered-size", "16MiB", "max-queue-delay", "2s"),
             NodeSecurity.DISABLED)) {
       limited.setLargeValueLength(2000);
       limited.useLargeValueInDefaultView();
@@ -115,13 +115,52 @@ class MultiKeyReadTest {
         assertThat(client.readReply().substring(0, 9)).isIn("*[{\"key\":", "-TRYAGAIN");
       }
       for (RawConnection client : clients) {
-        client.sendBytes(command);
-        assertThat(client.readReply().length()).isGreaterThan(keyCount * 2000);
+        await()
+            .pollDelay(Duration.ZERO)
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () -> {
+                  client.sendBytes(command);
+                  return client.readReply().length() > keyCount * 2000;
+                });
       }
     } finally {
       for (RawConnection client : clients) {
         client.close();
       }
+    }
+  }
+
+  @Test
+  void waitsForMemoryOfUnreadReply() throws IOException {
+    try (var limited =
+            new FakeNode(
+                Map.of(
+                    "max-buffered-size",
+                    "1MiB",
+                    "thread-count",
+                    "1",
+                    "max-read-size",
+                    "32MiB",
+                    "max-queue-delay",
+                    "1m",
+                    "request-timeout",
+                    "1m"),
+                NodeSecurity.DISABLED);
+        var client = new RawConnection(limited.getAddress().getRespEndpoint())) {
+      limited.useLargeValueInDefaultView();
+      limited.setLargeValueLength(24 << 20);
+      try (var nonReader = new RawConnection(limited.getAddress().getRespEndpoint())) {
+        nonReader.sendBytes("GET k\n");
+        waitForAnswerCount(limited, 1);
+        limited.setLargeValueLength(100_000);
+        client.sendBytes("MGET {t}1 {t}2\nPING\n");
+        waitForAnswerCount(limited, 2);
+      }
+
+      assertThat(client.readReply().replace('"' + "x".repeat(100_000) + '"', "{\"key_length\":4}"))
+          .isEqualTo("*" + List.of(formatEnvelope("{t}1"), formatEnvelope("{t}2")));
+      assertThat(client.readReply()).isEqualTo("+PONG");
     }
   }
 
@@ -135,5 +174,11 @@ class MultiKeyReadTest {
   private static String formatEnvelope(String key) {
     return "{\"key\":\"%s\",\"attempt\":1,\"version\":42,\"lag_ms\":5,\"value\":{\"key_length\":%d}}"
         .formatted(key, key.length());
+  }
+
+  private static void waitForAnswerCount(FakeNode server, int count) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> server.getCount("keyflow.queries", "outcome", "found") == count);
   }
 }

@@ -7,9 +7,12 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.keyflow.query.execution.ViewProblems.Severity;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,8 @@ public final class ReadPool implements AutoCloseable {
   private static final int LARGE_READ_TIMEOUT_FACTOR = 10;
   private static final long SHUTDOWN_TIMEOUT_NANOS = SECONDS.toNanos(2);
 
+  private record Reservation(long sizeBytes, long startNanos, CompletableFuture<Boolean> result) {}
+
   private final ReadLimits limits;
   private final SlowViewDetector detector;
   private final QueryMetrics metrics;
@@ -46,6 +51,7 @@ public final class ReadPool implements AutoCloseable {
   private final ReadLane mediumLane;
   private final ReadLane largeLane;
   private final List<PooledRead> runningReads = new ArrayList<>();
+  private final Queue<Reservation> queuedReservations = new ArrayDeque<>();
   private Runnable submissionListener = () -> {};
   private boolean isClosed;
 
@@ -91,7 +97,9 @@ public final class ReadPool implements AutoCloseable {
   }
 
   synchronized boolean hasReads() {
-    return !runningReads.isEmpty() || lanes.stream().anyMatch(lane -> !lane.queue.isEmpty());
+    return !runningReads.isEmpty()
+        || !queuedReservations.isEmpty()
+        || lanes.stream().anyMatch(lane -> !lane.queue.isEmpty());
   }
 
   /** Queues a read of a slow view or key. */
@@ -147,21 +155,25 @@ public final class ReadPool implements AutoCloseable {
   }
 
   /**
-   * Raises the reservation of a reply that an event loop assembles from {@code reservedBytes} to
-   * {@code requiredBytes}. Returns false if other unsent replies fill the large lane's limit.
+   * Reserves memory for a reply that an event loop assembles, until {@link #releaseReplyBytes}. The
+   * result is false if other unsent replies fill the large lane's limit for the maximum queue
+   * delay. The caller withdraws by completing it with false.
    */
-  public synchronized boolean tryReserveReplyBytes(long reservedBytes, long requiredBytes) {
-    if (largeLane.unsentReplyBytes - reservedBytes >= largeLane.limits.maxReplyBytes()) {
-      return false;
+  public synchronized CompletableFuture<Boolean> reserveReplyBytes(long sizeBytes) {
+    var reservation = new Reservation(sizeBytes, System.nanoTime(), new CompletableFuture<>());
+    queuedReservations.add(reservation);
+    completeReservations();
+    if (!queuedReservations.isEmpty()) {
+      submissionListener.run();
     }
-    largeLane.unsentReplyBytes += requiredBytes - reservedBytes;
-    return true;
+    return reservation.result;
   }
 
-  /** Ends a reservation of {@link #tryReserveReplyBytes}. */
-  public synchronized void releaseReplyBytes(long reservedBytes) {
-    largeLane.unsentReplyBytes -= reservedBytes;
+  /** Releases all or a part of a reservation. */
+  public synchronized void releaseReplyBytes(long sizeBytes) {
+    largeLane.unsentReplyBytes -= sizeBytes;
     startReads(largeLane);
+    completeReservations();
   }
 
   /** Records that the reply to {@code read} was sent or discarded. */
@@ -182,6 +194,7 @@ public final class ReadPool implements AutoCloseable {
       lane.queue.removeIf(read -> failIfBlocked(read) || refuseIfExpired(read, nowNanos));
       startReads(lane);
     }
+    completeReservations();
   }
 
   List<String> listProblems() {
@@ -213,6 +226,20 @@ public final class ReadPool implements AutoCloseable {
         /* maxRunningCount= */ Integer.MAX_VALUE,
         LANE_STALL_NANOS,
         limits.viewTimeout().toNanos());
+  }
+
+  private void completeReservations() {
+    while (!queuedReservations.isEmpty()) {
+      Reservation next = queuedReservations.element();
+      boolean isGranted = largeLane.hasReplyCapacity();
+      if (!isGranted && System.nanoTime() - next.startNanos <= limits.maxQueueDelay().toNanos()) {
+        return;
+      }
+      queuedReservations.remove();
+      if (next.result.complete(isGranted) && isGranted) {
+        largeLane.unsentReplyBytes += next.sizeBytes;
+      }
+    }
   }
 
   private PooledRead enqueueRead(PooledRead read) {

@@ -8,6 +8,8 @@ import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.QueryResult;
 import io.keyflow.query.execution.ReadPool;
 import io.netty.buffer.ByteBuf;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An {@code MGET} or {@code EXISTS} in progress, which may take several turns. Its request stays at
@@ -22,7 +24,6 @@ import io.netty.buffer.ByteBuf;
 final class MultiKeyRead {
   private static final int MAX_REPLY_BYTES = 4 << 20;
   private static final int MAX_UNRESERVED_BYTES = 16 << 10;
-  private static final int MAX_FRAMING_BYTES = 32;
 
   private final RespWriter writer;
   private final RespWriter envelopes;
@@ -38,6 +39,7 @@ final class MultiKeyRead {
   private int foundCount;
   private long attempt;
   private long reservedBytes;
+  private @Nullable CompletableFuture<Boolean> pendingReservation;
   private boolean hasFailed;
 
   /** {@code request} starts at the reader index of its buffer. */
@@ -84,8 +86,25 @@ final class MultiKeyRead {
   }
 
   void addEnvelopeChunk(byte[] envelope, int offset, int length) {
-    if (returnsEnvelopes && !hasFailed) {
+    if (returnsEnvelopes && !hasFailed && pendingReservation == null) {
       envelopes.writeBulkChunk(envelope, offset, length);
+    }
+  }
+
+  /** Returns what {@link #applyReservation} must receive before the next key is read, or null. */
+  @Nullable CompletableFuture<Boolean> getPendingReservation() {
+    return pendingReservation;
+  }
+
+  void applyReservation(boolean isGranted) {
+    pendingReservation = null;
+    if (isGranted) {
+      reservedBytes = MAX_REPLY_BYTES;
+    } else {
+      hasFailed = true;
+      writer.writeError(
+          "TRYAGAIN",
+          "MGET waited longer than query.max-queue-delay for unsent replies to fall below query.max-buffered-size. Retry with backoff.");
     }
   }
 
@@ -106,6 +125,12 @@ final class MultiKeyRead {
       writer.writeInteger(foundCount);
     }
     input.skipBytes(requestBytes);
+    // A buffer doubles as it grows.
+    long unusedBytes = reservedBytes - 2L * writer.getBufferedBytes();
+    if (unusedBytes > 0) {
+      pool.releaseReplyBytes(unusedBytes);
+      reservedBytes -= unusedBytes;
+    }
     return reservedBytes;
   }
 
@@ -117,6 +142,10 @@ final class MultiKeyRead {
 
   void release() {
     envelopes.takeBuffer().release();
+    if (pendingReservation != null) {
+      pendingReservation.complete(false); // Withdraws it, unless it is already granted.
+      reservedBytes = pendingReservation.join() ? MAX_REPLY_BYTES : 0;
+    }
     if (reservedBytes > 0) {
       pool.releaseReplyBytes(reservedBytes);
       reservedBytes = 0;
@@ -134,8 +163,7 @@ final class MultiKeyRead {
           "ERR",
           "The reply to MGET exceeds %d bytes. Use fewer keys, or GET.".formatted(MAX_REPLY_BYTES));
     } else if (returnsEnvelopes && !tryReserveMemory(envelopeBytes)) {
-      writer.writeError(
-          "TRYAGAIN", "Unsent replies fill query.max-buffered-size. Retry with backoff.");
+      return false; // The key is read again after the reservation.
     } else {
       attempt = result.getAttempt();
       answerCount++;
@@ -147,15 +175,16 @@ final class MultiKeyRead {
   }
 
   private boolean tryReserveMemory(int envelopeBytes) {
-    int replyBytes = envelopes.getBufferedBytes() + envelopeBytes + MAX_FRAMING_BYTES;
-    if (replyBytes <= Math.max(reservedBytes, MAX_UNRESERVED_BYTES)) {
+    if (reservedBytes > 0 || envelopes.getBufferedBytes() + envelopeBytes <= MAX_UNRESERVED_BYTES) {
       return true;
     }
-    long capacityBytes = 2L * Integer.highestOneBit(replyBytes);
-    if (!pool.tryReserveReplyBytes(reservedBytes, capacityBytes)) {
-      return false;
+    // Reserves the maximum, because partial replies that wait for more memory could deadlock.
+    CompletableFuture<Boolean> reservation = pool.reserveReplyBytes(MAX_REPLY_BYTES);
+    if (reservation.getNow(false)) {
+      applyReservation(true);
+    } else {
+      pendingReservation = reservation;
     }
-    reservedBytes = capacityBytes;
-    return true;
+    return reservedBytes > 0;
   }
 }

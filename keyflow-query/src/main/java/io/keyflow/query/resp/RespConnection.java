@@ -332,6 +332,11 @@ final class RespConnection extends ScheduledConnection
   /** Answers some keys of {@code read}, or ends it. */
   private void continueMultiKeyRead(
       MultiKeyRead read, QueryBatch batch, long waitStartNanos, long startNanos) {
+    var reservation = read.getPendingReservation();
+    if (reservation != null) {
+      awaitResult(reservation, read::applyReservation);
+      return;
+    }
     if (!read.needsResult()) {
       multiKeyRead = null;
       long reservedBytes = read.finishReply(input);
@@ -344,7 +349,11 @@ final class RespConnection extends ScheduledConnection
     read.collectQueries(input, batch, PREFETCH_KEY_COUNT);
     getExecutor().prefetchKeys(batch, startIndex);
     for (int index = startIndex;
-        index < batch.getSize() && read.needsResult() && canAnswer() && !isTurnOver(startNanos);
+        index < batch.getSize()
+            && read.needsResult()
+            && read.getPendingReservation() == null
+            && canAnswer()
+            && !isTurnOver(startNanos);
         index++) {
       if (tryExecuteQuery(batch.getQuery(index), waitStartNanos)) {
         read.addResult(batch.getQuery(index), getExecutor());
