@@ -6,3 +6,4 @@
 - **Fix:** The check also runs after 500 ms of the worker's clock, and each reported change resets the watch's lower bound.
 - **Cost:** An idle store with a TTL visits its watches twice a second, as a busy one did.
 - **Test:** `KeyWatchesTest.reportsExpiryAfterSourceTimeHasStopped` and `reportsExpiryOfKeyWrittenWithEarlierClock`; both fail without the fix.
+- **Rerun:** Both cases pass on real processes.

@@ -6,3 +6,4 @@
 - **Fix:** State reads and all routes get their decoder from `RequestTargets`, which separates only at `&`.
 - **Cost:** `;` no longer separates the parameters of the admin API either. No document said that it did.
 - **Test:** Two rows of `HttpServerTest.answersRequest`; both fail without the fix.
+- **Rerun:** The case passes on real processes.

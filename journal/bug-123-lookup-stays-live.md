@@ -6,3 +6,4 @@
 - **Fix:** A stopped job ends its subscriptions. The page compares the answer with each status, shows the job's present lag, and dims the envelope during a lag or while the owner does not serve.
 - **Cost:** None.
 - **Test:** `SubscriptionTest.endsSubscriptionsOfStoppedJob`, and "calls a lookup live only while its owner serves without lag" in `dashboard.test.js`.
+- **Rerun:** On real processes, a subscriber gets `sunsubscribe` after `savepoint --stop`. The Java test fails without the fix.

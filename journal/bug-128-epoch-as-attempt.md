@@ -6,3 +6,4 @@
 - **Fix:** Workers and coordinators publish the table together with its attempt (`AttemptLocations`). The epoch is the new field `ownership_epoch`.
 - **Cost:** A client that ordered tables by `attempt` must use `ownership_epoch`.
 - **Test:** `HttpServerTest.reportsAttemptAndEpochOfLocationsSeparately`. It uses the new interface, so it was not run on the old code.
+- **Rerun:** The case passes on real processes.

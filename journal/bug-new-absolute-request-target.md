@@ -6,3 +6,4 @@
 - **Fix:** `RequestTargets` converts the target to the origin form on arrival. Its authority replaces the `Host` header, so the check of allowed hosts applies to it.
 - **Cost:** One comparison for each request.
 - **Test:** A row of `HttpServerTest.answersRequest`, which fails without the fix.
+- **Rerun:** The case passes on real processes.

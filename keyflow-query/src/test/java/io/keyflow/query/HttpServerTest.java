@@ -132,8 +132,16 @@ class HttpServerTest {
   void sendsContinueAfterEarlierResponses() throws IOException {
     try (var connection = new RawConnection(node.getAddress().getHttpEndpoint())) {
       connection.sendBytes(
-          "GET /v1/state/large/bar HTTP/1.1\r\n\r\nPOST /admin/first HTTP/1.1\r\n\r\n"
-              + "POST /admin/second HTTP/1.1\r\nContent-Length: 2\r\nExpect: 100-continue\r\n\r\n");
+          """
+          GET /v1/state/large/bar HTTP/1.1\r
+          \r
+          POST /admin/first HTTP/1.1\r
+          \r
+          POST /admin/second HTTP/1.1\r
+          Content-Length: 2\r
+          Expect: 100-continue\r
+          \r
+          """);
       assertThat(connection.readUntil("HTTP/1.1 100 Continue\r\n\r\n")).endsWith("first");
 
       connection.sendBytes("{}");

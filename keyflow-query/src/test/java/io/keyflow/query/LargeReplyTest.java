@@ -3,8 +3,12 @@ package io.keyflow.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.management.ThreadMXBean;
 import io.keyflow.runtime.security.NodeSecurity;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +96,28 @@ class LargeReplyTest {
 
       assertThat(countValueChars(readOverResp())).isEqualTo(LARGE_LENGTH);
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "131", message = "heap bytes allocated by 10 large reads")
+  void reusesHeapAcrossLargeReads() throws IOException {
+    startNode(LARGE_LENGTH, "1m", "1m");
+    int replyBytes = readOverResp().length();
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    var endpoint = node.getAddress().getRespEndpoint();
+    long startBytes = threads.getTotalThreadAllocatedBytes();
+    try (var socket = new Socket(endpoint.host(), endpoint.port())) {
+      new RawConnection(socket).sendBytes("HGET key large\n".repeat(10));
+      var buffer = new byte[64 << 10];
+      for (long index = 0; index < 10L * replyBytes / buffer.length; index++) {
+        assertThat(socket.getInputStream().readNBytes(buffer, 0, buffer.length))
+            .isEqualTo(buffer.length);
+      }
+    }
+
+    assertThat(threads.getTotalThreadAllocatedBytes() - startBytes)
+        .as("heap bytes allocated by 10 large reads")
+        .isLessThan(5L * replyBytes);
   }
 
   private void startNode(int valueLength, String maxQueueDelay, String requestTimeout) {

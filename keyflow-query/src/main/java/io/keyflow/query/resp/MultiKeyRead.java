@@ -180,7 +180,7 @@ final class MultiKeyRead {
     }
     // Reserves the maximum, because partial replies that wait for more memory could deadlock.
     CompletableFuture<Boolean> reservation = pool.reserveReplyBytes(MAX_REPLY_BYTES);
-    if (reservation.getNow(false)) {
+    if (reservation.isDone() && reservation.join()) {
       applyReservation(true);
     } else {
       pendingReservation = reservation;
