@@ -15,25 +15,21 @@ import java.util.Set;
 import java.util.function.Function;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
-import org.apache.avro.generic.GenericEnumSymbol;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.DatumWriter;
 import org.apache.avro.io.DecoderFactory;
-import org.apache.avro.specific.AvroGenerated;
-import org.apache.avro.specific.SpecificFixed;
-import org.apache.avro.specific.SpecificRecord;
-import org.apache.avro.util.ClassSecurityValidator;
 
 /** Avro's binary encoding, for a job's own types or for the classes of Avro's library. */
 public final class AvroFormats {
   private static final String SCHEMA_TYPE = "AVRO";
 
   static {
-    // Avro instantiates a class that a schema names only if it is trusted.
-    ClassSecurityValidator.setGlobal(
-        ClassSecurityValidator.composite(
-            ClassSecurityValidator.getGlobal(), AvroFormats::isGeneratedClass));
+    try {
+      GeneratedClasses.trustClasses();
+    } catch (NoClassDefFoundError _) {
+      // A job may bundle a version of Avro before 1.12.2, which has no ClassSecurityValidator.
+    }
   }
 
   private AvroFormats() {}
@@ -80,15 +76,6 @@ public final class AvroFormats {
   public static <T> ValueEncoder<T> createDatumEncoder(
       SchemaRegistry registry, String subject, Schema schema, DatumWriter<T> writer) {
     return frameEncoder(registry, subject, schema, AvroWriter.createDatumEncoder(writer));
-  }
-
-  /** The enums of older Avro compilers implement no interface. */
-  private static boolean isGeneratedClass(Class<?> type) {
-    return SpecificRecord.class.isAssignableFrom(type)
-        || SpecificFixed.class.isAssignableFrom(type)
-        || (type.isEnum()
-            && (GenericEnumSymbol.class.isAssignableFrom(type)
-                || type.isAnnotationPresent(AvroGenerated.class)));
   }
 
   private static <T> SourceFormat<T> frameFormat(

@@ -189,12 +189,12 @@ final class AvroWriter<T> implements ValueEncoder<T> {
 
   /**
    * Selects the first branch, by {@link #rankBranch}, that can hold the value. For a time, it is
-   * the first that truncates the least.
+   * the first that loses the least.
    */
   private Step compileUnion(Schema schema, JavaType type) {
     List<Branch> branches =
         schema.getTypes().stream()
-            .filter(branch -> !branch.isNullable())
+            .filter(branch -> !branch.isNullable() && !type.hasCloserBranch(schema, branch))
             .sorted(Comparator.comparingInt(branch -> rankBranch(branch, type)))
             .map(branch -> new Branch(compileValue(branch, type), TimeType.findType(branch)))
             .toList();
@@ -204,20 +204,20 @@ final class AvroWriter<T> implements ValueEncoder<T> {
       }
       List<@Nullable String> causes = new ArrayList<>();
       Object closest = null;
-      long minTruncatedNanos = Long.MAX_VALUE;
+      long minLoss = Long.MAX_VALUE;
       for (Branch branch : branches) {
         try {
           Object datum = branch.step().convertValue(value);
           TimeType time = branch.time();
-          long truncatedNanos =
+          long loss =
               branches.size() > 1 && time != null && value instanceof String text
-                  ? time.countTruncatedNanos(time.parser().apply(text))
+                  ? time.measureLoss(text)
                   : 0;
-          if (truncatedNanos == 0) {
+          if (loss == 0) {
             return datum;
           }
-          if (truncatedNanos < minTruncatedNanos) {
-            minTruncatedNanos = truncatedNanos;
+          if (loss < minLoss) {
+            minLoss = loss;
             closest = datum;
           }
         } catch (RuntimeException e) {

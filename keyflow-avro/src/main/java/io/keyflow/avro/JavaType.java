@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.Schema.Kind;
-import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.SealedType;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -23,13 +22,13 @@ import org.apache.avro.Schema;
  * @param fallbackNames the fallback record of each sealed interface within the root type
  */
 record JavaType(
-    io.keyflow.api.codec.Schema schema, Map<io.keyflow.api.codec.Schema, String> fallbackNames) {
+    io.keyflow.api.codec.Schema schema, Map<io.keyflow.api.codec.Schema, String> fallbackNames, TypeNames typeNames) {
   /** Accepts any value. A codec rejects what does not fit the job's actual type. */
-  static final JavaType ANY = new JavaType(io.keyflow.api.codec.Schema.of(Kind.JSON), Map.of());
+  static final JavaType ANY = new JavaType(io.keyflow.api.codec.Schema.of(Kind.JSON), Map.of(), TypeNames.EMPTY);
 
   /** The type of a field that the job does not read, and of everything within that field. */
   static final JavaType UNREAD =
-      new JavaType(io.keyflow.api.codec.Schema.of(Kind.OPAQUE), Map.of());
+      new JavaType(io.keyflow.api.codec.Schema.of(Kind.OPAQUE), Map.of(), TypeNames.EMPTY);
 
   private static final int NO_MATCH = Integer.MAX_VALUE;
 
@@ -40,7 +39,7 @@ record JavaType(
   }
 
   static JavaType of(Class<?> rootType) {
-    var type = new JavaType(Codecs.of(rootType).getSchema(), new HashMap<>());
+    var type = new JavaType(Codecs.of(rootType).getSchema(), new HashMap<>(), TypeNames.of(rootType, Map.of()));
     type.collectFallbackNames(rootType);
     return type;
   }
@@ -61,7 +60,7 @@ record JavaType(
   /** Returns the type of a list's elements or of a map's values. */
   JavaType getElementType() {
     return getKind() == Kind.LIST || getKind() == Kind.MAP
-        ? new JavaType(schema.children().getLast(), fallbackNames)
+        ? new JavaType(schema.children().getLast(), fallbackNames, typeNames.getLastChild())
         : isUnread() ? UNREAD : ANY;
   }
 
@@ -73,7 +72,7 @@ record JavaType(
   JavaType getMemberType(String name) {
     int index = schema.names().indexOf(name);
     return index >= 0 && index < schema.children().size()
-        ? new JavaType(schema.children().get(index), fallbackNames)
+        ? new JavaType(schema.children().get(index), fallbackNames, typeNames.getChild(index))
         : isUnread() ? UNREAD : ANY;
   }
 
@@ -98,6 +97,21 @@ record JavaType(
         : findName(record.getName(), Set.of(), _ -> false);
   }
 
+  /** Returns whether another record or enum of {@code union} is closer to this class's name. */
+  boolean hasCloserBranch(Schema union, Schema branch) {
+    return (getKind() == Kind.RECORD || getKind() == Kind.ENUM)
+        && union.getTypes().stream()
+            .anyMatch(other -> other.getType() == branch.getType() && rankTypeName(other) < rankTypeName(branch));
+  }
+
+  private int rankTypeName(Schema branch) {
+    return hasTypeName(branch.getFullName()) ? 0 : hasTypeName(branch.getName()) ? 1 : NO_MATCH;
+  }
+
+  private boolean hasTypeName(String avroName) {
+    return typeNames.names().stream().anyMatch(name -> rankMatch(avroName, name) != NO_MATCH);
+  }
+
   /** Like {@link #findRecordName}, but an unknown record has the name of the fallback. */
   String findRecordNameOrFallback(Schema record) {
     String name = findRecordName(record);
@@ -115,9 +129,7 @@ record JavaType(
       }
       case Class<?> record when record.isRecord() -> {
         for (RecordComponent component : requireNonNull(record.getRecordComponents())) {
-          ConvertedField converted = ConvertedField.findConverter(component);
-          collectFallbackNames(
-              converted == null ? component.getGenericType() : converted.wireType().getType());
+          collectFallbackNames(TypeNames.getWireType(component));
         }
       }
       case Class<?> union when SealedType.isSupported(union) -> {

@@ -46,7 +46,13 @@ record TimeType(Temporal origin, ChronoUnit unit, Function<String, Temporal> par
     return unit.between(origin, nanos == 0 ? time : time.minus(nanos, ChronoUnit.NANOS));
   }
 
-  long countTruncatedNanos(Temporal time) {
+  /** Returns the number of truncated nanoseconds, plus 1 if the offset of {@code text} is lost. */
+  long measureLoss(String text) {
+    boolean losesOffset = origin instanceof Instant && !text.endsWith("Z");
+    return countTruncatedNanos(parser.apply(text)) + (losesOffset ? 1 : 0);
+  }
+
+  private long countTruncatedNanos(Temporal time) {
     return unit.isDateBased()
         ? 0
         : time.getLong(ChronoField.NANO_OF_SECOND) % unit.getDuration().toNanos();

@@ -22,6 +22,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -513,6 +514,43 @@ class AvroFormatsTest {
                     AvroFormats.createDatumFormat(registry, GenericDatumReader::new), record))
         .isInstanceOf(DecodeException.class);
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(256 << 20);
+  }
+
+  record Opened(int id) {}
+
+  record Closed(int id) {}
+
+  record Wrapper<T>(T item) {}
+
+  @Test
+  void writesARecordOrAnEnumInTheBranchWithItsName() throws IOException {
+    record Single(Closed value) {}
+    record Nested(List<Wrapper<Optional<Closed>>> value) {}
+    record First(Opened value) {}
+    record Symbol(Status value) {}
+    String branch = "{'type':'record','name':'%s','fields':[{'name':'id','type':'int'}]}";
+    String union = "[" + branch.replace("%s", "Opened") + "," + branch.replace("%s", "Closed") + "]";
+
+    assertWritesField(new First(new Opened(1)), union, "{'Opened':{'id':1}}");
+    assertWritesField(new Single(new Closed(1)), union, "{'Closed':{'id':1}}");
+    assertWritesField(
+        new Nested(List.of(new Wrapper<>(Optional.of(new Closed(1))))),
+        "{'type':'array','items':{'type':'record','name':'Wrapper','fields':[{'name':'item','type':" + union + "}]}}",
+        "[{'item':{'Closed':{'id':1}}}]");
+    assertWritesField(
+        new Symbol(Status.ARRIVED),
+        "[{'type':'enum','name':'Phase','symbols':['ARRIVED']},{'type':'enum','name':'Status','symbols':['ARRIVED']}]",
+        "{'Status':'ARRIVED'}");
+  }
+
+  @Test
+  void prefersTheBranchThatKeepsAnOffset() throws IOException {
+    record Offset(OffsetDateTime value) {}
+    var time = new Offset(OffsetDateTime.parse("1970-01-01T08:00:01+08:00"));
+    String millis = "{'type':'long','logicalType':'timestamp-millis'}";
+
+    assertWritesField(time, "[" + millis + ",'string']", "{'string':'1970-01-01T08:00:01+08:00'}");
+    assertWritesField(time, "[" + millis + ",'boolean']", "{'long':1000}");
   }
 
   private static <T> T readField(String avroType, String json, Class<T> type) throws IOException {
