@@ -22,9 +22,12 @@ import org.apache.avro.Schema;
  * @param fallbackNames the fallback record of each sealed interface within the root type
  */
 record JavaType(
-    io.keyflow.api.codec.Schema schema, Map<io.keyflow.api.codec.Schema, String> fallbackNames, TypeNames typeNames) {
+    io.keyflow.api.codec.Schema schema,
+    Map<io.keyflow.api.codec.Schema, String> fallbackNames,
+    TypeNames typeNames) {
   /** Accepts any value. A codec rejects what does not fit the job's actual type. */
-  static final JavaType ANY = new JavaType(io.keyflow.api.codec.Schema.of(Kind.JSON), Map.of(), TypeNames.EMPTY);
+  static final JavaType ANY =
+      new JavaType(io.keyflow.api.codec.Schema.of(Kind.JSON), Map.of(), TypeNames.EMPTY);
 
   /** The type of a field that the job does not read, and of everything within that field. */
   static final JavaType UNREAD =
@@ -39,7 +42,9 @@ record JavaType(
   }
 
   static JavaType of(Class<?> rootType) {
-    var type = new JavaType(Codecs.of(rootType).getSchema(), new HashMap<>(), TypeNames.of(rootType, Map.of()));
+    var type =
+        new JavaType(
+            Codecs.of(rootType).getSchema(), new HashMap<>(), TypeNames.of(rootType, Map.of()));
     type.collectFallbackNames(rootType);
     return type;
   }
@@ -101,7 +106,10 @@ record JavaType(
   boolean hasCloserBranch(Schema union, Schema branch) {
     return (getKind() == Kind.RECORD || getKind() == Kind.ENUM)
         && union.getTypes().stream()
-            .anyMatch(other -> other.getType() == branch.getType() && rankTypeName(other) < rankTypeName(branch));
+            .anyMatch(
+                other ->
+                    other.getType() == branch.getType()
+                        && rankTypeName(other) < rankTypeName(branch));
   }
 
   private int rankTypeName(Schema branch) {

@@ -27,7 +27,9 @@ record TypeNames(List<String> names, List<TypeNames> children) {
   static TypeNames of(Type type, Map<Type, TypeNames> variables) {
     return switch (type) {
       case ParameterizedType generic ->
-          resolveClass((Class<?>) generic.getRawType(), resolveTypes(Stream.of(generic.getActualTypeArguments()), variables));
+          resolveClass(
+              (Class<?>) generic.getRawType(),
+              resolveTypes(Stream.of(generic.getActualTypeArguments()), variables));
       case Class<?> rawType -> resolveClass(rawType, List.of());
       default -> variables.getOrDefault(type, EMPTY);
     };
@@ -56,16 +58,21 @@ record TypeNames(List<String> names, List<TypeNames> children) {
     }
     List<TypeNames> children = arguments;
     if (type.isRecord()) {
-      children = resolveTypes(Stream.of(requireNonNull(type.getRecordComponents())).map(TypeNames::getWireType), variables);
+      children =
+          resolveTypes(
+              Stream.of(requireNonNull(type.getRecordComponents())).map(TypeNames::getWireType),
+              variables);
     } else if (SealedType.isSupported(type)) {
       children = resolveTypes(SealedType.of(type).variants().stream(), variables);
     }
     JsonName name = type.getAnnotation(JsonName.class);
     return new TypeNames(
-        name == null ? List.of(type.getSimpleName()) : List.of(type.getSimpleName(), name.value()), children);
+        name == null ? List.of(type.getSimpleName()) : List.of(type.getSimpleName(), name.value()),
+        children);
   }
 
-  private static List<TypeNames> resolveTypes(Stream<? extends Type> types, Map<Type, TypeNames> variables) {
+  private static List<TypeNames> resolveTypes(
+      Stream<? extends Type> types, Map<Type, TypeNames> variables) {
     return types.map(type -> of(type, variables)).toList();
   }
 }

@@ -529,13 +529,16 @@ class AvroFormatsTest {
     record First(Opened value) {}
     record Symbol(Status value) {}
     String branch = "{'type':'record','name':'%s','fields':[{'name':'id','type':'int'}]}";
-    String union = "[" + branch.replace("%s", "Opened") + "," + branch.replace("%s", "Closed") + "]";
+    String union =
+        "[" + branch.replace("%s", "Opened") + "," + branch.replace("%s", "Closed") + "]";
 
     assertWritesField(new First(new Opened(1)), union, "{'Opened':{'id':1}}");
     assertWritesField(new Single(new Closed(1)), union, "{'Closed':{'id':1}}");
     assertWritesField(
         new Nested(List.of(new Wrapper<>(Optional.of(new Closed(1))))),
-        "{'type':'array','items':{'type':'record','name':'Wrapper','fields':[{'name':'item','type':" + union + "}]}}",
+        "{'type':'array','items':{'type':'record','name':'Wrapper','fields':[{'name':'item','type':"
+            + union
+            + "}]}}",
         "[{'item':{'Closed':{'id':1}}}]");
     assertWritesField(
         new Symbol(Status.ARRIVED),

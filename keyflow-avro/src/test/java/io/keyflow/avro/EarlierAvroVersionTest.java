@@ -21,7 +21,8 @@ class EarlierAvroVersionTest {
         };
     URL classes = AvroFormats.class.getProtectionDomain().getCodeSource().getLocation();
     try (var loader = new URLClassLoader(new URL[] {classes}, filter)) {
-      assertThat(Class.forName(AvroFormats.class.getName(), true, loader).getClassLoader()).isSameAs(loader);
+      assertThat(Class.forName(AvroFormats.class.getName(), true, loader).getClassLoader())
+          .isSameAs(loader);
     }
   }
 }

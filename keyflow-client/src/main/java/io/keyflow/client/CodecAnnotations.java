@@ -3,7 +3,10 @@ package io.keyflow.client;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.JsonNames;
 import io.keyflow.codec.SealedType;
@@ -11,7 +14,6 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
@@ -21,10 +23,13 @@ import tools.jackson.databind.annotation.JsonDeserialize;
 import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.introspect.Annotated;
 import tools.jackson.databind.introspect.AnnotatedClass;
+import tools.jackson.databind.introspect.AnnotatedField;
 import tools.jackson.databind.introspect.AnnotatedMember;
+import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import tools.jackson.databind.jsontype.NamedType;
+import tools.jackson.databind.jsontype.TypeDeserializer;
 
 /** Presents the codecs' annotations to Jackson. A constant's {@code toString} is a further name. */
 final class CodecAnnotations extends JacksonAnnotationIntrospector {
@@ -105,23 +110,58 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
   /** The job writes every component of a record, whatever other libraries are told to omit. */
   @Override
   public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
-    return !listComponentNames(member.getDeclaringClass()).contains(member.getName())
-        && super.hasIgnoreMarker(config, member);
+    return !isRecordProperty(member) && super.hasIgnoreMarker(config, member);
+  }
+
+  @Override
+  public JsonProperty.@Nullable Access findPropertyAccess(
+      MapperConfig<?> config, Annotated annotated) {
+    return isRecordProperty(annotated) ? null : super.findPropertyAccess(config, annotated);
+  }
+
+  @Override
+  public @Nullable ReferenceProperty findReferenceType(
+      MapperConfig<?> config, AnnotatedMember member) {
+    return isRecordProperty(member) ? null : super.findReferenceType(config, member);
   }
 
   @Override
   public JsonIgnoreProperties.Value findPropertyIgnoralByName(
       MapperConfig<?> config, Annotated annotated) {
-    return annotated.getRawType().isRecord()
+    return requiresAllProperties(annotated)
         ? JsonIgnoreProperties.Value.empty()
         : super.findPropertyIgnoralByName(config, annotated);
   }
 
-  private static List<String> listComponentNames(Class<?> type) {
-    return Stream.ofNullable(type.getRecordComponents())
-        .flatMap(Arrays::stream)
-        .map(RecordComponent::getName)
-        .toList();
+  @Override
+  public JsonIncludeProperties.Value findPropertyInclusionByName(
+      MapperConfig<?> config, Annotated annotated) {
+    return requiresAllProperties(annotated)
+        ? JsonIncludeProperties.Value.all()
+        : super.findPropertyInclusionByName(config, annotated);
+  }
+
+  /** Includes bean getters, whose annotations Jackson merges with those of the component. */
+  private static boolean isRecordProperty(Annotated annotated) {
+    return annotated instanceof AnnotatedMember member
+        && member.getDeclaringClass().isRecord()
+        && (member instanceof AnnotatedField
+            || member instanceof AnnotatedParameter
+            || (member instanceof AnnotatedMethod method && method.getParameterCount() == 0));
+  }
+
+  /** Returns whether a filter on {@code annotated} would apply to a record or to a record's map. */
+  private static boolean requiresAllProperties(Annotated annotated) {
+    for (JavaType type = annotated.getType();
+        type != null;
+        type = type.hasRawClass(Omittable.class) ? type.containedType(0) : type.getContentType()) {
+      if (type.isRecordType()
+          || SealedType.isSupported(type.getRawClass())
+          || (type.isMapLikeType() && isRecordProperty(annotated))) {
+        return true;
+      }
+    }
+    return annotated.getRawType().isRecord();
   }
 
   /** Jackson's own annotations take precedence. */
@@ -145,6 +185,13 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
     public Object deserialize(JsonParser parser, DeserializationContext context) {
       JavaType wireType = context.getTypeFactory().constructType(field.wireType().getType());
       return field.converter().fromWire(context.readValue(parser, wireType));
+    }
+
+    /** The wire form has no discriminator of the component's own type. */
+    @Override
+    public Object deserializeWithType(
+        JsonParser parser, DeserializationContext context, TypeDeserializer typeDeserializer) {
+      return deserialize(parser, context);
     }
   }
 }

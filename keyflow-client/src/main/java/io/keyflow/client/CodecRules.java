@@ -64,6 +64,7 @@ final class CodecRules {
         .propertyNamingStrategy(new PropertyNames())
         .annotationIntrospector(new CodecAnnotations())
         .addModule(module)
+        .addHandler(new RecordShapeHandler())
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
         .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
         .disable(DateTimeFeature.ADJUST_DATES_TO_CONTEXT_TIME_ZONE)

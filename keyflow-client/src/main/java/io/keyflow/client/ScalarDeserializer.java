@@ -121,8 +121,11 @@ final class ScalarDeserializer extends DelegatingDeserializer {
       DeserializationContext context, @Nullable BeanProperty property) {
     var contextual = (ScalarDeserializer) super.createContextual(context, property);
     JsonFormat.Value format = findFormatOverrides(context, property, type);
+    // The pattern of a Duration is the unit of a number.
+    boolean convertsNumbers =
+        format.getShape().isNumeric() || (type == Duration.class && format.hasPattern());
     return format.hasPattern() || format.hasShape()
-        ? new WithFormat(contextual, contextual.getDelegatee())
+        ? new WithFormat(contextual, contextual.getDelegatee(), convertsNumbers)
         : contextual;
   }
 
@@ -185,29 +188,36 @@ final class ScalarDeserializer extends DelegatingDeserializer {
     }
   }
 
-  /** Also reads the codec's form, because a job ignores {@link JsonFormat} in its own records. */
+  /** Prefers the codec's form, because a job ignores {@link JsonFormat} in its own records. */
   private static final class WithFormat extends DelegatingDeserializer {
     private final ScalarDeserializer codecReader;
+    private final boolean convertsNumbers;
 
-    WithFormat(ScalarDeserializer codecReader, ValueDeserializer<?> delegate) {
+    WithFormat(
+        ScalarDeserializer codecReader, ValueDeserializer<?> delegate, boolean convertsNumbers) {
       super(delegate);
       this.codecReader = codecReader;
+      this.convertsNumbers = convertsNumbers;
     }
 
     @Override
     protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-      return new WithFormat(codecReader, delegate);
+      return new WithFormat(codecReader, delegate, convertsNumbers);
     }
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
+      if (parser.currentToken().isNumeric() && !convertsNumbers) {
+        return codecReader.deserialize(parser, context);
+      }
       if (!parser.hasToken(JsonToken.VALUE_STRING)) {
         return super.deserialize(parser, context);
       }
+      boolean prefersCodec = hasCodec(codecReader.type);
       try {
-        return super.deserialize(parser, context);
+        return (prefersCodec ? codecReader : getDelegatee()).deserialize(parser, context);
       } catch (DatabindException e) {
-        return codecReader.deserialize(parser, context);
+        return (prefersCodec ? getDelegatee() : codecReader).deserialize(parser, context);
       }
     }
   }

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codecs;
@@ -155,6 +157,56 @@ class CodecRulesTest {
   @JsonIgnoreProperties("note")
   record WithIgnoredProperties(String note) {}
 
+  static final class ProofAsSize implements FieldConverter<Float, Proof> {
+    @Override
+    public Proof fromWire(Float size) {
+      return new Photo(size);
+    }
+
+    @Override
+    public Float toWire(Proof proof) {
+      return ((Photo) proof).sizeMegabytes();
+    }
+  }
+
+  record ConvertedInterface(@ConvertWith(ProofAsSize.class) Proof proof) {}
+
+  record WithIgnoredGetters(boolean fragile, String note) {
+    @JsonIgnore
+    public boolean isFragile() {
+      return fragile;
+    }
+
+    @JsonIgnore
+    public String getNote() {
+      return note;
+    }
+  }
+
+  record WithReadOnly(@JsonProperty(access = JsonProperty.Access.READ_ONLY) String note) {}
+
+  @JsonIncludeProperties("id")
+  record WithIncluded(String id, String note) {}
+
+  record Note(String text) {}
+
+  record WithBackReference(@JsonBackReference Note parent) {}
+
+  record WithFilteredContent(
+      @JsonIgnoreProperties("text") List<Note> list,
+      @JsonIgnoreProperties("text") Optional<Note> optional,
+      @JsonIgnoreProperties("text") Omittable<Note> omittable,
+      @JsonIgnoreProperties("text") Map<String, String> map) {}
+
+  record WithAmbiguousPatterns(
+      @JsonFormat(pattern = "yyyy-MM-dd'T'HH:mm:ss'Z'", timezone = "Asia/Shanghai") Instant time,
+      @JsonFormat(pattern = "yyyy-dd-MM") LocalDate date) {}
+
+  record WithTextShape(@JsonFormat(shape = JsonFormat.Shape.STRING) Instant time) {}
+
+  @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+  record WithArrayShape(String id, String note) {}
+
   record Containers(
       Map<String, Set<Status>> groups,
       Pair<Instant, Omittable<UUID>> pair,
@@ -203,6 +255,18 @@ class CodecRulesTest {
         new ConvertedProof(List.of(new Photo(1))),
         new WithIgnored("fragile"),
         new WithIgnoredProperties("fragile"),
+        new ConvertedInterface(new Photo(1)),
+        new WithIgnoredGetters(true, "fragile"),
+        new WithArrayShape("a", "b"),
+        new WithReadOnly("fragile"),
+        new WithIncluded("a", "fragile"),
+        new WithBackReference(new Note("a")),
+        new WithFilteredContent(
+            List.of(new Note("a")),
+            Optional.of(new Note("b")),
+            Omittable.of(new Note("c")),
+            Map.of("text", "d")),
+        new WithAmbiguousPatterns(Instant.ofEpochSecond(1), LocalDate.of(2027, 1, 9)),
         new Formatted(LocalDate.EPOCH, 12),
         new Names("a", "b", true, 1, "c", "d", "e", "f", "g", "h", "i"),
         new Optionals(null, Optional.empty(), Omittable.absent(), Omittable.of(null)),
@@ -308,6 +372,12 @@ class CodecRulesTest {
   void convertsAValueAsJsonFormatAsks() {
     assertThat(readValue(Formatted.class, "{\"date\":\"08.01.2027\",\"id\":\"12\"}"))
         .isEqualTo(new Formatted(LocalDate.of(2027, 1, 8), 12));
+  }
+
+  @Test
+  void refusesANumberIfJsonFormatAsksForText() {
+    assertThatThrownBy(() -> readValue(WithTextShape.class, "{\"time\":1799370000000}"))
+        .isInstanceOf(KeyflowException.class);
   }
 
   @Test

@@ -52,6 +52,7 @@ public final class Connector {
 
   private final @Nullable SslContext tls;
   private final byte[][] helloCommand;
+  private final UnresponsiveAddresses unresponsiveAddresses = new UnresponsiveAddresses();
 
   public Connector(@Nullable SslContext tls, @Nullable String token) {
     this.tls = tls;
@@ -82,6 +83,10 @@ public final class Connector {
         .handler(new ChannelInboundHandlerAdapter())
         .connect(address)
         .addListener(ChannelFutureListener.CLOSE);
+  }
+
+  UnresponsiveAddresses getUnresponsiveAddresses() {
+    return unresponsiveAddresses;
   }
 
   byte[][] getHelloCommand() {

@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 @ChannelHandler.Sharable // Each address of the host gets a new channel.
 final class NodeConnection extends ChannelInboundHandlerAdapter {
   private static final byte[] WITNESS = "KF.WITNESS".getBytes(US_ASCII);
+  private static final long FIRST_REPLY_TIMEOUT_SECONDS = 3;
 
   private final EventLoop eventLoop;
   private final Runnable closeListener;
@@ -157,7 +159,12 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
     lookup
         .thenAcceptBothAsync(
             connector.prepareTls(node),
-            (addresses, tls) -> connect(addresses, node, tls, connector),
+            (addresses, tls) ->
+                connect(
+                    connector.getUnresponsiveAddresses().sortAddresses(addresses, node.port()),
+                    node,
+                    tls,
+                    connector),
             eventLoop)
         .exceptionallyAsync(
             failure -> {
@@ -185,6 +192,12 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
           () -> {
             if (connecting.isSuccess()) {
               silence.setRemoteAddress(address);
+              if (!remaining.isEmpty()) {
+                eventLoop.schedule(
+                    () -> checkFirstReply(address, remaining, connector.getUnresponsiveAddresses()),
+                    FIRST_REPLY_TIMEOUT_SECONDS,
+                    TimeUnit.SECONDS);
+              }
             } else if (remaining.isEmpty()) {
               closeAfterException(connecting.cause());
             } else if (!closed) {
@@ -193,6 +206,19 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
           };
       // Netty reports a failure to create the socket on another thread.
       connecting.addListener(result -> eventLoop.execute(resultHandler));
+    }
+  }
+
+  /** A kernel accepts connections for a paused node. The next connection avoids its address. */
+  private void checkFirstReply(
+      InetSocketAddress address, List<InetAddress> remaining, UnresponsiveAddresses unresponsive) {
+    if (replyCount > 0) {
+      unresponsive.recordReply(address);
+      return;
+    }
+    unresponsive.recordTimeout(address);
+    if (!unresponsive.containsAll(remaining, address.getPort())) {
+      close("no reply from %s for %d s".formatted(address, FIRST_REPLY_TIMEOUT_SECONDS), true);
     }
   }
 

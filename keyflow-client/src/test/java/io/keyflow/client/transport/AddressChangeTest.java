@@ -107,6 +107,31 @@ class AddressChangeTest {
     }
   }
 
+  @Test
+  void reconnectsToTheSecondAddressOfAHostIfTheFirstDoesNotReply() throws Exception {
+    String host = "paused-seed.keyflow.test";
+    Files.write(HOSTS_FILE, List.of("127.0.0.2 " + host, "127.0.0.1 " + host));
+    InetAddress firstAddress = HostResolver.resolveHost(host).join().get(0);
+    EventLoopGroup eventLoops = Connector.createEventLoops(1, Executors.defaultThreadFactory());
+    try (var healthy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        var paused = new ServerSocket(healthy.getLocalPort(), 100, firstAddress)) {
+      healthy.setSoTimeout(Math.toIntExact(TIMEOUT.toMillis()));
+      var node = new Endpoint(host, paused.getLocalPort());
+      var connector = new Connector(null, null);
+      EventLoop eventLoop = eventLoops.next();
+      Runnable reconnect =
+          () -> new NodeConnection(eventLoop, () -> {}, worker -> {}).open(node, connector);
+      eventLoop.execute(
+          () -> new NodeConnection(eventLoop, reconnect, worker -> {}).open(node, connector));
+
+      try (Socket connection = healthy.accept()) {
+        assertThat(connection.getInputStream().read()).isEqualTo('*');
+      }
+    } finally {
+      eventLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+  }
+
   private static List<String> resolveHost(String host) {
     return HostResolver.resolveHost(host).join().stream().map(InetAddress::toString).toList();
   }
