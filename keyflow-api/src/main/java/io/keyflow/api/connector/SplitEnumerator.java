@@ -21,6 +21,15 @@ public interface SplitEnumerator extends Closeable {
   }
 
   /**
+   * Returns whether {@code split} has only the first records of {@code other}, as a copy does. It
+   * then holds back neither event time nor expiry while it is unassigned. May be called several
+   * times a second.
+   */
+  default boolean isPrefixOf(SplitPosition split, SplitPosition other) throws IOException {
+    return false;
+  }
+
+  /**
    * Describes the input that the latest {@link #discoverSplits} has omitted because it cannot be
    * read yet. Status shows the descriptions.
    */

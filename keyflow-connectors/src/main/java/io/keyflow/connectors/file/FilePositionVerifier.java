@@ -108,14 +108,7 @@ final class FilePositionVerifier implements PositionVerifier {
     }
     try (JsonLinesFile file = JsonLinesFile.openSplit(sourcePath, splitId);
         JsonLinesFile original = JsonLinesFile.openSplit(sourcePath, originalId)) {
-      long commonSize = Math.min(file.getSize(), original.getSize());
-      for (long start = 0; start < commonSize; start += FileFingerprint.STEP_BYTES) {
-        long end = Math.min(commonSize, start + FileFingerprint.STEP_BYTES);
-        if (hasDifferentByte(file.readRange(start, end), original.readRange(start, end))) {
-          return false;
-        }
-      }
-      return original.hasSeveralLines() || !file.hasSeveralLines();
+      return file.hasSameStart(original) && (original.hasSeveralLines() || !file.hasSeveralLines());
     }
   }
 

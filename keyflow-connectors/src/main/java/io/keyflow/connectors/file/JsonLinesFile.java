@@ -126,6 +126,18 @@ final class JsonLinesFile implements Closeable {
             .toString());
   }
 
+  /** Returns whether the shorter of the two files equals the start of the other. */
+  boolean hasSameStart(JsonLinesFile other) throws IOException {
+    long commonSize = Math.min(size, other.size);
+    for (long start = 0; start < commonSize; start += FileFingerprint.STEP_BYTES) {
+      long end = Math.min(commonSize, start + FileFingerprint.STEP_BYTES);
+      if (!Arrays.equals(readRange(start, end), other.readRange(start, end))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   byte[] readRange(long startOffset, long endOffset) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(endOffset - startOffset));
     while (buffer.hasRemaining()) {

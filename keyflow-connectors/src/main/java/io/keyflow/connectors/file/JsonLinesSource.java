@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,10 +40,35 @@ public final class JsonLinesSource implements Source {
     return new SplitEnumerator() {
       private final List<String> omissions = new ArrayList<>();
 
+      /** A copy is compared again only after it has changed. */
+      private final Map<List<SplitPosition>, JsonLinesFile.Version> prefixVersions =
+          new HashMap<>();
+
       @Override
       public List<SplitPosition> discoverSplits() throws IOException {
         omissions.clear();
-        return JsonLinesSource.this.discoverSplits(omissions);
+        List<SplitPosition> splits = JsonLinesSource.this.discoverSplits(omissions);
+        prefixVersions.keySet().removeIf(pair -> !splits.containsAll(pair));
+        return splits;
+      }
+
+      @Override
+      public boolean isPrefixOf(SplitPosition split, SplitPosition other) throws IOException {
+        if (!split.identity().equals(other.identity())) {
+          return false;
+        }
+        try (JsonLinesFile file = JsonLinesFile.openSplit(path, split.splitId());
+            JsonLinesFile otherFile = JsonLinesFile.openSplit(path, other.splitId())) {
+          List<SplitPosition> pair = List.of(split, other);
+          boolean isPrefix =
+              file.getSize() <= otherFile.getSize()
+                  && (file.getVersion().equals(prefixVersions.get(pair))
+                      || file.hasSameStart(otherFile));
+          if (isPrefix) {
+            prefixVersions.put(pair, file.getVersion());
+          }
+          return isPrefix;
+        }
       }
 
       @Override

@@ -131,6 +131,19 @@ class JsonLinesSourceTest {
   }
 
   @Test
+  void fileIsAPrefixOfAnotherUntilItHasALineOfItsOwn() throws IOException {
+    appendText("a.jsonl", "[0]\n");
+    appendText("b.jsonl", "[0]\n[1]\n");
+    var enumerator = new JsonLinesSource(directory).createEnumerator();
+    List<SplitPosition> splits = enumerator.discoverSplits();
+
+    assertThat(enumerator.isPrefixOf(splits.getFirst(), splits.getLast())).isTrue();
+    assertThat(enumerator.isPrefixOf(splits.getLast(), splits.getFirst())).isFalse();
+    appendText("a.jsonl", "[2]\n");
+    assertThat(enumerator.isPrefixOf(splits.getFirst(), splits.getLast())).isFalse();
+  }
+
+  @Test
   void reportsOversizedLineAndContinues() throws IOException {
     Path file =
         appendText(

@@ -17,9 +17,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,7 @@ public final class SimulatedSource {
   private final Map<Integer, StaleEnd> staleEnds = new HashMap<>();
   private final Map<Integer, Integer> startOffsets = new HashMap<>();
   private final Map<Integer, Integer> compactedEndOffsets = new HashMap<>();
+  private final Set<String> copySplitIds = new HashSet<>();
   private @Nullable IOException readFailure;
   private int createdReaderCount;
   private boolean isLagKnown = true;
@@ -81,6 +84,12 @@ public final class SimulatedSource {
 
   public void addSplit() {
     splits.add(new ArrayList<>());
+  }
+
+  /** Adds a split that discoveries take for a prefix of every other. */
+  public void addCopySplit() {
+    copySplitIds.add(Integer.toString(splits.size()));
+    addSplit();
   }
 
   /** Makes discoveries list a split at {@code offset}. Its earlier records stay readable. */
@@ -186,6 +195,11 @@ public final class SimulatedSource {
                         new SplitPosition(
                             Integer.toString(split), "topic", startOffsets.getOrDefault(split, 0)))
                 .toList();
+          }
+
+          @Override
+          public boolean isPrefixOf(SplitPosition split, SplitPosition other) {
+            return copySplitIds.contains(split.splitId());
           }
 
           @Override

@@ -49,6 +49,20 @@ class DataflowLatenessTest {
   }
 
   @Test
+  void doesNotWaitForAnUnassignedCopyOfAnAssignedSplit() {
+    cluster.startJob(
+        job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)), 2, SETTINGS);
+    cluster.advanceMillis(1000);
+    cluster.source.addCopySplit();
+    cluster.advanceMillis(3000);
+    cluster.source.appendRecord(0, formatEvent(1500));
+    cluster.advanceMillis(3000);
+
+    cluster.takeCheckpoint();
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis()).isEqualTo(1399);
+  }
+
+  @Test
   void waitsForTheFirstPartitionOfASourceThatHadNone() {
     cluster.startJob(
         job ->

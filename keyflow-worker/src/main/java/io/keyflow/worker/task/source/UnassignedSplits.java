@@ -1,12 +1,16 @@
 package io.keyflow.worker.task.source;
 
 import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.SplitCatalog;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -96,11 +100,8 @@ final class UnassignedSplits {
       if (enumerator == null) {
         enumerator = definition.connector().createEnumerator();
       }
-      SplitId.Builder id = SplitId.newBuilder().setSource(definition.node().name());
       waitCause =
-          enumerator.discoverSplits().stream()
-              .filter(split -> assignedSplits.getNumber(id.setSplit(split.splitId()).build()) < 0)
-              .findFirst()
+          findUnassignedSplit(enumerator, assignedSplits)
               .map(
                   split ->
                       "Event time and expiry wait for partition '%s', which is not assigned yet"
@@ -119,6 +120,28 @@ final class UnassignedSplits {
             + Math.max(
                 intervalNanos,
                 enumerator == null ? 0 : (1 + IDLE_TIME_PER_LISTING_TIME) * durationNanos);
+  }
+
+  /** Ignores a split that may stay unassigned as the copy of an assigned one. */
+  private Optional<SplitPosition> findUnassignedSplit(
+      SplitEnumerator source, SplitCatalog assignedSplits) throws IOException {
+    SplitId.Builder id = SplitId.newBuilder().setSource(definition.node().name());
+    List<SplitPosition> assigned = new ArrayList<>();
+    List<SplitPosition> unassigned = new ArrayList<>();
+    for (SplitPosition split : source.discoverSplits()) {
+      (assignedSplits.getNumber(id.setSplit(split.splitId()).build()) < 0 ? unassigned : assigned)
+          .add(split);
+    }
+    for (SplitPosition split : unassigned) {
+      boolean isCopy = false;
+      for (int index = 0; index < assigned.size() && !isCopy; index++) {
+        isCopy = source.isPrefixOf(split, assigned.get(index));
+      }
+      if (!isCopy) {
+        return Optional.of(split);
+      }
+    }
+    return Optional.empty();
   }
 
   private void closeEnumerator() {
