@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +169,7 @@ final class RegistryClient {
           .header("Content-Type", "application/vnd.schemaregistry.v1+json")
           .POST(HttpRequest.BodyPublishers.ofString(request.body()));
     }
-    urlIndex.set(index);
+    int nextIndex = (index + 1) % urls.size();
     return client
         .sendAsync(
             authenticator.apply(builder).build(),
@@ -177,21 +178,29 @@ final class RegistryClient {
         .orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .whenComplete((_, _) -> isResponsive = true)
         .thenCompose(RegistryClient::convertResponse)
-        .thenApply(
-            reply -> {
-              if (reply.status() == NOT_FOUND) {
-                urlIndex.set((index + 1) % urls.size()); // This replica may be behind.
+        .handle(
+            (reply, failure) -> {
+              if (failure != null) {
+                urlIndex.compareAndSet(index, nextIndex);
+                return attemptCount > 1
+                    ? startRequest(request, nextIndex, attemptCount - 1)
+                    : CompletableFuture.<Reply>failedFuture(failure);
               }
-              return reply;
+              // This replica may be behind. For a lookup before a registration, 404 is the usual
+              // reply.
+              return reply.status() == NOT_FOUND && request.body() == null && attemptCount > 1
+                  ? startRequest(request, nextIndex, attemptCount - 1).exceptionally(_ -> reply)
+                  : CompletableFuture.completedFuture(reply);
             })
-        .exceptionallyCompose(
-            failure ->
-                attemptCount > 1
-                    ? startRequest(request, (index + 1) % urls.size(), attemptCount - 1)
-                    : CompletableFuture.failedFuture(failure));
+        .thenCompose(Function.identity());
   }
 
   private static CompletableFuture<Reply> convertResponse(HttpResponse<String> response) {
+    if (response.statusCode() == 200 && !response.body().stripLeading().startsWith("{")) {
+      return CompletableFuture.failedFuture(
+          new IOException(
+              "invalid reply, expected a JSON object: %.300s".formatted(response.body())));
+    }
     return response.statusCode() == 200 || response.statusCode() == NOT_FOUND
         ? CompletableFuture.completedFuture(new Reply(response.statusCode(), response.body()))
         : CompletableFuture.failedFuture(

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.format.Formats;
@@ -15,6 +18,7 @@ import io.keyflow.api.format.ValueEncoder;
 import io.keyflow.testsupport.connector.FakeSchemaRegistry;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -83,6 +87,29 @@ class SchemaRegistryTest {
   void leavesAReplicaThatLacksTheSchema() throws IOException {
     try (var behind = new FakeSchemaRegistry()) {
       waitForUsableReply(SchemaRegistry.of(behind.getUrl() + "," + server.getUrl()));
+    }
+  }
+
+  @Test
+  void staysWithTheFirstUrlAfterItsUsualNotFoundReply() throws IOException {
+    try (var standby = new FakeSchemaRegistry()) {
+      SchemaRegistry replicated = SchemaRegistry.of(server.getUrl() + "," + standby.getUrl());
+      encodeValue(replicated.createJsonEncoder("output", "{}", Scan.class), new Scan("A"));
+      assertThat(standby.getRequests()).isEmpty();
+    }
+  }
+
+  @Test
+  void leavesAUrlThatServesAPageInsteadOfJson() throws IOException {
+    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    proxy.createContext("/", HttpHandlers.of(200, Headers.of(), "<html>Maintenance</html>"));
+    proxy.start();
+    try {
+      waitForUsableReply(
+          SchemaRegistry.of(
+              "http://127.0.0.1:" + proxy.getAddress().getPort() + "," + server.getUrl()));
+    } finally {
+      proxy.stop(0);
     }
   }
 

@@ -69,8 +69,8 @@ public interface SourceReader extends Closeable {
   long[] fetchEndOffsets() throws IOException;
 
   /**
-   * Like {@link #fetchEndOffsets}, but also after the records that are written and not readable
-   * yet, such as committed ones behind another producer's open transaction.
+   * Like {@link #fetchEndOffsets}, but also after the committed records that are not readable yet,
+   * as behind another producer's open transaction.
    */
   default long[] fetchWrittenEndOffsets() throws IOException {
     return fetchEndOffsets();

@@ -1,5 +1,7 @@
 package io.keyflow.connectors.kafka;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SourceReader;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -30,6 +33,7 @@ final class KafkaSourceReader implements SourceReader {
 
   private final String topicName;
   private final Map<String, Object> clientProperties;
+  private final ConsumerConfig config;
   private final TopicFetcher fetcher;
   private final LossDiagnosis diagnosis;
   private final AtomicBoolean isWakeUpRequested = new AtomicBoolean();
@@ -39,6 +43,7 @@ final class KafkaSourceReader implements SourceReader {
   KafkaSourceReader(String topicName, Map<String, Object> clientProperties, ConsumerConfig config) {
     this.topicName = topicName;
     this.clientProperties = clientProperties;
+    this.config = config;
     fetcher = new TopicFetcher(topicName, config);
     diagnosis = new LossDiagnosis(topicName, () -> new KafkaPositionVerifier(topicName, config));
   }
@@ -111,7 +116,27 @@ final class KafkaSourceReader implements SourceReader {
 
   @Override
   public long[] fetchWrittenEndOffsets() throws IOException {
-    return fetchLatestOffsets(IsolationLevel.READ_UNCOMMITTED);
+    // In this order, a transaction that commits between the requests needs no scan.
+    long[] ends = fetchLatestOffsets(IsolationLevel.READ_UNCOMMITTED);
+    if (IntStream.range(0, ends.length).allMatch(index -> getPosition(index) >= ends[index])) {
+      return ends;
+    }
+    long[] stableEnds = fetchEndOffsets();
+    int[] unstableIndexes =
+        IntStream.range(0, ends.length).filter(index -> stableEnds[index] < ends[index]).toArray();
+    if (unstableIndexes.length == 0) {
+      return ends;
+    }
+    try (var inspector = new PartitionInspector(topicName, config)) {
+      int[] epochs = fetcher.fetchLeaderEpochs(partitions);
+      for (int index : unstableIndexes) {
+        var leader = inspector.findLeader(partitions.get(index).getPartition(), epochs[index]);
+        ends[index] = inspector.findCommittedEnd(leader, stableEnds[index], ends[index]);
+      }
+      return ends;
+    } catch (KafkaException e) {
+      throw requireNonNull(topic).convertFailure("inspect the open transactions of", e);
+    }
   }
 
   private long[] fetchLatestOffsets(IsolationLevel isolationLevel) throws IOException {

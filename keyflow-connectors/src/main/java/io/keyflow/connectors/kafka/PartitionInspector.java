@@ -46,6 +46,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: one thread at a time, which is never a source task's.
  */
 final class PartitionInspector implements AutoCloseable {
+  private static final int SCAN_FETCH_BYTES = 1 << 20;
+  private static final int MAX_SCAN_FETCH_COUNT = 16;
   private static final long POLL_MILLIS = 20;
   private static final long PROBE_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long ALL_BROKERS_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
@@ -150,12 +152,47 @@ final class PartitionInspector implements AutoCloseable {
 
   /** Applies {@code inspection} to the first batch at or after {@code offset}, if there is one. */
   <T> T inspectBatch(Leader leader, long offset, Function<List<FetchedBatch>, T> inspection) {
+    return inspectBatches(leader, offset, /* maxBytes= */ 1, inspection);
+  }
+
+  /**
+   * Returns an offset from {@code stableOffset} to {@code highWatermark} from which all records
+   * belong to open transactions.
+   */
+  long findCommittedEnd(Leader leader, long stableOffset, long highWatermark) {
+    long[] committedEnd = {stableOffset};
+    long offset = stableOffset;
+    for (int count = 0; count < MAX_SCAN_FETCH_COUNT && offset < highWatermark; count++) {
+      long fetchOffset = offset;
+      offset =
+          inspectBatches(
+              leader,
+              fetchOffset,
+              SCAN_FETCH_BYTES,
+              batches -> {
+                long nextOffset = fetchOffset;
+                for (int index = 0; index < batches.size() && nextOffset < highWatermark; index++) {
+                  RecordBatch header = batches.get(index).header();
+                  nextOffset = header.nextOffset();
+                  if (header.isControlBatch() || !header.isTransactional()) {
+                    committedEnd[0] = nextOffset;
+                  }
+                }
+                return nextOffset;
+              });
+    }
+    return offset < highWatermark ? highWatermark : committedEnd[0];
+  }
+
+  /** The batches include uncommitted ones. */
+  private <T> T inspectBatches(
+      Leader leader, long offset, int maxBytes, Function<List<FetchedBatch>, T> inspection) {
     var fetch =
         new FetchRequest.PartitionData(
             leader.topicId(),
             offset,
             FetchRequest.INVALID_LOG_START_OFFSET,
-            /* maxBytes= */ 1,
+            maxBytes,
             Optional.of(leader.epoch()).filter(epoch -> epoch >= 0));
     return sendRequest(
         leader,

@@ -22,12 +22,15 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,6 +96,30 @@ class KafkaSourceIT implements RecordHandler, SourceContract {
   @Override
   public void appendToFirstSplit(List<String> appendedValues) throws Exception {
     topic.appendValues(0, appendedValues);
+  }
+
+  @Test
+  void writtenEndIncludesAnOpenTransactionOnlyIfACommittedRecordFollowsIt() throws Exception {
+    Map<String, Object> plainSettings = Map.of("bootstrap.servers", broker.getBootstrapServers());
+    Map<String, Object> transactionSettings = new HashMap<>(plainSettings);
+    transactionSettings.put("transactional.id", "open-" + topicName);
+    var record = new ProducerRecord<>(topicName, 0, "key", "value");
+    reader.assignSplits(List.of(firstSplit));
+    try (var open =
+            new KafkaProducer<>(
+                transactionSettings, new StringSerializer(), new StringSerializer());
+        var plain =
+            new KafkaProducer<>(plainSettings, new StringSerializer(), new StringSerializer())) {
+      open.initTransactions();
+      open.beginTransaction();
+      open.send(record).get();
+      assertThat(reader.fetchWrittenEndOffsets()).containsExactly(0);
+
+      plain.send(record).get();
+      open.send(record).get();
+      assertThat(reader.fetchWrittenEndOffsets()).containsExactly(2);
+      open.abortTransaction();
+    }
   }
 
   @Test

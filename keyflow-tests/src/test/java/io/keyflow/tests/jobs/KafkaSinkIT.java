@@ -122,6 +122,7 @@ class KafkaSinkIT implements SinkContract {
     try (var securedBroker = new KafkaBroker(directory, _ -> authorizer);
         var client =
             Admin.create(Map.of("bootstrap.servers", securedBroker.getBootstrapServers()))) {
+      securedBroker.createTopic("no-read", 1);
       // A resource with an entry permits nothing else.
       var onlyWrite =
           new AccessControlEntry(
@@ -145,10 +146,21 @@ class KafkaSinkIT implements SinkContract {
       for (String name : List.of("no-read", "no-group")) {
         var sink =
             new KafkaSink(name, Map.of("bootstrap.servers", securedBroker.getBootstrapServers()));
-        try (SinkPublisher publisher = sink.createPublisher("a", name);
-            var output = new CommittedOutput(securedBroker.getBootstrapServers(), name)) {
+        try (SinkPublisher publisher = sink.createPublisher("a", name)) {
           publisher.publish(1, createBatch("1"));
-          await().atMost(CommittedOutput.WAIT_TIMEOUT).until(() -> output.readValues().size() == 1);
+        }
+      }
+
+      client.deleteAcls(List.of(AclBindingFilter.ANY)).all().get();
+      await()
+          .atMost(CommittedOutput.WAIT_TIMEOUT)
+          .until(() -> client.describeAcls(AclBindingFilter.ANY).values().get().isEmpty());
+      for (String name : List.of("no-read", "no-group")) {
+        try (var output = new CommittedOutput(securedBroker.getBootstrapServers(), name)) {
+          await()
+              .atMost(CommittedOutput.WAIT_TIMEOUT)
+              .pollInSameThread()
+              .until(output::readValues, List.of("1")::equals);
         }
       }
     }
