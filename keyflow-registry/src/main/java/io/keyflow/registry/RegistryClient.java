@@ -1,5 +1,6 @@
 package io.keyflow.registry;
 
+import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.codec.Codecs;
@@ -188,7 +189,7 @@ final class RegistryClient {
               }
               // This replica may be behind. For a lookup before a registration, 404 is the usual
               // reply.
-              return reply.status() == NOT_FOUND && request.body() == null && attemptCount > 1
+              return requireNonNull(reply).status() == NOT_FOUND && request.body() == null && attemptCount > 1
                   ? startRequest(request, nextIndex, attemptCount - 1).exceptionally(_ -> reply)
                   : CompletableFuture.completedFuture(reply);
             })

@@ -20,6 +20,7 @@ final class FakePartition {
   private final NavigableMap<Long, MemoryRecords> batchesByOffset = new TreeMap<>();
   private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>(Map.of(0, 0L));
   private int leaderId;
+  private int preferredReplicaId = -1;
   private long startOffset;
   private long endOffset;
 
@@ -87,6 +88,11 @@ final class FakePartition {
     startOffsetsByEpoch.remove(epoch);
   }
 
+  /** Redirects fetches to a follower whose epoch cache is empty. */
+  synchronized void preferRebuiltFollower(int brokerId) {
+    preferredReplicaId = brokerId;
+  }
+
   synchronized void corruptBatch(long offset) {
     ByteBuffer batch = batchesByOffset.get(offset).buffer();
     batch.put(batch.limit() - 2, (byte) '?');
@@ -113,9 +119,12 @@ final class FakePartition {
       return response.setErrorCode(error.code());
     }
     response.setHighWatermark(endOffset).setLastStableOffset(endOffset);
+    if (preferredReplicaId >= 0 && brokerId == leaderId) {
+      return response.setPreferredReadReplica(preferredReplicaId);
+    }
     if (fetch.lastFetchedEpoch() >= 0) {
       EpochEndOffset end = findEpochEnd(fetch.lastFetchedEpoch());
-      if (end.endOffset() < 0 || offset < startOffset) {
+      if (end.endOffset() < 0 || brokerId == preferredReplicaId || offset < startOffset) {
         return response.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
       }
       if (end.leaderEpoch() < fetch.lastFetchedEpoch() || end.endOffset() < offset) {
@@ -138,6 +147,8 @@ final class FakePartition {
     if (epoch >= 0 && epoch != getLeaderEpoch()) {
       return epoch < getLeaderEpoch() ? Errors.FENCED_LEADER_EPOCH : Errors.UNKNOWN_LEADER_EPOCH;
     }
-    return brokerId == leaderId ? Errors.NONE : Errors.NOT_LEADER_OR_FOLLOWER;
+    return brokerId == leaderId || brokerId == preferredReplicaId
+        ? Errors.NONE
+        : Errors.NOT_LEADER_OR_FOLLOWER;
   }
 }

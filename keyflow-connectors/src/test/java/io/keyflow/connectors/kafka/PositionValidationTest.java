@@ -146,6 +146,15 @@ class PositionValidationTest {
   }
 
   @Test
+  void continuesOnAFollowerThatKnowsNoEpoch() throws IOException {
+    readFromStart("a");
+    partition.deleteRecordsBefore(1);
+    partition.preferRebuiltFollower(1);
+    recoverOnNewReader(reader.getResumePosition(0));
+    assertThat(readToEnd()).isEmpty();
+  }
+
+  @Test
   void continuesAfterACorruptBatchThatWasReadBefore() throws IOException {
     readFromStart("a", "b");
     partition.corruptBatch(1);
