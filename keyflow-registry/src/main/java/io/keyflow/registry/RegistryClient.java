@@ -1,6 +1,5 @@
 package io.keyflow.registry;
 
-import static java.util.Objects.requireNonNull;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.codec.Codecs;
@@ -22,7 +21,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -179,21 +177,19 @@ final class RegistryClient {
         .orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .whenComplete((_, _) -> isResponsive = true)
         .thenCompose(RegistryClient::convertResponse)
-        .handle(
-            (reply, failure) -> {
-              if (failure != null) {
-                urlIndex.compareAndSet(index, nextIndex);
-                return attemptCount > 1
-                    ? startRequest(request, nextIndex, attemptCount - 1)
-                    : CompletableFuture.<Reply>failedFuture(failure);
-              }
-              // This replica may be behind. For a lookup before a registration, 404 is the usual
-              // reply.
-              return requireNonNull(reply).status() == NOT_FOUND && request.body() == null && attemptCount > 1
-                  ? startRequest(request, nextIndex, attemptCount - 1).exceptionally(_ -> reply)
-                  : CompletableFuture.completedFuture(reply);
-            })
-        .thenCompose(Function.identity());
+        // This replica may be behind. For a lookup before a registration, 404 is the usual reply.
+        .thenCompose(
+            reply ->
+                reply.status() == NOT_FOUND && request.body() == null && attemptCount > 1
+                    ? startRequest(request, nextIndex, attemptCount - 1).exceptionally(_ -> reply)
+                    : CompletableFuture.completedFuture(reply))
+        .exceptionallyCompose(
+            failure -> {
+              urlIndex.compareAndSet(index, nextIndex);
+              return attemptCount > 1
+                  ? startRequest(request, nextIndex, attemptCount - 1)
+                  : CompletableFuture.failedFuture(failure);
+            });
   }
 
   private static CompletableFuture<Reply> convertResponse(HttpResponse<String> response) {

@@ -40,7 +40,7 @@ public final class JsonLinesSource implements Source {
     return new SplitEnumerator() {
       private final List<String> omissions = new ArrayList<>();
 
-      /** A copy is compared again only after it has changed. */
+      // A copy is compared again only after it has changed.
       private final Map<List<SplitPosition>, JsonLinesFile.Version> prefixVersions =
           new HashMap<>();
 
