@@ -2,6 +2,7 @@ package io.keyflow.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 
 /** A node's time source. Thread-safe. */
 public interface Clock {
@@ -24,6 +25,18 @@ public interface Clock {
 
   /** Sets the present value of {@link #getClusterMillis}. A clock that tests control ignores it. */
   default void setClusterMillis(long clusterMillis) {}
+
+  /** Sets the function that tells for how long this clock has been stopped since a time. */
+  default void setStoppedNanosFunction(LongUnaryOperator function) {}
+
+  /**
+   * Returns the {@link #getClusterMillis} of a monotonic time. A future time counts as the present.
+   */
+  default long convertToClusterMillis(long elapsedNanos) {
+    long nowNanos = getElapsedNanos();
+    return getClusterMillis()
+        - TimeUnit.NANOSECONDS.toMillis(nowNanos - Math.min(nowNanos, elapsedNanos));
+  }
 
   /** Returns the calling thread's CPU time. By default a thread counts as always running. */
   default long getThreadCpuNanos() {

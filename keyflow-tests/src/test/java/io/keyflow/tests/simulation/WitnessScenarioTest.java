@@ -115,6 +115,23 @@ class WitnessScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
   }
 
+  /** Q3. The checkpoint after the pause says since when its splits have been unread. */
+  @Test
+  void lagAfterARecoveryIncludesAnEarlierPause() {
+    startCluster(2, 2, Map.of());
+    cluster.getSource().getOutage().activateFor(PERMANENT);
+    long outageMillis = events.getWallMillis();
+    new FaultInjector(cluster).pauseVirtualMachine(0, ofSeconds(8));
+    runForSeconds(10);
+    driver.waitForCheckpoint();
+
+    getWorker(0).getProcess().killProcess();
+    driver.waitUntilServing(2);
+
+    assertThat(driver.getStatus().lagMs())
+        .isGreaterThan(events.getWallMillis() - outageMillis - 2000);
+  }
+
   /** The resumed workers reach other workers, but no coordinator tells them of the new attempt. */
   private void pauseFirstMachine(Duration duration) {
     Duration totalDuration = duration.plus(ofSeconds(1));

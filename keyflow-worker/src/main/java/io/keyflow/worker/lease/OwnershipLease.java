@@ -61,6 +61,7 @@ public final class OwnershipLease {
   public OwnershipLease(Clock clock) {
     this.clock = clock;
     this.synchronizer = new ClockSynchronizer(clock);
+    clock.setStoppedNanosFunction(clockStops::sumStopsSince);
   }
 
   /**

@@ -46,10 +46,7 @@ final class HeldEventDriver {
   /** Sets the {@link Progress#readUpToNanos} of the task's input. */
   void setReadUpToNanos(long readUpToNanos) {
     heldEvents.setReadUpTo(
-        readUpToNanos == Progress.UNKNOWN_TIME
-            ? 0
-            : clock.getClusterMillis()
-                - Progress.computeLagMillis(readUpToNanos, clock.getElapsedNanos()),
+        readUpToNanos == Progress.UNKNOWN_TIME ? 0 : clock.convertToClusterMillis(readUpToNanos),
         readUpToNanos);
   }
 

@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.source;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.protocol.manifest.SplitPosition;
@@ -152,12 +151,11 @@ final class CatchUpTracker {
 
   /** Returns the splits' positions, with what a later attempt needs to know of their lag. */
   List<SplitPosition> createPositions() {
-    long wallMillis = clock.getClusterMillis();
     long nowNanos = clock.getElapsedNanos();
     List<SplitPosition> positions = new ArrayList<>();
     for (TrackedSplit split : splits) {
       SplitPosition.Builder position = split.state.createPosition().toBuilder().clearUnreadEnds();
-      long boundMillis = wallMillis - NANOSECONDS.toMillis(nowNanos - split.lag.getReadUpToNanos());
+      long boundMillis = clock.convertToClusterMillis(split.lag.getReadUpToNanos());
       if (split.lag.isKnown()) {
         position
             .setReadUpToMillis(boundMillis)
