@@ -8,6 +8,6 @@
 
 **Fix:** A restore lists the rejected and replayed records of skipped input again, under new IDs. They move to the imported checkpoint and remember their former checkpoints, so a later restore of newer state keeps them too. Repeating the old replays was rejected: a record that failed again would be there twice.
 
-**Cost and limits:** The restore reads the superseded records while the job is stopped, and holds a digest of each on the heap. Events that derive from timers have no origin and stay unreplayable. A record names its file but not the file's identity, so one of an edited file, or of one that was renamed while another was dropped, can be kept although it is read again.
+**Cost and limits:** The restore reads the superseded records while the job is stopped, and holds a digest of each on the heap. Events that derive from timers have no origin and stay unreplayable. Later fixes: [reused names](bug-new-restore-reused-split-name.md) and [repeated rejections](bug-new-restore-keeps-record-twice.md).
 
 **Test:** `RestoredRecordsTest`. The tester's case passed on real processes, in one run of each of its 2 variants.

@@ -42,8 +42,11 @@ public final class RejectedRecordJson implements RecordAttributes.Visitor {
   }
 
   public static RejectedRecordJson formatHeldRecord(SplitId split, HeldRecord record) {
-    return new RejectedRecordJson()
-        .addOrigin(split.getSource(), split.getSplit(), record.getOffset())
+    return new RejectedRecordJson().addHeldRecord(split, record);
+  }
+
+  public RejectedRecordJson addHeldRecord(SplitId split, HeldRecord record) {
+    return addOrigin(split.getSource(), split.getSplit(), record.getOffset())
         .addCause(record.getCause())
         .addNumber("timestamp", record.getTimestampMillis())
         .addAttributes(AttributeBuffer.getAttributes(record))
@@ -52,6 +55,11 @@ public final class RejectedRecordJson implements RecordAttributes.Visitor {
 
   public RejectedRecordJson addOrigin(String source, String partition, long offset) {
     return addText("source", source).addText("partition", partition).addNumber("offset", offset);
+  }
+
+  /** Adds nothing if {@code identity} is empty. Must precede {@link #addOrigin}. */
+  public RejectedRecordJson addSplitIdentity(String identity) {
+    return identity.isEmpty() ? this : addText("split_identity", identity);
   }
 
   public RejectedRecordJson addCause(String cause) {

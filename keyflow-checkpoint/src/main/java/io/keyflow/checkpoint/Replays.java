@@ -61,7 +61,7 @@ public final class Replays {
 
   /** Returns {@code record} as a rejected record again. */
   public static RejectedRecordJson formatRecord(ReplayRecord record, String cause) {
-    var json = new RejectedRecordJson();
+    var json = new RejectedRecordJson().addSplitIdentity(record.getSplitIdentity());
     if (!record.getSource().isEmpty()) {
       json.addOrigin(record.getSource(), record.getPartition(), record.getOffset());
     }

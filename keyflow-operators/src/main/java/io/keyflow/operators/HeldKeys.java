@@ -521,7 +521,10 @@ final class HeldKeys<O> implements HeldEvents {
         event.inputIndex(),
         event.inputNames(),
         event.origin() == null ? null : event.origin().source(),
-        JobSchema.decodeSchema(event.schema()));
+        // An input that has replaced that of a removed source can have the same type.
+        event.origin() != null && getOutput().isOriginRemoved(event.origin())
+            ? null
+            : JobSchema.decodeSchema(event.schema()));
   }
 
   private void setMetadata(HeldItem.Event event, RecordMetadata metadata) {

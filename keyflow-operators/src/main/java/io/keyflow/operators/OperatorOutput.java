@@ -47,6 +47,11 @@ public interface OperatorOutput<O> {
     return RecordLayout.NO_SPLIT;
   }
 
+  /** Returns whether an upgrade has removed the source of {@code origin}, and not renamed it. */
+  default boolean isOriginRemoved(RecordOrigin origin) {
+    return false;
+  }
+
   /**
    * Returns an output that continues after the committed output of this one, and that an abandoned
    * call on this one cannot affect.

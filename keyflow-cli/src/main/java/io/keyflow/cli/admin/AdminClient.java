@@ -23,8 +23,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import tools.jackson.databind.JsonNode;
@@ -36,12 +38,16 @@ import tools.jackson.databind.JsonNode;
 public final class AdminClient implements AutoCloseable {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration REPEAT_INTERVAL = Duration.ofSeconds(15);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+  private static final int MAX_REDIRECT_COUNT = 5;
 
   private final List<Endpoint> endpoints;
   private final String scheme;
   private final Optional<String> token;
   private final HttpClient httpClient;
   private volatile Endpoint leader;
+  private volatile boolean hasReceivedResponse;
 
   public AdminClient(ClusterAccess access) {
     this.endpoints = access.coordinators().stream().map(NodeAddress::getHttpEndpoint).toList();
@@ -66,15 +72,15 @@ public final class AdminClient implements AutoCloseable {
    * Waits for the length of an election until a leader answers. The next call reports a failure.
    */
   public void waitForLeader() {
-    Polling.waitUntil(
-        READ_TIMEOUT,
-        () -> {
-          try {
-            return getStatus().has("leader");
-          } catch (CommandException _) {
-            return false;
-          }
-        });
+    Polling.waitUntil(READ_TIMEOUT, this::hasLeader);
+  }
+
+  private boolean hasLeader() {
+    try {
+      return getStatus().has("leader");
+    } catch (CommandException _) {
+      return false;
+    }
   }
 
   /** Asks each coordinator in turn, starting with the last known leader, and follows redirects. */
@@ -113,16 +119,58 @@ public final class AdminClient implements AutoCloseable {
         "No coordinator answered as the leader:\n  " + String.join("\n  ", failures));
   }
 
-  /** Finds the leader and sends {@code body} to it as JSON, once. */
+  /** Sends {@code body} to the leader as JSON. Only a request that was redirected is repeated. */
   public JsonNode postJson(String path, Object body) {
+    return Json.MAPPER.readTree(getSuccessfulBody(postToLeader(path, body, WRITE_TIMEOUT)));
+  }
+
+  /**
+   * Posts an idempotent request, and repeats it across leader changes until it completes or {@code
+   * timeout} has passed.
+   */
+  public JsonNode postUntilComplete(String path, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long refusalDeadlineNanos = System.nanoTime();
     waitForLeader();
-    return Json.MAPPER.readTree(
-        sendRequest(
-            createRequest(leader, path)
-                .timeout(WRITE_TIMEOUT)
-                .header("Content-Type", "application/json")
-                .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body)))
-                .build()));
+    var _ = getStatus();
+    while (System.nanoTime() - deadlineNanos < 0) {
+      HttpResponse<String> response;
+      try {
+        response = postToLeader(path, Map.of(), REPEAT_INTERVAL);
+      } catch (CommandException e) {
+        if (!Polling.waitUntil(REPEAT_INTERVAL, this::hasLeader)) {
+          throw e;
+        }
+        response = null;
+      }
+      if (response == null || response.statusCode() == 503 || response.statusCode() == 307) {
+        // A new leader refuses requests about the workers that have yet to register with it.
+        refusalDeadlineNanos = System.nanoTime() + READ_TIMEOUT.toNanos();
+      } else if (response.statusCode() / 100 == 2
+          || System.nanoTime() - refusalDeadlineNanos >= 0) {
+        return Json.MAPPER.readTree(getSuccessfulBody(response));
+      }
+      LockSupport.parkNanos(RETRY_DELAY.toNanos());
+    }
+    throw new CommandException(
+        "POST %s has not completed within %d s, and may still continue. `keyflow status` shows the cause."
+            .formatted(path, timeout.toSeconds()));
+  }
+
+  private HttpResponse<String> postToLeader(String path, Object body, Duration timeout) {
+    for (int redirectCount = 0; ; redirectCount++) {
+      waitForLeader();
+      HttpResponse<String> response =
+          exchangeRequest(
+              createRequest(leader, path)
+                  .timeout(timeout)
+                  .header("Content-Type", "application/json")
+                  .POST(BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body)))
+                  .build());
+      if (response.statusCode() != 307 || redirectCount == MAX_REDIRECT_COUNT) {
+        return response;
+      }
+    }
   }
 
   /** Reads {@code path}, such as {@code /metrics}, from the HTTP endpoint of any node. */
@@ -152,12 +200,16 @@ public final class AdminClient implements AutoCloseable {
 
   private HttpResponse<String> exchangeRequest(HttpRequest request) {
     try {
-      return httpClient.send(request, BodyHandlers.ofString());
+      HttpResponse<String> response = httpClient.send(request, BodyHandlers.ofString());
+      hasReceivedResponse = true;
+      return response;
     } catch (ConnectException | HttpTimeoutException e) {
       throw new CommandException(request.uri() + ": " + e, e);
     } catch (IOException e) {
       String hint =
-          scheme.equals("http") ? ". A secured cluster needs --ca-file and --token-file." : "";
+          scheme.equals("http") && !hasReceivedResponse
+              ? ". A secured cluster needs --ca-file and --token-file."
+              : "";
       throw new CommandException(request.uri() + ": " + e + hint, e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

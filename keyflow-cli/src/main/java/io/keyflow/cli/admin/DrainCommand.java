@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keyflow.cli.Progress;
 import io.keyflow.runtime.config.ConfigException;
 import java.net.URLEncoder;
-import java.util.Map;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,6 +17,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Moves the key groups of a worker or a machine to the others and returns when they serve them.")
 public final class DrainCommand implements Runnable {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
 
   @Parameters(arity = "0..1", paramLabel = "WORKER", description = "The worker's name or address.")
@@ -40,7 +42,7 @@ public final class DrainCommand implements Runnable {
                 machine.isEmpty() ? "workers" : "machines",
                 URLEncoder.encode(name, UTF_8).replace("+", "%20"));
     try (var client = new AdminClient(clusterOptions.resolveAccess())) {
-      Progress.runWithProgress("Draining " + name, () -> client.postJson(path, Map.of()));
+      Progress.runWithProgress("Draining " + name, () -> client.postUntilComplete(path, TIMEOUT));
       System.out.println(name + " owns no key group and can be stopped.");
     }
   }

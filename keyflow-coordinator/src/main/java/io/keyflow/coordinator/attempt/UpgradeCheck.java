@@ -1,7 +1,5 @@
 package io.keyflow.coordinator.attempt;
 
-import io.keyflow.checkpoint.ManifestStore;
-import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -11,15 +9,11 @@ import io.keyflow.coordinator.source.SplitDiscovery;
 import io.keyflow.coordinator.source.SplitMatch;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.id.CheckpointId;
-import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.JobDescriptor;
-import io.keyflow.protocol.manifest.Manifest;
-import io.keyflow.protocol.manifest.SinkOutput;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.SplitChanges;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -49,8 +43,6 @@ final class UpgradeCheck {
   private long checkedOutputId = CheckpointId.NONE.value();
   private Optional<MissingSink> missingSink = Optional.empty();
 
-  private record MissingSink(String name, CompletedCheckpoint checkpoint) {}
-
   UpgradeCheck(LeaderContext context, List<SplitDiscovery> discoveries) {
     this.context = context;
     this.deployment = context.getDeployment();
@@ -77,7 +69,7 @@ final class UpgradeCheck {
     if (checkedOutputId != lastId
         || missingSink.filter(sink -> !unpublished.contains(sink.checkpoint())).isPresent()) {
       caller.startCall(
-          () -> findMissingSink(unpublished),
+          () -> MissingSink.findMissingSink(deployment, unpublished),
           result -> {
             checkedOutputId = lastId;
             missingSink = result;
@@ -135,23 +127,5 @@ final class UpgradeCheck {
         : new Refused(
             "The new job cannot continue the stored input positions: %s. `keyflow restore --skip-missing-input` gives those positions up."
                 .formatted(problems.getFirst()));
-  }
-
-  private Optional<MissingSink> findMissingSink(List<CompletedCheckpoint> checkpoints)
-      throws IOException {
-    for (CompletedCheckpoint checkpoint : checkpoints) {
-      Manifest manifest =
-          new ManifestStore(deployment.store()).readManifest(checkpoint.getManifestName());
-      for (CheckpointObject object : manifest.getObjectsList()) {
-        for (SinkOutput output : object.getOutputsList()) {
-          String name = output.getSink();
-          if (!name.equals(OutputRecords.REJECTED_SINK)
-              && deployment.sinks().findSink(manifest, name).isEmpty()) {
-            return Optional.of(new MissingSink(name, checkpoint));
-          }
-        }
-      }
-    }
-    return Optional.empty();
   }
 }

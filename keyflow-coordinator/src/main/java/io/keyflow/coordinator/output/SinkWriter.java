@@ -10,6 +10,7 @@ import io.keyflow.api.connector.SinkBatch;
 import io.keyflow.api.connector.SinkPublisher;
 import io.keyflow.api.format.TopicRecord;
 import io.keyflow.checkpoint.CheckpointReader;
+import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.RejectedRecordJson;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.rejected.LineWriter;
@@ -122,12 +123,21 @@ final class SinkWriter implements AutoCloseable {
   private void readOutput(Manifest manifest, IndexedConsumer consumer) throws IOException {
     boolean isDeadLetterSink = sinkName.equals(OutputQueries.DEAD_LETTER_SINK);
     long[] nextIndex = {0};
+    SplitIdentities identities =
+        sinkName.equals(OutputRecords.REJECTED_SINK)
+            ? new SplitIdentities(manifest.getInput())
+            : null;
     new CheckpointReader(store, manifest)
         .readOutput(
             requireNonNull(current).destination().outputName(),
             (SinkBatch.WholeRecordConsumer)
                 record -> {
-                  if (!isDeadLetterSink) {
+                  if (identities != null) {
+                    consumer.acceptRecord(
+                        nextIndex[0]++,
+                        TopicRecord.<byte[], byte[]>of(
+                            record.key(), identities.addIdentity(requireNonNull(record.value()))));
+                  } else if (!isDeadLetterSink) {
                     consumer.acceptRecord(nextIndex[0]++, record);
                   } else if (!RecordJson.isKeptRecord(requireNonNull(record.value()))) {
                     consumer.acceptRecord(

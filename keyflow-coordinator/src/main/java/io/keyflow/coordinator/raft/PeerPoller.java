@@ -165,6 +165,7 @@ final class PeerPoller implements Runnable, AutoCloseable {
   /**
    * Describes a process that a peer does not take for its member. In an existing cluster, the peers
    * may differ about one that is not admitted, so that they can learn its address one at a time.
+   * That one need not have found the third member, which refuses its certificate until then.
    */
   private Optional<String> findMismatch(Map<Integer, MemberReport> reports) {
     Map<Integer, Long> processIdsByIndex = new TreeMap<>();
@@ -177,7 +178,12 @@ final class PeerPoller implements Runnable, AutoCloseable {
         });
     for (var report : reports.entrySet()) {
       for (var process : processIdsByIndex.entrySet()) {
-        if (!report.getValue().recognizesProcess(process.getKey(), process.getValue())) {
+        boolean isExempt =
+            process.getKey() != config.memberIndex()
+                && !processIdsByIndex.containsKey(report.getKey())
+                && report.getValue().recognizesProcess(process.getKey(), 0);
+        if (!isExempt
+            && !report.getValue().recognizesProcess(process.getKey(), process.getValue())) {
           return Optional.of(describeMismatch(report.getKey(), process.getKey()));
         }
       }

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -36,9 +37,6 @@ import tools.jackson.databind.node.ObjectNode;
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
 public final class KeptRecords {
-  /** The first replayed record of one source offset. */
-  private record Root(long checkpointId, String stage) {}
-
   /**
    * Equal records of one checkpoint are distinct events. Those of different ones are repetitions.
    */
@@ -49,7 +47,7 @@ public final class KeptRecords {
   private final Manifest ownCheckpoint;
   private final CheckpointReader savepointRecords;
   private final Predicate<ReplayRecord> isInputSkipped;
-  private final Map<Long, Root> rootsByOrigin = new HashMap<>();
+  private final RepeatedRejections repetitions;
   private final Map<Occurrence, Integer> occurrenceCounts = new HashMap<>();
   private final Map<Long, Integer> keptCountsByDigest = new HashMap<>();
   private final Map<Long, Integer> savepointCountsByDigest = new HashMap<>();
@@ -65,7 +63,9 @@ public final class KeptRecords {
       CheckpointStore source,
       Manifest restored,
       boolean isOwn,
-      Predicate<ReplayRecord> isInputSkipped) {
+      Predicate<ReplayRecord> isInputSkipped,
+      RepeatedRejections repetitions) {
+    this.repetitions = repetitions;
     this.stored = stored;
     this.ownCheckpoint = isOwn ? restored : Manifest.getDefaultInstance();
     this.savepointRecords = Savepoints.openRejectedRecords(source, restored);
@@ -78,23 +78,45 @@ public final class KeptRecords {
       throws IOException {
     LongPredicate isSuperseded = id -> id > ownCheckpoint.getCheckpointId();
     ReplayPosition firstReplay = ReplayPosition.getDefaultInstance();
+    LongStream.Builder digests = LongStream.builder();
+    StoredRecords.Visitor indexer =
+        (json, record) -> {
+          digests.add(computeDigest(record));
+          if (isInputSkipped.test(record)) {
+            repetitions.addOrigin(record, !json.has("id"));
+          }
+        };
+    stored.visitFiles(isSuperseded, indexer);
+    stored.visitReplays(firstReplay, isSuperseded, indexer);
+    if (!repetitions.isEmpty()) {
+      stored.visitFiles(
+          isSuperseded,
+          (_, record) -> {
+            if (isInputSkipped.test(record)) {
+              repetitions.addListedRecord(record);
+            }
+          });
+    }
+    // A savepoint's record takes heap space only if it equals a superseded one.
+    var supersededDigests = new DigestMultiset(digests.build());
     visitSavepoint(
-        (_, record) -> savepointCountsByDigest.merge(computeDigest(record), 1, Integer::sum));
+        (_, record) -> {
+          long digest = computeDigest(record);
+          if (savepointCountsByDigest.containsKey(digest)
+              || supersededDigests.removeDigest(digest)) {
+            savepointCountsByDigest.merge(digest, 1, Integer::sum);
+          }
+        });
     if (isOwn && !savepointCountsByDigest.isEmpty()) {
       // A superseded record is needed only in place of an original that was deleted since.
       StoredRecords.Visitor counter =
-          (_, record) -> savepointCountsByDigest.merge(computeDigest(record), -1, Integer::sum);
+          (_, record) ->
+              savepointCountsByDigest.computeIfPresent(
+                  computeDigest(record), (_, count) -> count - 1);
       LongPredicate isContinued = id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint);
       stored.visitFiles(isContinued, counter);
       stored.visitReplays(ownCheckpoint.getInput().getReplay(), isContinued, counter);
     }
-    stored.visitReplays(
-        firstReplay,
-        isSuperseded,
-        (_, record) ->
-            rootsByOrigin.putIfAbsent(
-                identifyOrigin(record),
-                new Root(record.getCheckpointId(), record.getStage().intern())));
     try (var writer = new KeptRecordWriter(store, objectName, checkpointId)) {
       StoredRecords.Visitor selector =
           (json, record) -> {
@@ -113,7 +135,7 @@ public final class KeptRecords {
       stored.visitReplays(firstReplay, isSuperseded, selector);
       visitSavepoint(
           (json, record) -> {
-            if (!isOwn && addOccurrence(record)) {
+            if (!isOwn && !removeKeptOccurrence(record)) {
               writer.writeRecord(json, List.of());
             }
           });
@@ -143,16 +165,14 @@ public final class KeptRecords {
             < savepointCountsByDigest.getOrDefault(digest, 0)
         || record.getFormerCheckpointIdsList().stream()
             .anyMatch(id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint))
-        || (isInputSkipped.test(record) && !derivesFromReplay(record));
+        || (isInputSkipped.test(record) && !repetitions.isRepetition(record));
   }
 
-  /** The replayed record is kept instead, and produces this one again. */
-  private boolean derivesFromReplay(ReplayRecord record) {
-    Root root = rootsByOrigin.get(identifyOrigin(record));
-    return root != null
-        && !record.getPartition().isEmpty()
-        && root.checkpointId() < record.getCheckpointId()
-        && !root.stage().equals(record.getStage());
+  /** Returns whether a kept record stands for the savepoint's {@code record}. Each does so once. */
+  private boolean removeKeptOccurrence(ReplayRecord record) {
+    Integer remainingCount =
+        keptCountsByDigest.computeIfPresent(computeDigest(record), (_, count) -> count - 1);
+    return remainingCount != null && remainingCount >= 0;
   }
 
   /** Returns false for a repetition of a record that is already kept. */
@@ -189,19 +209,11 @@ public final class KeptRecords {
             .clearCheckpointId()
             .clearFormerCheckpointIds()
             .clearPartitionShared()
+            .clearSplitIdentity()
             .clearLate();
     if (!record.getPartition().isEmpty()) {
       identity.clearTimestampMillis();
     }
     return DigestMultiset.computeDigest(identity.build());
-  }
-
-  private static long identifyOrigin(ReplayRecord record) {
-    return DigestMultiset.computeDigest(
-        ReplayRecord.newBuilder()
-            .setSource(record.getSource())
-            .setPartition(record.getPartition())
-            .setOffset(record.getOffset())
-            .build());
   }
 }

@@ -73,7 +73,7 @@ public final class RecordJson {
    * the binary form of an event.
    */
   public static ObjectNode shortenRecord(ObjectNode record) {
-    record.remove(List.of("payload_base64", "schema_base64", "input_names"));
+    record.remove(List.of("payload_base64", "schema_base64", "input_names", "split_identity"));
     boolean isShortened = shortenStrings(record);
     if (record.get("headers") instanceof ArrayNode headers) {
       while (headers.size() > MAX_PREVIEW_HEADER_COUNT) {
@@ -133,6 +133,7 @@ public final class RecordJson {
             .setCheckpointId(checkpointId)
             .setSource(record.path("source").asString(""))
             .setPartition(record.path("partition").asString(""))
+            .setSplitIdentity(record.path("split_identity").asString(""))
             .setOffset(record.path("offset").asLong(0))
             .setStage(record.path("stage").asString(""))
             .setSink(record.path("sink").asString(""))

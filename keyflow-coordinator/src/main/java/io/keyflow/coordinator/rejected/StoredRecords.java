@@ -20,6 +20,7 @@ import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -108,7 +109,15 @@ public final class StoredRecords {
           if (!lines.isBlank() && !removed.get(lines.getLineIndex())) {
             ObjectNode json =
                 RecordJson.describeRecord(file, lines, ReplayPosition.getDefaultInstance());
-            visitor.visitRecord(json, RecordJson.createReplayRecord(json, file.checkpointId()));
+            ReplayRecord record;
+            try {
+              record = RecordJson.createReplayRecord(json, file.checkpointId());
+            } catch (IllegalArgumentException | JacksonException e) {
+              LOG.warn(
+                  "Continuing without the damaged record {}: {}", json.path("id"), e.toString());
+              continue;
+            }
+            visitor.visitRecord(json, record);
           }
         }
       }

@@ -34,7 +34,11 @@ final class OrphanedRecords {
       var block = new ByteWriter();
       for (SplitPosition split : droppedSplits) {
         for (HeldRecord record : split.getHeldRecordsList()) {
-          ByteWriter json = RejectedRecordJson.formatHeldRecord(split.getId(), record).finishJson();
+          ByteWriter json =
+              new RejectedRecordJson()
+                  .addSplitIdentity(split.getIdentity())
+                  .addHeldRecord(split.getId(), record)
+                  .finishJson();
           block.reset();
           OutputRecords.appendRecord(block, null, 0, json.getArray(), json.getPosition());
           writer.writeOutputBlock(

@@ -2,10 +2,12 @@ package io.keyflow.coordinator.savepoint;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
+import io.keyflow.checkpoint.CorruptCheckpointException;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.coordinator.attempt.MissingSink;
 import io.keyflow.coordinator.checkpoint.CounterFloors;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.metadata.InputPositions;
@@ -19,6 +21,7 @@ import io.keyflow.coordinator.output.RemainingOutput;
 import io.keyflow.coordinator.rejected.KeptRecords;
 import io.keyflow.coordinator.rejected.PredecessorRecords;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
+import io.keyflow.coordinator.rejected.RepeatedRejections;
 import io.keyflow.coordinator.rejected.StoredRecords;
 import io.keyflow.coordinator.store.TakeoverCheck;
 import io.keyflow.protocol.manifest.CheckpointObject;
@@ -37,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -151,13 +155,18 @@ public final class RestoreProcedure {
         metadata.getCheckpointsCount() == 0 && predecessorId.isPresent()
             ? readLastInput(predecessorId.get())
             : metadata.getInput();
+    boolean isOlderState = request.uri() != null || request.checkpointId() != null;
+    List<SplitPosition> discovered =
+        isOlderState && previous.getSplitsCount() > 0
+            ? InputMigration.discoverSplits(deployment.sources())
+            : List.of();
     Result result =
         selectAndRestore(new Start(request, metadata, predecessorId, activity, previous), progress);
-    if (request.uri() != null || request.checkpointId() != null) {
+    if (isOlderState) {
       result =
           result.withRereadInput(
               RereadInput.listRanges(
-                  selectReadSplits(previous), operations.getMetadata().getInput()));
+                  selectReadSplits(previous, discovered), operations.getMetadata().getInput()));
     }
     if (request.discardUnpublishedOutput()) {
       // The imported checkpoint's own output is the held records that the restore keeps.
@@ -185,11 +194,13 @@ public final class RestoreProcedure {
     return result;
   }
 
-  private InputPosition selectReadSplits(InputPosition input) {
+  private static InputPosition selectReadSplits(
+      InputPosition input, List<SplitPosition> discovered) {
+    var splitIds = discovered.stream().map(SplitPosition::getId).collect(Collectors.toSet());
     return InputPosition.newBuilder()
         .addAllSplits(
             input.getSplitsList().stream()
-                .filter(split -> deployment.sources().containsKey(split.getId().getSource()))
+                .filter(split -> splitIds.contains(split.getId()))
                 .toList())
         .build();
   }
@@ -208,6 +219,7 @@ public final class RestoreProcedure {
   /** Each kind of restore claims the store after its checks, so that a refusal changes nothing. */
   private Result selectAndRestore(Start start, OperationProgress progress) throws IOException {
     RestoreRequest request = start.request();
+    checkSinks(start);
     if (request.empty()) {
       return restoreEmptyState(start, progress);
     }
@@ -223,6 +235,29 @@ public final class RestoreProcedure {
     return request.checkpointId() == null
         ? restoreLatestCheckpoint(start, progress)
         : restoreRetainedCheckpoint(request.checkpointId(), start, progress);
+  }
+
+  /** A restore also installs a new job, which must be able to publish the previous one's output. */
+  private void checkSinks(Start start) throws IOException {
+    if (start.request().discardUnpublishedOutput()) {
+      return;
+    }
+    Optional<MissingSink> sink;
+    try {
+      sink =
+          MissingSink.findMissingSink(
+              deployment, MetadataQueries.getUnpublishedCheckpoints(start.metadata()));
+    } catch (IOException e) {
+      if (CorruptCheckpointException.isDataFailure(e)) {
+        return; // A damaged manifest can be the reason for the restore.
+      }
+      throw e;
+    }
+    if (sink.isPresent()) {
+      throw new IOException(
+          "The job has no sink '%s', whose output of checkpoint %d is unpublished. Run the previous job until it is published, or drop it with --discard-unpublished-output."
+              .formatted(sink.get().name(), sink.get().checkpoint().getCheckpointId()));
+    }
   }
 
   private void claimStore(Start start) throws IOException {
@@ -259,7 +294,21 @@ public final class RestoreProcedure {
                             start.getId().getSource(),
                             start.getId().getSplit(),
                             start.getNextOffset() - 1))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    Set<String> identities =
+        starts.stream().map(SplitPosition::getIdentity).collect(Collectors.toSet());
+    for (SplitPosition split : restore.previous().getSplitsList()) {
+      if (split.getNextOffset() > 0 && !identities.contains(split.getIdentity())) {
+        skippedInput.add(
+            "source %s, split %s: it was read, and is no longer among the job's input"
+                .formatted(split.getId().getSource(), split.getId().getSplit()));
+      }
+    }
+    if (restore.metadata().getDroppedInputCheckpointId() > 0) {
+      skippedInput.add(
+          "the splits that the restore of checkpoint %d dropped: they no longer exist"
+              .formatted(restore.metadata().getDroppedInputCheckpointId()));
+    }
     Manifest empty = Manifest.newBuilder().setJob(deployment.describeJob()).build();
     return importRepair(
             1,
@@ -270,7 +319,7 @@ public final class RestoreProcedure {
                 (_, _, _) -> new InputRepair(empty, skippedInput, List.of())))
         .withRereadInput(
             RereadInput.listRanges(
-                selectReadSplits(restore.previous()),
+                selectReadSplits(restore.previous(), starts),
                 InputPosition.newBuilder().addAllSplits(starts).build()));
   }
 
@@ -385,6 +434,11 @@ public final class RestoreProcedure {
                   "the splits that the restore of checkpoint %d dropped: they were read after checkpoint %d, and no longer exist"
                       .formatted(droppingId, manifest.getCheckpointId())),
               repair.droppedSplits());
+    }
+    if (manifest.getClusterId().equals(start.metadata().getClusterId())) {
+      repair =
+          DamagedReplays.skipReplays(
+              repair, operations.getMetadata().getOutput().getReplaysList(), deployment.store());
     }
     if (OutputQueries.hasExpiredReplays(operations.getMetadata(), manifest)
         && !request.skipMissingInput()) {
@@ -598,12 +652,20 @@ public final class RestoreProcedure {
               || (start.findLostCluster().isPresent() && (isAnySkipped || start.request().empty()));
       var skipped =
           new SkippedInput(
+              deployment.sources(),
               start.previous(),
               areRecordsKnown ? originalInput : InputPosition.getDefaultInstance(),
               starts,
               isAnySkipped,
               areDropsUnknown ? Long.MAX_VALUE : metadata.getDroppedInputCheckpointId());
-      var records = new KeptRecords(stored, source, restored, isOwn, skipped::includesOrigin);
+      var records =
+          new KeptRecords(
+              stored,
+              source,
+              restored,
+              isOwn,
+              skipped::includesOrigin,
+              new RepeatedRejections(deployment.graph(), start.previous().getReplay()));
       CheckpointObject object = records.writeRecords(store, objectName, checkpointId);
       removal = records.prepareRemoval(new RejectedRecordEditor(store, environment), metadata);
       return object;

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.savepoint;
 
+import io.keyflow.api.connector.Source;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
@@ -8,19 +9,26 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Tells which input a restored state lacks and the job does not read again. Immutable. */
 final class SkippedInput {
   /** Finds a record's split by its name, also under another source after a rename. */
-  private record Positions(Map<String, List<SplitPosition>> bySplitName) {
+  private record Positions(
+      Map<String, List<SplitPosition>> bySplitName, Map<String, List<SplitPosition>> byIdentity) {
     Positions(List<SplitPosition> positions) {
       this(
           positions.stream()
-              .collect(Collectors.groupingBy(position -> position.getId().getSplit())));
+              .collect(Collectors.groupingBy(position -> position.getId().getSplit())),
+          positions.stream().collect(Collectors.groupingBy(SplitPosition::getIdentity)));
     }
 
     Optional<SplitPosition> findPosition(ReplayRecord record) {
-      List<SplitPosition> candidates = bySplitName.getOrDefault(record.getPartition(), List.of());
+      return selectPosition(record, bySplitName.getOrDefault(record.getPartition(), List.of()));
+    }
+
+    static Optional<SplitPosition> selectPosition(
+        ReplayRecord record, List<SplitPosition> candidates) {
       return candidates.stream()
           .filter(position -> position.getId().getSource().equals(record.getSource()))
           .findFirst()
@@ -28,6 +36,7 @@ final class SkippedInput {
     }
   }
 
+  private final Map<String, Source> sources;
   private final Positions previous;
   private final Positions reflected;
   private final Positions starts;
@@ -44,11 +53,13 @@ final class SkippedInput {
    * @param lastDropCheckpointId after it, a split can have lost its position only by a rename
    */
   SkippedInput(
+      Map<String, Source> sources,
       InputPosition previous,
       InputPosition reflected,
       List<SplitPosition> starts,
       boolean isAnySkipped,
       long lastDropCheckpointId) {
+    this.sources = sources;
     this.lastDropCheckpointId = lastDropCheckpointId;
     this.previous = new Positions(previous.getSplitsList());
     this.reflected = new Positions(reflected.getSplitsList());
@@ -63,6 +74,52 @@ final class SkippedInput {
     if (record.getPartition().isEmpty()) {
       return isAnySkipped && !record.getSink().isEmpty();
     }
+    if (isAnySkipped && hasUniqueIdentity(record)) {
+      return record.getOffset() >= findOffsetByIdentity(reflected, record).orElse(0L)
+          && record.getOffset() < findOffsetByIdentity(starts, record).orElse(Long.MAX_VALUE);
+    }
+    return includesOriginByName(record);
+  }
+
+  /** Release 0.2.0 stored no identity, and files with the same first line share one. */
+  private boolean hasUniqueIdentity(ReplayRecord record) {
+    return !record.getSplitIdentity().isEmpty()
+        && Stream.of(previous, reflected, starts)
+            .map(positions -> listByIdentity(positions, record))
+            .allMatch(
+                splits ->
+                    splits.stream().map(split -> split.getId().getSplit()).distinct().count() <= 1);
+  }
+
+  private Optional<Long> findOffsetByIdentity(Positions positions, ReplayRecord record) {
+    return Positions.selectPosition(record, listByIdentity(positions, record))
+        .map(SplitPosition::getNextOffset);
+  }
+
+  private List<SplitPosition> listByIdentity(Positions positions, ReplayRecord record) {
+    return positions.byIdentity().getOrDefault(record.getSplitIdentity(), List.of()).stream()
+        .filter(position -> hasSameData(position, record))
+        .toList();
+  }
+
+  /** The partitions of a topic share an identity, and a file keeps its identity when renamed. */
+  private boolean hasSameData(SplitPosition position, ReplayRecord record) {
+    String splitName = position.getId().getSplit();
+    if (splitName.equals(record.getPartition())) {
+      return true;
+    }
+    return Stream.of(position.getId().getSource(), record.getSource())
+        .flatMap(name -> Stream.ofNullable(sources.get(name)))
+        .anyMatch(
+            source -> {
+              Optional<String> data = source.identifyData(splitName, position.getIdentity());
+              return data.isPresent()
+                  && data.equals(
+                      source.identifyData(record.getPartition(), position.getIdentity()));
+            });
+  }
+
+  private boolean includesOriginByName(ReplayRecord record) {
     Optional<SplitPosition> restored = reflected.findPosition(record);
     if (restored.isPresent() && record.getOffset() < restored.get().getNextOffset()) {
       return false;

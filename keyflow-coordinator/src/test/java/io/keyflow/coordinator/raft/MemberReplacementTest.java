@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class MemberReplacementTest extends RaftGroupFixture {
   private static final String CLUSTER_ID = "cluster-a";
 
-  private final List<Endpoint> endpoints = findFreeEndpoints(4);
+  private final List<Endpoint> endpoints = findFreeEndpoints(5);
   private final List<Endpoint> oldList = endpoints.subList(0, 3);
   private final List<Endpoint> newList =
       List.of(endpoints.get(0), endpoints.get(1), endpoints.get(3));
@@ -33,6 +33,20 @@ class MemberReplacementTest extends RaftGroupFixture {
     assertThat(replacement.getValues()).isEmpty();
     restartWithNewList(1);
     awaitAllCommittedValues();
+  }
+
+  /** With TLS, the peer that has the old list refuses the replacement's certificate. */
+  @Test
+  void peerRejoinsWhileTheReplacementCannotReachTheOther() throws IOException {
+    startNamedCluster(CLUSTER_ID, oldList);
+    members.removeLast().stopMember();
+    startMember(
+        createConfig(
+            List.of(endpoints.get(0), endpoints.get(4), endpoints.get(3)), 2, "replacement-"));
+
+    restartWithNewList(0);
+
+    await().atMost(TIMEOUT).until(members.getFirst().getLog()::isCaughtUp);
   }
 
   @Test

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordsRefusedException;
 import io.keyflow.api.connector.Sink;
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.BlockContent;
 import io.keyflow.checkpoint.CheckpointObjectWriter;
@@ -46,6 +50,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -61,6 +66,8 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     final List<String> output = new ArrayList<>();
     final List<String> deadLetters = new ArrayList<>();
     final FaultPeriod sinkOutage = new FaultPeriod(events);
+    String sinkName = "alerts";
+    String splitIdentity = "topic";
     Runnable publicationListener = () -> {};
     private final Map<String, SimulatedStore> storesByUri = new HashMap<>();
     private final Map<String, Long> publishedIds = new HashMap<>();
@@ -77,6 +84,40 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
 
     SimulatedStore getStore(String uri) {
       return storesByUri.computeIfAbsent(uri, _ -> new SimulatedStore(events));
+    }
+
+    /** Returns a view of {@link #source} whose splits have {@link #splitIdentity}. */
+    private Source createSource() {
+      Source view = source.createNodeView(new FaultPeriod(events));
+      return new Source() {
+        @Override
+        public Optional<String> identifyData(String splitId, String identity) {
+          return view.identifyData(splitId, identity);
+        }
+
+        @Override
+        public SourceReader createReader() throws IOException {
+          return view.createReader();
+        }
+
+        @Override
+        public SplitEnumerator createEnumerator() throws IOException {
+          SplitEnumerator enumerator = view.createEnumerator();
+          return new SplitEnumerator() {
+            @Override
+            public List<SplitPosition> discoverSplits() throws IOException {
+              return enumerator.discoverSplits().stream()
+                  .map(split -> new SplitPosition(split.splitId(), splitIdentity, split.offset()))
+                  .toList();
+            }
+
+            @Override
+            public long getFirstOffset(SplitPosition discovered) {
+              return enumerator.getFirstOffset(discovered);
+            }
+          };
+        }
+      };
     }
 
     /** Returns a sink that keeps its progress by cluster ID, and refuses the value "oversized". */
@@ -128,7 +169,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     var sinks =
         SinkBindings.bindConnectors(
             Map.of(
-                "alerts",
+                services.sinkName,
                 services.createSink(services.output),
                 OutputRecords.REJECTED_SINK,
                 services.createSink(services.deadLetters)));
@@ -136,7 +177,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
         new JobDeployment(
             new JobGraph(List.of(), List.of(), List.of()),
             "job",
-            Map.of("input", services.source.createNodeView(new FaultPeriod(services.events))),
+            Map.of("input", services.createSource()),
             sinks,
             store,
             ClusterLocation.newBuilder().addCoordinators(host).setStore(storeUri).build());

@@ -6,10 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.output.RefusedOutput;
 import io.keyflow.coordinator.rejected.RecordSelection;
+import io.keyflow.coordinator.rejected.RejectedFile;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.Removal;
+import io.keyflow.coordinator.store.OwnerCheck;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -240,6 +244,175 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster.runForSeconds(3600);
 
     assertThat(cluster.getMetadata().getOutput().getReplaysList()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOneRecordOfAnEventThatWasReadAgainAndRejectedElsewhere(boolean areBothSuperseded)
+      throws Exception {
+    cluster.writeSavepoint("savepoint");
+    rejectOffsets(10, 1);
+    cluster.restoreState(requestSavepoint("savepoint", false));
+    rejectInStage("stock", "input");
+    if (areBothSuperseded) {
+      cluster.restoreState(requestSavepoint("savepoint", false));
+    }
+    services.source.setStartOffset(0, 10);
+
+    assertThat(cluster.restoreState(requestSavepoint("savepoint", true)).keptRecordCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"audit,input,2", "stock,input other,1"})
+  void keepsASiblingStagesRecordButNotAReplayThatAnUpgradedStageRejected(
+      String stage, String inputNames, int expectedCount) throws IOException {
+    rejectInStage("stock", "input");
+    replayOffset(1);
+    rejectInStage(stage, inputNames);
+    services.source.setStartOffset(0, 10);
+
+    assertThat(cluster.restoreState(EMPTY).keptRecordCount()).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void keepsARecordOfASplitWhoseNameWasReused() throws Exception {
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.writeSavepoint("savepoint");
+    rejectOffsets(20, 11, 12);
+    replayOffset(11);
+    cluster.completeCheckpoint(20, "alerts");
+    services.splitIdentity = "recreated";
+    cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+
+    cluster.restoreState(requestSavepoint("savepoint", true));
+
+    assertOnlyReplayableOffsets(11, 12);
+  }
+
+  @Test
+  void emptyRestoreKeepsOutputWhoseSplitNoLongerExists() throws IOException {
+    cluster.completeCheckpoint(
+        10, OutputRecords.REJECTED_SINK, "{\"sink\":\"alerts\",\"value\":\"v\"}");
+    services.splitIdentity = "recreated";
+
+    assertThat(cluster.restoreState(EMPTY).keptRecordCount()).isOne();
+  }
+
+  @Test
+  void jobWithoutASinkOfUnpublishedOutputIsNotRestored() throws IOException {
+    services.sinkOutage.activate();
+    cluster.completeCheckpoint(10, "alerts", "a");
+    cluster.process.killProcess();
+    services.sinkName = "other";
+    cluster = startCluster("first", cluster.getMetadata());
+
+    assertThatThrownBy(() -> cluster.restoreState(EMPTY)).hasMessageContaining("no sink 'alerts'");
+    assertThat(
+            cluster
+                .restoreState(new RestoreRequest(null, null, true, false, true, null))
+                .checkpointId())
+        .isGreaterThan(1);
+  }
+
+  @Test
+  void restoreSkipsACorruptReplayOnlyAsMissingInput() throws IOException {
+    rejectOffsets(10, 1, 2);
+    replayOffset(1);
+    replayOffset(2);
+    var replays = cluster.getMetadata().getOutput().getReplaysList();
+    cluster.store.writeObject(
+        replays.getFirst().getObjectName(), new byte[(int) replays.getFirst().getSizeBytes()]);
+
+    assertThatThrownBy(() -> cluster.restoreState(LATEST))
+        .hasMessageContaining(replays.getFirst().getObjectName());
+    cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+
+    assertThat(OutputQueries.listPendingReplays(cluster.getMetadata()))
+        .containsExactly(replays.getLast());
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "late-write-restores-deleted-record",
+      message = "records after the late write")
+  void deletedRecordStaysDeletedAfterALateWriteAndALostLog() throws IOException {
+    rejectOffsets(10, 1, 2);
+    String name =
+        RejectedFile.getName(cluster.getMetadata().getClusterId(), 1, OutputRecords.REJECTED_SINK);
+    try (var original = cluster.store.openRange(name, 0, Long.MAX_VALUE)) {
+      byte[] content = original.readAllBytes();
+      cluster.records.deleteRecords(selectOffset(1), new OperationProgress());
+      cluster.runForSeconds(10);
+      cluster.store.writeObject(name, content);
+    }
+    loseLog();
+
+    cluster.restoreState(LATEST);
+
+    assertThat(listRecords()).as("records after the late write").hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "corrupt-owner-record", message = "Expecting code to raise a throwable")
+  void replacedClusterIsFencedAlthoughItsSuccessorsRecordIsCorrupt() throws IOException {
+    cluster.completeCheckpoint(10, "alerts");
+    var replaced = cluster.getMetadata();
+    cluster.process.killProcess();
+    cluster = startCluster("second", replaced);
+    cluster.restoreState(requestTakeover());
+    for (var object : cluster.store.listAllObjects("owners/")) {
+      cluster.store.writeObject(object.name(), new byte[64]);
+    }
+
+    assertThatThrownBy(() -> OwnerCheck.checkOwner(cluster.store, replaced))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "restore-drops-timer-event", message = "kept records")
+  void keepsAnEventThatATimerOfSkippedInputHasEmitted() throws IOException {
+    cluster.completeCheckpoint(
+        10, OutputRecords.REJECTED_SINK, "{\"stage\":\"stock\",\"key\":\"k\",\"value\":\"v\"}");
+    services.source.setStartOffset(0, 10);
+
+    assertThat(cluster.restoreState(EMPTY).keptRecordCount()).as("kept records").isOne();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "replay-before-lost-log", message = "kept records")
+  void keepsARecordOfSkippedInputThatWasReplayedBeforeALostLog() throws IOException {
+    rejectOffsets(10, 1);
+    replayOffset(1);
+    cluster.completeCheckpoint(10, "alerts");
+    services.source.setStartOffset(0, 10);
+    loseLog();
+    cluster.restoreState(LATEST);
+
+    assertThat(cluster.restoreState(EMPTY).keptRecordCount()).as("kept records").isOne();
+  }
+
+  @Test
+  void savepointOmitsARecordWithDamagedBase64() throws Exception {
+    cluster.completeCheckpoint(
+        10,
+        OutputRecords.REJECTED_SINK,
+        createLine(1).replace("value", "value_base64"),
+        createLine(2));
+    cluster.writeSavepoint("savepoint");
+    cluster = new RestoreFixture(services, "second", "other", EMPTY_LOG, INITIAL_SAVEPOINT);
+
+    cluster.restoreState(requestSavepoint("savepoint", false));
+
+    assertOnlyReplayableOffsets(2);
+  }
+
+  private void rejectInStage(String stage, String inputNames) throws IOException {
+    cluster.completeCheckpoint(
+        10,
+        OutputRecords.REJECTED_SINK,
+        createLine(1)
+            .replace(
+                "}", ",\"stage\":\"%s\",\"input_names\":\"%s\"}".formatted(stage, inputNames)));
   }
 
   private void rejectOffsets(long nextOffset, int... offsets) throws IOException {

@@ -53,6 +53,11 @@ public final class SplitCatalog {
         && splits.stream().noneMatch(split -> split.getSource().equals(sourceName));
   }
 
+  /** Returns whether the source is gone, and no other can be its new name. */
+  public boolean isOriginRemoved(String sourceName, String splitName) {
+    return !sourceName.isEmpty() && lacksSource(sourceName) && listSplitsNamed(splitName).isEmpty();
+  }
+
   /** Returns the splits with that name, in any source. */
   public List<SplitId> listSplitsNamed(String splitName) {
     return splits.stream().filter(split -> split.getSplit().equals(splitName)).toList();

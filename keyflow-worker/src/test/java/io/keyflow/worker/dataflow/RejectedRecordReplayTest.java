@@ -12,7 +12,10 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Schema;
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.function.TwoInputKeyedFunction;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.window.Windows;
@@ -28,6 +31,7 @@ import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.task.OutputBlock;
 import java.io.IOException;
+import java.time.DayOfWeek;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -332,6 +336,75 @@ class RejectedRecordReplayTest {
   }
 
   @Test
+  void replaysAnEventWhoseEnumHasBecomeAString() throws IOException {
+    rejectEvent(Codecs.of(DayOfWeek.class), DayOfWeek.MONDAY, false);
+
+    assertThat(replayEvents(Codecs.STRING)).containsExactly("MONDAY");
+  }
+
+  @Test
+  void sendsNoEventOfARemovedSourceToANewInputOfTheSameType() throws IOException {
+    addReplay(
+        List.of(
+            createSourceRecord("0")
+                .setSource("removed")
+                .setPartition("removed-0")
+                .setStage("first")
+                .setInputIndex(1)
+                .setInputNames("other removed")
+                .setPayload(ByteString.copyFrom(new byte[1]))
+                .setSchema(ByteString.copyFrom(JobSchema.encodeSchema(Codecs.LONG.getSchema())))
+                .setKey(ByteString.copyFromUtf8(KEY))));
+
+    assertThat(replayEvents(Codecs.LONG)).isEmpty();
+  }
+
+  @Test
+  void sendsNoHeldEventOfARemovedSourceToANewInputOfTheSameType() {
+    Job previousJob =
+        builder -> {
+          CountingJob.readEvents(builder).writeJson("output", Event.class, Event::key);
+          var input = builder.readJson("table", Event.class).keyBy(Event.class, Event::key);
+          input.processWith(
+              "first",
+              input,
+              new TwoInputKeyedFunction<Event, Event, Void>() {
+                @Override
+                public void processFirst(Event event, KeyedContext<Void> context) {
+                  throw new IllegalStateException("not fixed");
+                }
+
+                @Override
+                public void processSecond(Event event, KeyedContext<Void> context) {}
+              });
+        };
+    List<Event> events = new ArrayList<>();
+    try (var cluster = new TestCluster(1, 1)) {
+      cluster.addSecondSource();
+      cluster.secondSourceSplitName = "00"; // The same index, but not the other source's name.
+      cluster.startJob(previousJob, 1, Map.of());
+      cluster.table.appendRecord(0, new Event(KEY, "", 0).toJson());
+      cluster.advanceMillis(1000);
+      cluster.takeCheckpoint();
+      cluster.removeSecondSource();
+      cluster.createWorkers(
+          builder ->
+              CountingJob.readEvents(builder)
+                  .keyBy(Event.class, Event::key)
+                  .<Void>process("first", (event, _) -> events.add(event)),
+          1,
+          Map.of());
+
+      cluster.startAttempt(List.of(cluster.workers.getLast()));
+      var otherEvent = new Event(OTHER_KEY, "", 0);
+      cluster.source.appendRecord(0, otherEvent.toJson());
+      cluster.advanceMillis(10_000);
+
+      assertThat(events).containsExactly(otherEvent);
+    }
+  }
+
+  @Test
   void rejectsAReplayedEventThatItsStageWouldDropAsLate() throws IOException {
     Job job =
         builder ->
@@ -382,7 +455,7 @@ class RejectedRecordReplayTest {
       assertThat(lines).hasSize(1);
       addReplay(
           List.of(
-              createSourceRecord("null")
+              createSourceRecord(value instanceof Enum<?> ? "\"" + value + "\"" : "null")
                   .setStage("first")
                   .setKey(ByteString.copyFromUtf8(KEY))
                   .setPayload(decodeField(lines.getFirst(), "payload"))

@@ -57,6 +57,7 @@ final class TestCluster implements AutoCloseable {
   final Map<TestWorker, Long> planDelayMillis = new HashMap<>();
 
   List<TestWorker> members = List.of();
+  String secondSourceSplitName = "0";
 
   long attempt;
   private Assignment latestAssignment = Assignment.getDefaultInstance();
@@ -87,6 +88,10 @@ final class TestCluster implements AutoCloseable {
   void addSecondSource() {
     table.addSplit();
     hasSecondSource = true;
+  }
+
+  void removeSecondSource() {
+    hasSecondSource = false;
   }
 
   void createWorkers(Job job, int workerCount, Map<String, String> settings) {
@@ -231,7 +236,7 @@ final class TestCluster implements AutoCloseable {
     if (hasSecondSource) {
       assignment
           .getWorkersBuilder(0)
-          .addSplits(SplitId.newBuilder().setSource("table").setSplit("0"));
+          .addSplits(SplitId.newBuilder().setSource("table").setSplit(secondSourceSplitName));
     }
     latestAssignment = Grid.assignSlots(latestAssignment, assignment.build());
     return latestAssignment;

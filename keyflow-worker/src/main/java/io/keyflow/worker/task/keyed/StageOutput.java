@@ -131,6 +131,11 @@ final class StageOutput<O> implements OperatorOutput<O> {
   }
 
   @Override
+  public boolean isOriginRemoved(RecordOrigin origin) {
+    return requireNonNull(splits).isOriginRemoved(origin.source(), origin.partition());
+  }
+
+  @Override
   public int findSplit(RecordOrigin origin) {
     int number =
         requireNonNull(splits)

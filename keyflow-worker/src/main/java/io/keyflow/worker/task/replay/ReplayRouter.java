@@ -194,7 +194,10 @@ final class ReplayRouter {
     String sourceName = findPresentSource(record);
     int inputIndex =
         StoredEvents.findInputIndex(
-            stage, record, definition.sources().containsKey(sourceName) ? sourceName : null);
+            stage,
+            record,
+            definition.sources().containsKey(sourceName) ? sourceName : null,
+            epoch.splits().isOriginRemoved(sourceName, record.getPartition()));
     ByteWriter payload = StoredEvents.encodePayload(stage.inputs().get(inputIndex).codec(), record);
     output.emitProvisionally(
         new Delivery(

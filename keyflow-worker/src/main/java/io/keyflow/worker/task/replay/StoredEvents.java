@@ -6,6 +6,7 @@ import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.Schema;
+import io.keyflow.api.evolution.IncompatibleSchemaException;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StoredValues;
 import io.keyflow.api.evolution.ValueConverter;
@@ -24,9 +25,14 @@ final class StoredEvents {
    * Returns the present index of the event's input.
    *
    * @param sourceName the job's source from which the event derives, or null if that is unknown
+   * @param isSourceRemoved if true, an equal type is no evidence: a replacing input can have it
    * @throws IllegalStateException if no input is known to be the event's
    */
-  static int findInputIndex(StageNode<?> stage, ReplayRecord record, @Nullable String sourceName) {
+  static int findInputIndex(
+      StageNode<?> stage,
+      ReplayRecord record,
+      @Nullable String sourceName,
+      boolean isSourceRemoved) {
     List<String> inputNames =
         record.getInputNames().isEmpty()
             ? List.of()
@@ -48,15 +54,23 @@ final class StoredEvents {
             record.getInputIndex(),
             inputNames,
             sourceName,
-            record.hasPayload() ? decodeSchema(record) : null);
+            record.hasPayload() && !isSourceRemoved ? decodeSchema(record) : null);
   }
 
   /** Returns the event in the binary form of {@code codec}. */
   static <I> ByteWriter encodePayload(Codec<I> codec, ReplayRecord record) {
     var payload = new ByteWriter();
     if (record.hasPayload() && !isConvertedAsJson(codec, record)) {
-      ValueConverter.create("the rejected event", decodeSchema(record), codec.getSchema())
-          .convert(new ByteReader(record.getPayload().toByteArray()), payload);
+      Schema schema = decodeSchema(record);
+      try {
+        ValueConverter.create("the rejected event", schema, codec.getSchema())
+            .convert(new ByteReader(record.getPayload().toByteArray()), payload);
+      } catch (IncompatibleSchemaException e) {
+        if (!preservesJsonValues(schema, codec.getSchema())) {
+          throw e;
+        }
+        codec.encode(parseValue(codec, record), payload);
+      }
     } else if (record.getRenderedWithoutCodec()
         && StoredValues.containsOpaqueType(codec.getSchema())) {
       payload.writeBytes(Base64.getDecoder().decode(parseValue(Codecs.STRING, record)));
@@ -76,6 +90,35 @@ final class StoredEvents {
             .toStringUtf8()
             .equals(
                 '"' + Base64.getEncoder().encodeToString(record.getPayload().toByteArray()) + '"');
+  }
+
+  /**
+   * Returns whether {@code current} either reads each JSON value of {@code stored} unchanged or
+   * rejects it: no field is ignored, and no other converter interprets it.
+   */
+  private static boolean preservesJsonValues(Schema stored, Schema current) {
+    if (stored.kind() == Schema.Kind.OPAQUE
+        || !stored.converterName().equals(current.converterName())) {
+      return false;
+    }
+    if (stored.kind() != current.kind()) {
+      if (stored.kind() == Schema.Kind.OPTIONAL) {
+        return preservesJsonValues(stored.children().getFirst(), current);
+      }
+      return current.kind() == Schema.Kind.OPTIONAL
+          ? preservesJsonValues(stored, current.children().getFirst())
+          : stored.children().isEmpty();
+    }
+    for (int index = 0; index < stored.children().size(); index++) {
+      int currentIndex =
+          stored.names().isEmpty() ? index : current.names().indexOf(stored.names().get(index));
+      if (currentIndex < 0
+          || !preservesJsonValues(
+              stored.children().get(index), current.children().get(currentIndex))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Schema decodeSchema(ReplayRecord record) {

@@ -1,0 +1,130 @@
+package io.keyflow.coordinator.rejected;
+
+import io.keyflow.api.graph.JobGraph;
+import io.keyflow.checkpoint.Replays;
+import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ReplayRecord;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the rejected records whose replay would repeat that of another record with the same origin.
+ * One source record is rejected again, possibly by another stage or in another form, after a replay
+ * and after a restore that reads it again.
+ *
+ * <p>Thread ownership: confined to one thread.
+ */
+public final class RepeatedRejections {
+  /** The digests are those of the key, and of the schema and inputs that the stage had. */
+  private record Rejection(
+      long checkpointId,
+      String stage,
+      String splitIdentity,
+      long keyDigest,
+      long typeDigest,
+      boolean isReplayed) {
+    Rejection(ReplayRecord record, boolean isReplayed) {
+      this(
+          record.getCheckpointId(),
+          record.getStage().intern(),
+          record.getSplitIdentity().intern(),
+          DigestMultiset.computeDigest(ReplayRecord.newBuilder().setKey(record.getKey()).build()),
+          DigestMultiset.computeDigest(
+              ReplayRecord.newBuilder()
+                  .setSchema(record.getSchema())
+                  .setInputNames(record.getInputNames())
+                  .build()),
+          isReplayed);
+    }
+  }
+
+  private final JobGraph graph;
+  private final ReplayPosition position;
+  private final Map<Long, Set<Rejection>> rejectionsByOrigin = new HashMap<>();
+
+  /** {@code position} is that of the state that the restore replaces. */
+  public RepeatedRejections(JobGraph graph, ReplayPosition position) {
+    this.graph = graph;
+    this.position = position;
+  }
+
+  /** Tracks the origin of {@code record} if it can have been rejected again. */
+  void addOrigin(ReplayRecord record, boolean isReplayed) {
+    if (!record.getPartition().isEmpty()
+        && (isReplayed || Replays.isSuperseded(position, record.getCheckpointId()))) {
+      rejectionsByOrigin
+          .computeIfAbsent(identifyOrigin(record), _ -> HashSet.newHashSet(1))
+          .add(new Rejection(record, isReplayed));
+    }
+  }
+
+  /** Adds a listed record, after all calls of {@link #addOrigin}. */
+  void addListedRecord(ReplayRecord record) {
+    Set<Rejection> rejections = rejectionsByOrigin.get(identifyOrigin(record));
+    if (rejections != null) {
+      rejections.add(new Rejection(record, false));
+    }
+  }
+
+  boolean isEmpty() {
+    return rejectionsByOrigin.isEmpty();
+  }
+
+  boolean isRepetition(ReplayRecord record) {
+    var rejection = new Rejection(record, false);
+    return rejectionsByOrigin.getOrDefault(identifyOrigin(record), Set.of()).stream()
+        .anyMatch(other -> isCoveredBy(rejection, other));
+  }
+
+  private boolean isCoveredBy(Rejection rejection, Rejection other) {
+    boolean isOtherCurrent = !Replays.isSuperseded(position, other.checkpointId());
+    boolean isOtherEarlier = other.checkpointId() < rejection.checkpointId();
+    boolean isSameStage = other.stage().equals(rejection.stage());
+    if (!Replays.isSuperseded(position, rejection.checkpointId())) {
+      // The replaced state has read its input once, so only a replay repeats a rejection in it.
+      return isOtherCurrent
+          && isOtherEarlier
+          && other.isReplayed()
+          && (isSameStage
+              ? other.keyDigest() == rejection.keyDigest()
+                  && other.typeDigest() != rejection.typeDigest()
+              : isUpstream(other.stage(), rejection.stage()));
+    }
+    boolean isSameSplit =
+        other.splitIdentity().equals(rejection.splitIdentity())
+            || other.splitIdentity().isEmpty()
+            || rejection.splitIdentity().isEmpty();
+    return isSameSplit
+        && other.checkpointId() != rejection.checkpointId()
+        && (isOtherCurrent
+            || (isSameStage ? isOtherEarlier : isUpstream(other.stage(), rejection.stage())));
+  }
+
+  /** An empty name stands for the source. */
+  private boolean isUpstream(String upstreamName, String stageName) {
+    if (upstreamName.isEmpty()) {
+      return true;
+    }
+    Set<String> names = new HashSet<>(Set.of(stageName));
+    for (int previousCount = 0; previousCount < names.size(); ) {
+      previousCount = names.size();
+      for (var stage : graph.stages()) {
+        if (names.contains(stage.name())) {
+          stage.inputs().forEach(input -> names.addAll(input.origins().nodeNames()));
+        }
+      }
+    }
+    return names.contains(upstreamName);
+  }
+
+  private static long identifyOrigin(ReplayRecord record) {
+    return DigestMultiset.computeDigest(
+        ReplayRecord.newBuilder()
+            .setSource(record.getSource())
+            .setPartition(record.getPartition())
+            .setOffset(record.getOffset())
+            .build());
+  }
+}

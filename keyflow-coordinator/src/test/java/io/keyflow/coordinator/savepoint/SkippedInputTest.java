@@ -1,0 +1,71 @@
+package io.keyflow.coordinator.savepoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.rejected.ReplayRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A line of a.jsonl was rejected, a restore has dropped some file, and only b.jsonl remains. */
+class SkippedInputTest {
+  /** Identifies data as the file source does. */
+  private static final class FileSource implements Source {
+    @Override
+    public Optional<String> identifyData(String splitId, String identity) {
+      return Optional.of(identity);
+    }
+
+    @Override
+    public SplitEnumerator createEnumerator() {
+      return List::of;
+    }
+
+    @Override
+    public SourceReader createReader() {
+      throw new AssertionError("A restore reads no record");
+    }
+  }
+
+  @Test
+  void renamedFileIsReadAgain() {
+    assertThat(isSkipped("first line of a")).isFalse();
+  }
+
+  @Test
+  void droppedFileIsSkipped() {
+    assertThat(isSkipped("first line of b")).isTrue();
+  }
+
+  private static boolean isSkipped(String remainingIdentity) {
+    SplitPosition start =
+        SplitPosition.newBuilder()
+            .setId(SplitId.newBuilder().setSource("input").setSplit("b.jsonl"))
+            .setIdentity(remainingIdentity)
+            .build();
+    InputPosition previous =
+        InputPosition.newBuilder().addSplits(start.toBuilder().setNextOffset(10)).build();
+    return new SkippedInput(
+            Map.of("input", new FileSource()),
+            previous,
+            InputPosition.getDefaultInstance(),
+            List.of(start),
+            true,
+            2)
+        .includesOrigin(
+            ReplayRecord.newBuilder()
+                .setCheckpointId(1)
+                .setSource("input")
+                .setPartition("a.jsonl")
+                .setOffset(5)
+                .setSplitIdentity("first line of a")
+                .build());
+  }
+}
