@@ -1,14 +1,14 @@
 package io.keyflow.worker.dataflow;
 
-import io.keyflow.api.codec.Codecs;
-import io.keyflow.api.window.Windows;
 import static io.keyflow.worker.dataflow.CountingJob.countEvents;
 import static io.keyflow.worker.dataflow.CountingJob.readEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.EventStream;
+import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
+import io.keyflow.api.window.Windows;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.Map;
@@ -135,18 +135,34 @@ class DataflowLatenessTest {
   }
 
   @Test
-void waitsForTheEventTimeTimersOfAnIdleUpstreamStage() {
-cluster.addSecondSource();
-cluster.startJob(job -> countPunctualEvents(job.readJson("table", Event.class).withEventTime(EVENT_TIME).keyBy(Event.class, Event::key)
- .aggregateWindows("windows", Windows.ofTumbling(Duration.ofSeconds(2)), Codecs.LONG, () -> 0L, (count, _) -> count + 1)
- .map(_ -> new Event(TestCluster.KEYS.getLast(), "", 0)).mergeWith(readEvents(job).withEventTime(EVENT_TIME))), 2, SETTINGS);
-for (int second = 0; second < 30; second++) {
-cluster.advanceMillis(1000);
-(second % 20 == 0 ? cluster.table : cluster.source).appendRecord(0, formatEvent(cluster.events.getWallMillis())); }
+  void waitsForTheEventTimeTimersOfAnIdleUpstreamStage() {
+    cluster.addSecondSource();
+    cluster.startJob(
+        job ->
+            countPunctualEvents(
+                job.readJson("table", Event.class)
+                    .withEventTime(EVENT_TIME)
+                    .keyBy(Event.class, Event::key)
+                    .aggregateWindows(
+                        "windows",
+                        Windows.ofTumbling(Duration.ofSeconds(2)),
+                        Codecs.LONG,
+                        () -> 0L,
+                        (count, _) -> count + 1)
+                    .map(_ -> new Event(TestCluster.KEYS.getLast(), "", 0))
+                    .mergeWith(readEvents(job).withEventTime(EVENT_TIME))),
+        2,
+        SETTINGS);
+    for (int second = 0; second < 30; second++) {
+      cluster.advanceMillis(1000);
+      (second % 20 == 0 ? cluster.table : cluster.source)
+          .appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+    }
 
-assertThat(cluster.readCount(1, TestCluster.KEYS.getLast())).isEqualTo(1); }
+    assertThat(cluster.readCount(1, TestCluster.KEYS.getLast())).isEqualTo(1);
+  }
 
-private static void countPunctualEvents(EventStream<Event> events) {
+  private static void countPunctualEvents(EventStream<Event> events) {
     countEvents("punctual", events, Event::key).withLatePolicy(LatePolicy.DROP);
   }
 

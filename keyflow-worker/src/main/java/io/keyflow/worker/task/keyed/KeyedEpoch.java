@@ -386,7 +386,8 @@ final class KeyedEpoch<O> {
     boolean isIdle =
         definition.eventTime().forwardsIdleness()
             && inputWatermark.isIdle()
-            && watermarkMillis >= inputWatermark.millis() && operator.getNextEventTimerMillis() == Long.MAX_VALUE
+            && watermarkMillis >= inputWatermark.millis()
+            && operator.getNextEventTimerMillis() == Long.MAX_VALUE
             && heldEvents.getWatermarkLimit() == Long.MAX_VALUE;
     if (!isProgressPending
         && isIdle == isOutputIdle

@@ -33,7 +33,7 @@ final class UnassignedSplits {
   private static final long UNUSED_MARGIN_NANOS = 900_000_000;
 
   private static final int IDLE_TIME_PER_LISTING_TIME = 3;
-private static final long MAX_LISTING_COST_NANOS = 1_000_000_000;
+  private static final long MAX_LISTING_COST_NANOS = 1_000_000_000;
 
   /** The leader usually assigns a new split sooner. */
   private static final long REPORT_DELAY_NANOS = 15_000_000_000L;
@@ -43,7 +43,7 @@ private static final long MAX_LISTING_COST_NANOS = 1_000_000_000;
   private final boolean hasEventTime;
   private final long intervalNanos;
   private @Nullable SplitEnumerator enumerator;
-private long previousDurationNanos;
+  private long previousDurationNanos;
   private CompletableFuture<@Nullable Void> listing = CompletableFuture.completedFuture(null);
   private volatile long nextListingNanos = Long.MIN_VALUE;
   private volatile long emptyNanos = SplitWatermark.NEVER_CONFIRMED_NANOS;
@@ -117,9 +117,10 @@ private long previousDurationNanos;
       closeEnumerator();
     }
     long durationNanos = clock.getElapsedNanos() - startNanos;
-// A single long listing shows a pause of the source or of this process, not its cost.
-long costNanos = Math.min(MAX_LISTING_COST_NANOS, Math.min(durationNanos, previousDurationNanos));
-previousDurationNanos = durationNanos;
+    // A single long listing shows a pause of the source or of this process, not its cost.
+    long costNanos =
+        Math.min(MAX_LISTING_COST_NANOS, Math.min(durationNanos, previousDurationNanos));
+    previousDurationNanos = durationNanos;
     nextListingNanos =
         startNanos
             + Math.max(
