@@ -6,4 +6,4 @@ An independent tester (a model) found it: the worker exited with a `ClassNotFoun
 
 **Fix.** `GeneratedClasses` holds that dependency, and is skipped if Avro lacks the class. It costs nothing per record.
 
-**Test.** `EarlierAvroVersionTest` hides the class.
+**Test.** `EarlierAvroVersionTest` hides the class. It fails without the fix. The tester's case passed in one run on real processes.

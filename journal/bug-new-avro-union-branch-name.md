@@ -8,4 +8,4 @@ An independent tester (a model) found it: `Deleted` was published as `Created`, 
 
 **Cost.** An event that its own branch cannot hold now fails, even if a branch with another name could hold it.
 
-**Test.** `AvroFormatsTest.writesARecordOrAnEnumInTheBranchWithItsName` and `prefersTheBranchThatKeepsAnOffset`.
+**Test.** `AvroFormatsTest.writesARecordOrAnEnumInTheBranchWithItsName` and `prefersTheBranchThatKeepsAnOffset`. They fail without the fix. The tester's case passed in one run on real processes.

@@ -10,4 +10,4 @@ An independent tester (a model) found three cases in a review of earlier fixes. 
 
 **Cost.** Text that matches both ISO 8601 and a pattern such as `yyyy-dd-MM` is read as ISO 8601, also in an application's own class.
 
-**Test.** New records in `CodecRulesTest.readsTheRecordOfAJobAsAnEqualRecord`, and `refusesANumberIfJsonFormatAsksForText`.
+**Test.** New records in `CodecRulesTest.readsTheRecordOfAJobAsAnEqualRecord`, and `refusesANumberIfJsonFormatAsksForText`. They fail without the fix. The tester's case passed in one run on real processes.

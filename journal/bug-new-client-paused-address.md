@@ -8,4 +8,4 @@ An independent tester (a model) found it: a seed had the addresses of three coor
 
 **Cost.** Each paused address delays a new client by 3 s. A handshake that takes longer is repeated at the next address.
 
-**Test.** `AddressChangeTest.reconnectsToTheSecondAddressOfAHostIfTheFirstDoesNotReply`.
+**Test.** `AddressChangeTest.reconnectsToTheSecondAddressOfAHostIfTheFirstDoesNotReply`. It fails without the fix. The tester's case passed in one run on real processes.

@@ -173,9 +173,9 @@ record JavaType(
         .orElse(avroName);
   }
 
-  /** Ranks an exact name first, then an exact alias, a similar name and anything else. */
+  /** Ranks an exact name first, then a similar name, an exact alias and anything else. */
   private static int rankMatch(Schema.Field field, String name) {
-    return Math.min(rankMatch(field.name(), name), field.aliases().contains(name) ? 1 : NO_MATCH);
+    return Math.min(rankMatch(field.name(), name), field.aliases().contains(name) ? 2 : NO_MATCH);
   }
 
   /** A lower rank is a closer match: {@code Id} is closer to {@code id} than {@code _id} is. */
@@ -186,7 +186,7 @@ record JavaType(
     boolean hasSameAffixes =
         avroName.startsWith("_") == name.startsWith("_")
             && avroName.endsWith("_") == name.endsWith("_");
-    return avroName.equals(name) ? 0 : hasSameAffixes ? 2 : 3;
+    return avroName.equals(name) ? 0 : hasSameAffixes ? 1 : 3;
   }
 
   private static String removeSeparators(String name) {

@@ -516,6 +516,19 @@ class AvroFormatsTest {
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(256 << 20);
   }
 
+  @Test
+  void prefersASimilarNameToTheAliasOfAnotherField() throws IOException {
+    record Identified(String parcelId) {}
+    Schema schema =
+        parseRecord(
+            "Scan",
+            "{'name':'parcelId','type':'string'},{'name':'legacy','aliases':['parcel_id'],'type':'string'}");
+    byte[] record = encodeWithAvro(schema, "{'parcelId':'A','legacy':'B'}");
+
+    assertThat(decodeRecord(AvroFormats.createFormat(schema, Identified.class), record))
+        .isEqualTo(new Identified("A"));
+  }
+
   record Opened(int id) {}
 
   record Closed(int id) {}
