@@ -10,4 +10,4 @@ Found by an independent tester (a model). After partitions were added, windows c
 
 **Test.** `DataflowLatenessTest.waitsForAnAddedPartitionThatIsNotAssignedYet` and `waitsForTheFirstPartitionOfASourceThatHadNone`, `UnassignedSplitsTest`.
 
-**On real processes.** `added_partition_late_events.py` passed. `pause_delays_watermark.py` has not been rerun. `first_file_is_late.py` has not been rerun.
+**On real processes.** `added_partition_late_events.py` passed. `pause_delays_watermark.py` passed. `first_file_is_late.py` passed.

@@ -10,4 +10,4 @@ Found by an independent tester (a model). No window was emitted in 50 s of live 
 
 **Test.** `DataflowLatenessTest.passesAnUpstreamStageWhoseSourceIsIdle` and `waitsForTheEventTimeTimersOfAnIdleUpstreamStage`.
 
-**On real processes.** `idle_upstream_stage_stops_watermark.py` passed. `idle_stage_windows_are_late.py` has not been rerun.
+**On real processes.** `idle_upstream_stage_stops_watermark.py` passed. `idle_stage_windows_are_late.py` passed.
