@@ -1,6 +1,5 @@
 package io.keyflow.worker.task.source;
 
-
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.runtime.Clock;
