@@ -18,6 +18,7 @@ import io.keyflow.api.format.ValueEncoder;
 import io.keyflow.testsupport.connector.FakeSchemaRegistry;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
@@ -101,7 +102,8 @@ class SchemaRegistryTest {
 
   @Test
   void leavesAUrlThatServesAPageInsteadOfJson() throws IOException {
-    HttpServer proxy = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    HttpServer proxy =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     proxy.createContext("/", HttpHandlers.of(200, Headers.of(), "<html>Maintenance</html>"));
     proxy.start();
     try {
