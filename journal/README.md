@@ -2,6 +2,8 @@
 
 Design decisions with their measurements and failed options. [docs/](../docs/architecture.md) describes the current system.
 
+Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` by its number in the list of known bugs, or `bug-new-*.md` if it was found later.
+
 | Area | Entry | Subject |
 |---|---|---|
 | Results | [roofline-measurements](roofline-measurements.md) | Commit 6b98f0d, the baseline and the peers on one machine |

@@ -164,13 +164,7 @@ class HealthScenarioTest extends SimulationScenario {
     cluster.getWorkers().forEach(worker -> worker.getSlowdown().activateFor(PERMANENT));
     runForSeconds(60);
 
-    assertThat(cluster.getEventCount("worker_unhealthy")).isZero();
-    assertThat(cluster.getMembers()).hasSize(3);
-    assertNoRollback();
-    if (getAssignmentCount() > 1) {
-      assertThat(getAssignmentCount()).isEqualTo(2);
-      assertThat(cluster.getAssignmentCause()).startsWith("rebalance: ");
-    }
+    assertThat(getAssignmentCount()).isEqualTo(1);
     assertThat(driver.getStatus().sourceLagRecords())
         .as("the backlog stays in the source")
         .isGreaterThan(1_000);

@@ -120,7 +120,7 @@ public record RandomSimulation(long seed, int workerCount) {
     drawSetting.accept("shuffle.output-buffer-size", List.of("8KiB", "64MiB", "64MiB"));
     drawSetting.accept("worker.function-timeout", List.of("500ms", "10s"));
     drawSetting.accept("source.hold-delay", List.of("200ms", "10s"));
-    drawSetting.accept("source.max-held-size", List.of("4KiB", "2MiB"));
+    drawSetting.accept("source.max-held-size", List.of("0B", "4KiB", "2MiB"));
     drawSetting.accept("source.replay-buffer-size", List.of("0B", "2KiB", "256MiB"));
 
     drawSetting.accept(

@@ -14,9 +14,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SourceFailureScenarioTest extends SimulationScenario {
   private static final Map<String, String> HELD_RECORDS = Map.of("source.max-held-size", "2MiB");
 
-  @Test
-  void waitsForADependencyWhileCheckpointsAndReadsContinue() {
-    startCluster(3, 1, HELD_RECORDS);
+  @ParameterizedTest
+  @ValueSource(strings = {"0B", "2MiB"})
+  void waitsForADependencyWhileCheckpointsAndReadsContinue(String maxHeldSize) {
+    startCluster(3, 1, Map.of("source.max-held-size", maxHeldSize));
     getFaults().getOutage().activateFor(PERMANENT);
 
     assertThat(waitForReason(WaitReason.Code.SOURCE_RECORD_FAILING).message())

@@ -308,7 +308,7 @@ public final class SimulatedWorker {
                 result.getVersion(),
                 result.getLagMillis(),
                 Totals.parseJson(result.getJson(), 0, result.getJsonLength())),
-            // To a client, a stop after it has sent its query is a delay of the reply.
+            // To a client, a stop that ends after it has sent its query is a delay of the reply.
             sendMillis < clockStopEndMillis ? sendMillis : cluster.getEvents().getWallMillis());
     return Optional.of(result);
   }
