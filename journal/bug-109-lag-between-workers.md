@@ -17,3 +17,6 @@ A first design for the first part used only one-way readings. It cannot tell a d
 **What remains.** A barrier between the end of a pause and the next reply to a heartbeat, usually 100 ms, saves times without the pause. No local clock shows it by then.
 
 The tester's case now gives 19,168 ms for a backlog of 19,137 ms. The pauses were tested only in the simulation.
+
+**A regression.** The first version let every lease set the process's clock, so a standby's warm-up, whose grants are synthetic, set it to 1970. Seed 1719 showed a joiner's `lag_ms` of 223 for a backlog of 4.8 s.
+Only the worker's own lease does that now (`ClockScenarioTest.warmUpOfAStandbyLeavesItsClusterTimeAlone`).

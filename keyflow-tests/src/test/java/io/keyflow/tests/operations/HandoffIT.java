@@ -52,7 +52,8 @@ class HandoffIT {
   @Test
   void javaClientsLettuceAndJedisFollowEveryMove() throws Exception {
     try (var loader =
-            new ReleasedCluster("4909ef5", directory.resolve("release")).createClientLoader();
+            new ReleasedCluster("0.1.0/4909ef5", directory.resolve("release"))
+                .createClientLoader();
         var released = ReleasedCluster.createClient(loader, access);
         KeyflowClient current = access.createClient();
         var lettuce = StockClient.startLettuce(access);

@@ -47,4 +47,16 @@ class ClockScenarioTest extends SimulationScenario {
 
     assertThat(driver.getStatus().lagMs()).isGreaterThan(5000);
   }
+
+  @Test
+  void warmUpOfAStandbyLeavesItsClusterTimeAlone() {
+    startCluster(2);
+    cluster.startWorker(2);
+
+    for (int millis = 0; millis < 3000; millis++) {
+      events.runFor(Duration.ofMillis(1));
+      assertThat(getWorker(2).getProcess().getClock().getClusterMillis() - events.getWallMillis())
+          .isBetween(-500L, 500L);
+    }
+  }
 }

@@ -73,6 +73,7 @@ final class LeaseRenewer {
     this.incarnation = settings.descriptor().getIncarnation();
     this.interval = settings.lease().renewalInterval();
     this.lease = lease;
+    lease.startClockSynchronization();
     this.serving = serving;
     this.events = new LeaseEvents(environment, acquisitionListener);
     this.controlWatchdog = new StallWatchdog(clock, interval);

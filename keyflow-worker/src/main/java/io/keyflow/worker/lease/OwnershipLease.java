@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This incarnation's lease for its current attempt.
@@ -48,7 +49,7 @@ public final class OwnershipLease {
   private final Map<String, Long> latestRequestNanosByCoordinator = new LinkedHashMap<>();
   private final GapHistory gaps = new GapHistory(GAP_WINDOW);
   private final ClockStops clockStops = new ClockStops();
-  private final ClockSynchronizer synchronizer;
+  private @Nullable ClockSynchronizer synchronizer;
   private long renewalRequestNanos;
   private long lastSequence;
   private long firstSequenceOfAttempt = 1;
@@ -60,7 +61,11 @@ public final class OwnershipLease {
 
   public OwnershipLease(Clock clock) {
     this.clock = clock;
-    this.synchronizer = new ClockSynchronizer(clock);
+  }
+
+  /** Lets the replies correct the process's clock. A warm-up's lease has synthetic ones. */
+  public void startClockSynchronization() {
+    synchronizer = new ClockSynchronizer(clock);
     clock.setStoppedNanosFunction(clockStops::sumStopsSince);
   }
 
@@ -105,7 +110,9 @@ public final class OwnershipLease {
               reply.getWallMillis(),
               clock.getElapsedNanos());
       clockStops.addReading(reply.getCoordinatorName(), reading);
-      synchronizer.addReading(reply.getCoordinatorName(), reading);
+      if (synchronizer != null) {
+        synchronizer.addReading(reply.getCoordinatorName(), reading);
+      }
     }
   }
 

@@ -196,13 +196,18 @@ public final class CheckpointChecker {
           () -> "K7: the watermark of %s has passed the true time".formatted(next));
     }
     for (StageWatermark previous : committed.getInput().getWatermarksList()) {
+      // A stage without an entry has these initial times.
+      boolean isInitial =
+          previous.getEventTimeMillis() == Long.MIN_VALUE
+              && previous.getSourceTimeMillis() == Long.MIN_VALUE;
       events.checkInvariant(
-          watermarks.stream()
-              .anyMatch(
-                  next ->
-                      next.getStage().equals(previous.getStage())
-                          && next.getEventTimeMillis() >= previous.getEventTimeMillis()
-                          && next.getSourceTimeMillis() >= previous.getSourceTimeMillis()),
+          isInitial
+              || watermarks.stream()
+                  .anyMatch(
+                      next ->
+                          next.getStage().equals(previous.getStage())
+                              && next.getEventTimeMillis() >= previous.getEventTimeMillis()
+                              && next.getSourceTimeMillis() >= previous.getSourceTimeMillis()),
           () -> "K6: the watermarks %s followed %s".formatted(watermarks, previous));
     }
   }
