@@ -6,7 +6,7 @@ Found by an independent tester (a model). The second copy and truncation, a rena
 
 **Fix.** `ContentMatch` compares all files of one first line with the latest checkpointed positions, greatest offset first. A file that equals another, or is its start, waits with a reason until they differ. Two discoveries must find a file new, with a checkpoint between them if a position matches it. Links to listed files are ignored.
 
-**Cost.** A file with only the common header stays unread, with a wait reason, until it grows. The leader reads a staying copy at each discovery. An edit that leaves a backup in the directory cannot be told from a rotation, so the edited file is new input.
+**Cost.** A file with only the common header stays unread, with a wait reason, until it grows. The leader reads a staying copy at each discovery. It caused [a regression](bug-new-edit-with-backup.md).
 
 **Test.** `FileRotationTest`, `RebindingIT.fileThatIsRenamedBeforeItsFirstDurablePositionIsReadOnce`.
 

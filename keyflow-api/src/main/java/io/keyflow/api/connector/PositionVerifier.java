@@ -48,6 +48,15 @@ public interface PositionVerifier extends Closeable {
     return false;
   }
 
+  /**
+   * Returns whether either split can be an edited copy of the other. {@link Source#identifyData}
+   * returns the same name for both. While that is so, no position moves from one to the other, and
+   * an unread one is not read beside the other.
+   */
+  default boolean mayBeEditedCopy(String splitId, String otherId) throws IOException {
+    return false;
+  }
+
   @Override
   default void close() throws IOException {}
 }

@@ -8,16 +8,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Compares a file with what was read from it, and finds where reading continues after an edit. */
 final class FilePositionVerifier implements PositionVerifier {
+  private static final List<String> BACKUP_SUFFIXES = List.of("~", ".bak", ".orig");
+
   private final Path sourcePath;
 
   /** Each new file is compared with all others, and most differ within these bytes. */
   private final Map<String, byte[]> firstBytesBySplit = new HashMap<>();
+
+  private final Map<String, LineSample> samplesBySplit = new HashMap<>();
 
   FilePositionVerifier(Path sourcePath) {
     this.sourcePath = sourcePath;
@@ -110,6 +115,30 @@ final class FilePositionVerifier implements PositionVerifier {
         JsonLinesFile original = JsonLinesFile.openSplit(sourcePath, originalId)) {
       return file.hasSameStart(original) && (original.hasSeveralLines() || !file.hasSeveralLines());
     }
+  }
+
+  /**
+   * Only the name shows a backup after an edit of most lines. A blank line before the common first
+   * line marks a file as other data.
+   */
+  @Override
+  public boolean mayBeEditedCopy(String splitId, String otherId) throws IOException {
+    LineSample sample = getSample(splitId);
+    LineSample otherSample = getSample(otherId);
+    return isBackupName(splitId, otherId)
+        || isBackupName(otherId, splitId)
+        || (sample.leadingBlankLineCount() == otherSample.leadingBlankLineCount()
+            && sample.sharesMostLines(otherSample));
+  }
+
+  private static boolean isBackupName(String name, String originalName) {
+    return name.startsWith(originalName)
+        && BACKUP_SUFFIXES.contains(name.substring(originalName.length()));
+  }
+
+  private LineSample getSample(String splitId) throws IOException {
+    byte[] bytes = getFirstBytes(splitId);
+    return samplesBySplit.computeIfAbsent(splitId, _ -> LineSample.parseLines(bytes));
   }
 
   private byte[] getFirstBytes(String splitId) throws IOException {

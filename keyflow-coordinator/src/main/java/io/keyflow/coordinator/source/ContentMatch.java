@@ -148,15 +148,20 @@ public final class ContentMatch {
           position.getId(),
           unclaimedIds.remove(namesake) ? Optional.of(namesake) : Optional.empty());
     }
+    List<SplitId> readIds = new ArrayList<>(splitIds);
+    readIds.removeAll(unclaimedIds);
     for (SplitId split : unclaimedIds) {
-      findAmbiguity(verifier, split.getSplit(), originalIds, unmatched)
+      findAmbiguity(verifier, split.getSplit(), originalIds, readIds, unmatched)
           .ifPresentOrElse(
               cause ->
                   ambiguitiesBySplit.put(
                       split,
                       "Split %s of source %s is not read, because %s"
                           .formatted(split.getSplit(), sourceName, cause)),
-              () -> originalIds.add(split));
+              () -> {
+                originalIds.add(split);
+                readIds.add(split);
+              });
       for (SplitPosition position : positions) {
         if (matchSplit(verifier, position, split.getSplit()) == Match.COMPLETE) {
           prefixMatchIds.add(split);
@@ -180,7 +185,8 @@ public final class ContentMatch {
       SplitId namesake = getNamesake(position);
       for (SplitId split : unclaimedIds) {
         if (split.equals(namesake) == keepsName
-            && matchSplit(verifier, position, split.getSplit()) == expected) {
+            && matchSplit(verifier, position, split.getSplit()) == expected
+            && !isBackupOf(verifier, split, namesake, unclaimedIds)) {
           targetsByPosition.put(position.getId(), Optional.of(split));
           break;
         }
@@ -192,10 +198,20 @@ public final class ContentMatch {
     return unmatched;
   }
 
+  /** A position stays with its edited {@code namesake}, which would otherwise be read again. */
+  private static boolean isBackupOf(
+      PositionVerifier verifier, SplitId split, SplitId namesake, Set<SplitId> unclaimedIds)
+      throws IOException {
+    return !split.equals(namesake)
+        && unclaimedIds.contains(namesake)
+        && verifier.mayBeEditedCopy(split.getSplit(), namesake.getSplit());
+  }
+
   private static Optional<String> findAmbiguity(
       PositionVerifier verifier,
       String splitName,
       List<SplitId> originalIds,
+      List<SplitId> readIds,
       List<SplitPosition> unmatched)
       throws IOException {
     for (SplitId original : originalIds) {
@@ -203,6 +219,13 @@ public final class ContentMatch {
         return Optional.of(
             "it may be a copy of split %s. It is read once their contents differ. Remove it if it is a copy that stays."
                 .formatted(original.getSplit()));
+      }
+    }
+    for (SplitId other : readIds) {
+      if (verifier.mayBeEditedCopy(splitName, other.getSplit())) {
+        return Optional.of(
+            "it may be a backup or an edited copy of split %s. Remove it if it is. Otherwise see the connector's documentation for how to mark it as new input."
+                .formatted(other.getSplit()));
       }
     }
     for (SplitPosition position : unmatched) {

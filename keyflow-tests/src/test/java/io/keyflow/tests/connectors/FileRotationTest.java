@@ -15,6 +15,7 @@ import io.keyflow.coordinator.source.SourceEnumerator;
 import io.keyflow.coordinator.source.SplitMatch;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the leader's matching of splits and the file reader on a directory that is rotated. */
@@ -128,6 +130,56 @@ class FileRotationTest implements RecordHandler {
     assertThat(repair.orElseThrow().position().offset()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "log.bak, 20, 10005, 5",
+    "log~, 20, event_id, id",
+    "log.1, 20, 10005, 5",
+    "log.1, 20, '.*10019.*\\n', ''",
+    "copy, 2000, 10005, 5",
+    "copy, 2000, 11000, 5",
+    "copy, 2000, 11999, 91999"
+  })
+  void waitsAfterAnEditThatLeavesABackup(
+      String backupName, int eventCount, String regex, String replacement) throws IOException {
+    writeFile("log", HEADER, eventCount);
+    readDirectory();
+    editFile("log", backupName, regex, replacement);
+    assertEventsAreReadOnce("Split " + backupName + " of source events is not read", "log");
+    Files.delete(directory.resolve(backupName));
+    assertEventsAreReadOnce("log");
+  }
+
+  @Test
+  void doesNotReadTheBackupOfAFileWhoseUnreadLineWasRemoved() throws IOException {
+    writeFile("log", "", 20);
+    readDirectory();
+    Files.writeString(directory.resolve("log"), "invalid\n", StandardOpenOption.APPEND);
+    editFile("log", "copy", "invalid\n", "");
+    appendEvents("log", 2000);
+    assertEventsAreReadOnce("may be a backup or an edited copy of split log");
+  }
+
+  @Test
+  void readsRotatedFilesThatRepeatTheSameEvents() throws IOException {
+    for (String pattern : List.of("[1]\n[2]\n", "[2]\n[1]\n")) {
+      Files.writeString(directory.resolve("log"), HEADER + pattern.repeat(10));
+      writtenEvents.addAll(pattern.repeat(10).lines().toList());
+      assertEventsAreReadOnce();
+      renameFile("log", "log." + writtenEvents.size());
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "edited-first-line-with-backup", message = "events after the edit")
+  void doesNotReadAFileAgainAfterAnEditOfItsFirstLineThatLeavesABackup() throws IOException {
+    writeFile("log", "", 20);
+    readDirectory();
+    editFile("log", "log.bak", "10000", "0");
+    readDirectory();
+    assertThat(readEvents).as("events after the edit").hasSameSizeAs(writtenEvents);
+  }
+
   @Override
   public void onRecord(
       int splitIndex,
@@ -206,6 +258,13 @@ class FileRotationTest implements RecordHandler {
             .toList();
     Files.write(directory.resolve(name), events, StandardOpenOption.APPEND);
     writtenEvents.addAll(events);
+  }
+
+  private void editFile(String name, String backupName, String regex, String replacement)
+      throws IOException {
+    String content = Files.readString(directory.resolve(name));
+    renameFile(name, backupName);
+    Files.writeString(directory.resolve(name), content.replaceAll(regex, replacement));
   }
 
   private void renameFile(String oldName, String newName) throws IOException {

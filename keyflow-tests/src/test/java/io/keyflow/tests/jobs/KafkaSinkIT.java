@@ -14,6 +14,7 @@ import io.keyflow.cli.local.KafkaBroker;
 import io.keyflow.connectors.kafka.KafkaSink;
 import io.keyflow.operators.SinkEdgeWriter;
 import io.keyflow.tests.connectors.SinkContract;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -97,11 +98,34 @@ class KafkaSinkIT implements SinkContract {
     try (SinkPublisher first = createPublisher("a", Map.of())) {
       first.publish(1, createBatch("1"));
     }
-    String progressTopic = topic + ".keyflow-progress";
-    admin.deleteTopics(List.of(progressTopic)).all().get();
+    deleteProgressTopic();
+
+    try (SinkPublisher second = createPublisher("a", Map.of())) {
+      second.publish(1, createBatch("1"));
+      second.publish(2, createBatch("2"));
+    }
+    assertCommittedValues("1", "2");
+  }
+
+  /** The group also has no offset after its expiry, or if the client lacks Read permissions. */
+  @Test
+  @ExpectedFailure(bug = "81", message = "[\"1\", \"1\", \"2\"]")
+  void skipsPublishedCheckpointsWithoutTheProgressTopicAndTheGroupOffset() throws Exception {
+    try (SinkPublisher first = createPublisher("a", Map.of())) {
+      first.publish(1, createBatch("1"));
+    }
+    String groupId = "keyflow-a-" + topic;
     await()
         .atMost(CommittedOutput.WAIT_TIMEOUT)
-        .until(() -> !admin.listTopics().names().get().contains(progressTopic));
+        .until(
+            () ->
+                !admin
+                    .listConsumerGroupOffsets(groupId)
+                    .partitionsToOffsetAndMetadata()
+                    .get()
+                    .isEmpty());
+    admin.deleteConsumerGroups(List.of(groupId)).all().get();
+    deleteProgressTopic();
 
     try (SinkPublisher second = createPublisher("a", Map.of())) {
       second.publish(1, createBatch("1"));
@@ -454,6 +478,14 @@ class KafkaSinkIT implements SinkContract {
     return assertThrows(RecordsRefusedException.class, () -> publisher.publish(1, batch))
         .getCausesByIndex()
         .keySet();
+  }
+
+  private void deleteProgressTopic() throws Exception {
+    String progressTopic = topic + ".keyflow-progress";
+    admin.deleteTopics(List.of(progressTopic)).all().get();
+    await()
+        .atMost(CommittedOutput.WAIT_TIMEOUT)
+        .until(() -> !admin.listTopics().names().get().contains(progressTopic));
   }
 
   private long fetchEndOffset() throws Exception {

@@ -11,6 +11,7 @@ import io.keyflow.api.format.Formats;
 import io.keyflow.api.metrics.JobCounter;
 import io.keyflow.operators.ViewReader;
 import io.keyflow.routing.KeyGroups;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import java.io.IOException;
@@ -183,6 +184,23 @@ class DataflowTableTest {
     cluster.table.appendKeyedRecord(0, "row", "1");
     startJob(Map.of());
     assertSumAfterEvent(1);
+  }
+
+  /** The simulation has one thread, so a stall stands for a decoder that does not return. */
+  @Test
+  @ExpectedFailure(bug = "table-decoder-hang", message = "wait conditions of a blocked loader")
+  void namesATableWhoseLoaderThreadIsBlocked() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of("source.max-table-lag", "6s", "worker.function-timeout", "1s"));
+    assertSumAfterEvent(1);
+
+    cluster.workers.getFirst().environment.stallThread("table-table", Duration.ofHours(1));
+    cluster.advanceMillis(10_000);
+
+    assertSumAfterEvent(1);
+    assertThat(describeWaitConditions())
+        .as("wait conditions of a blocked loader")
+        .contains("table 'table'");
   }
 
   @Test

@@ -1,0 +1,50 @@
+package io.keyflow.coordinator.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.manifest.KeyGroupSet;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
+import io.keyflow.testsupport.ExpectedFailure;
+import java.util.BitSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ColocatedBackupTest {
+  @Test
+  @ExpectedFailure(bug = "107", message = "key groups protected by the owner's machine")
+  void doesNotCountABackupOnTheOwnersMachineInAClusterOfTwoMachines() {
+    assertThat(countProtectedKeyGroups(3)).isOne();
+    assertThat(countProtectedKeyGroups(2))
+        .as("key groups protected by the owner's machine")
+        .isZero();
+  }
+
+  /** Worker 1 owns one key group, and shares its machine with worker 2 but not with worker 3. */
+  private static int countProtectedKeyGroups(long holderIncarnation) {
+    ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
+    ReplicatedCheckpoint.Builder checkpoint =
+        metadata.getReplicatedCheckpointBuilder().setCheckpointId(1);
+    long incarnation = 0;
+    for (String machine : List.of("a", "a", "b")) {
+      incarnation++;
+      metadata
+          .getAttemptBuilder()
+          .getAssignmentBuilder()
+          .addWorkersBuilder()
+          .getWorkerBuilder()
+          .setIncarnation(incarnation)
+          .setMachine(machine);
+      checkpoint.addHoldingsBuilder().setIncarnation(incarnation);
+    }
+    KeyGroupSet keyGroups = KeyGroupSets.encode(BitSet.valueOf(new long[] {1}));
+    checkpoint
+        .getHoldingsBuilder(0)
+        .setKeyGroups(keyGroups)
+        .addBackupsBuilder()
+        .setHolderIncarnation(holderIncarnation)
+        .setKeyGroups(keyGroups);
+    return ReplicaIndex.countProtectedKeyGroups(metadata.build());
+  }
+}
