@@ -55,9 +55,13 @@ public enum AvailabilityLimit {
   }
 
   /** Returns the limit of {@code faults} if the job has returned to its durable checkpoint. */
-  static AvailabilityLimit combineFallbackLimits(List<ChaosFault> faults) {
+  static AvailabilityLimit combineFallbackLimits(List<ChaosFault> faults, boolean hasBackups) {
     AvailabilityLimit limit = combineLimits(faults);
-    return limit == ONE_RECOVERY && faults.stream().anyMatch(ChaosFault::blocksInput)
+    boolean mayNeedFallback =
+        !hasBackups || faults.stream().anyMatch(ChaosFault::canDestroyBothCopies);
+    return limit == ONE_RECOVERY
+            && mayNeedFallback
+            && faults.stream().anyMatch(ChaosFault::blocksInput)
         ? UNTIL_INPUT_RETURNS
         : limit;
   }

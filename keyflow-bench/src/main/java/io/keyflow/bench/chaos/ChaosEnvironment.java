@@ -77,6 +77,10 @@ public final class ChaosEnvironment implements NodeCustomizer, Closeable {
     };
   }
 
+  boolean hasBackups() {
+    return hasBackups;
+  }
+
   VirtualNetwork getNetwork() {
     return requireNonNull(network);
   }

@@ -246,13 +246,17 @@ public enum ChaosFault {
   }
 
   boolean blocksInput() {
+    return stopsKafka() || this == FAIL_STATELESS_FUNCTION || this == HANG_STATELESS_FUNCTION;
+  }
+
+  boolean stopsKafka() {
+    return this == KILL_KAFKA || this == PAUSE_KAFKA || this == KILL_WORKER_WITHOUT_KAFKA;
+  }
+
+  /** Returns whether this fault can end both the owner and the backup of a key group. */
+  boolean canDestroyBothCopies() {
     return switch (this) {
-      case KILL_KAFKA,
-          PAUSE_KAFKA,
-          KILL_WORKER_WITHOUT_KAFKA,
-          FAIL_STATELESS_FUNCTION,
-          HANG_STATELESS_FUNCTION ->
-          true;
+      case KILL_OWNER_AND_BACKUP, KILL_PROMOTED_BACKUP, KILL_ALL, CORRUPT_SNAPSHOT -> true;
       default -> false;
     };
   }

@@ -152,7 +152,7 @@ public final class ChaosRun {
     } finally {
       injector.undoFaults();
     }
-    if (step.faults().stream().anyMatch(timed -> timed.fault().blocksInput())) {
+    if (step.faults().stream().anyMatch(timed -> timed.fault().stopsKafka())) {
       try (var topic = new KafkaTopic(cluster.createLoadTarget())) {
         var _ = topic.getEndOffsets(); // The fault of a killed broker ends when it answers again.
       }
@@ -171,7 +171,7 @@ public final class ChaosRun {
     AvailabilityLimit limit =
         status.attempt() > initialAttempt
                 && status.restoredCheckpointKind() == CheckpointKind.DURABLE
-            ? AvailabilityLimit.combineFallbackLimits(faults)
+            ? AvailabilityLimit.combineFallbackLimits(faults, environment.hasBackups())
             : AvailabilityLimit.combineLimits(faults);
     AvailabilityRecord.Result result =
         availability.finishPeriod(limit, availabilitySlack, undoneMillis, LoadClock.getMillis());

@@ -64,10 +64,22 @@ class AvailabilityLimitTest {
   void countsAFallbackWithoutInputFromTheReturnOfTheInput() {
     assertThat(
             AvailabilityLimit.combineFallbackLimits(
-                    List.of(ChaosFault.PAUSE_KAFKA, ChaosFault.KILL_OWNER_AND_BACKUP))
+                    List.of(ChaosFault.PAUSE_KAFKA, ChaosFault.KILL_OWNER_AND_BACKUP), true)
                 .computeExcessMillis(0, 25_001, 20_000))
         .isOne();
-    assertThat(AvailabilityLimit.combineFallbackLimits(List.of(ChaosFault.KILL_OWNER_AND_BACKUP)))
+    assertThat(
+            AvailabilityLimit.combineFallbackLimits(
+                List.of(ChaosFault.KILL_OWNER_AND_BACKUP), true))
         .isEqualTo(AvailabilityLimit.ONE_RECOVERY);
+  }
+
+  @Test
+  void keepsTheLimitOfOneRecoveryAfterANeedlessFallback() {
+    List<ChaosFault> faults = List.of(ChaosFault.KILL_WORKER_WITHOUT_KAFKA);
+
+    assertThat(AvailabilityLimit.combineFallbackLimits(faults, true))
+        .isEqualTo(AvailabilityLimit.ONE_RECOVERY);
+    assertThat(AvailabilityLimit.combineFallbackLimits(faults, false))
+        .isEqualTo(AvailabilityLimit.UNTIL_INPUT_RETURNS);
   }
 }
