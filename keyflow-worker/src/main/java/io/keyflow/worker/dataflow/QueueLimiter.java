@@ -65,6 +65,7 @@ final class QueueLimiter {
   private long delayedCheckpointId;
   private long delayNanos;
   private boolean hasFailedAttempt;
+  private boolean isOverrunLimited;
 
   QueueLimiter(ShuffleConfig config, WorkerMemory memory, Tasks tasks) {
     this.config = config;
@@ -78,7 +79,8 @@ final class QueueLimiter {
     hasFailedAttempt = false;
     delayNanos = 0;
     // With the shortest queues, a rollback would only be repeated.
-    if (appliedBytes > MIN_LIMIT_BYTES) {
+    isOverrunLimited = appliedBytes > MIN_LIMIT_BYTES;
+    if (isOverrunLimited) {
       quota.limitOverrun(memory.getMaxOutputBytes());
     }
   }
@@ -97,7 +99,13 @@ final class QueueLimiter {
 
   /** Updates the request, and returns the failure with which the attempt must end, if any. */
   Optional<AttemptFailure> checkQueues(DataflowAttempt attempt, long nowNanos) {
-    boolean isOverrun = attempt.outputQuota().isOverrun();
+    OutputQuota quota = attempt.outputQuota();
+    // The output of the shortest queues must reach a checkpoint first, or rollbacks could repeat.
+    if (!isOverrunLimited && appliedBytes > MIN_LIMIT_BYTES && !quota.isExhausted()) {
+      isOverrunLimited = true;
+      quota.limitOverrun(memory.getMaxOutputBytes());
+    }
+    boolean isOverrun = quota.isOverrun();
     if (hasFailedAttempt || (!isOverrun && nowNanos - sampleNanos < SAMPLE_INTERVAL_NANOS)) {
       return Optional.empty();
     }

@@ -34,12 +34,35 @@ class DataflowQueueLimitTest {
   @Test
   void boundsTheOutputOfQueuedRecords() {
     output = "x".repeat(10_000);
-    recordCost = Duration.ofMillis(1);
 
     runBacklog();
 
     assertThat(maxBufferedBytes).isLessThan(6L << 20);
     assertThat(cluster.saved.getOutput(0)).hasSize(EVENT_COUNT - CHEAP_EVENT_COUNT);
+  }
+
+  @Test
+  void boundsTheOutputAfterTheMinimumQueueLimitHasGrown() {
+    output = "x".repeat(10_000);
+    recordCost = Duration.ofMillis(1);
+    cluster.createWorkers(this::defineJob, 2, Map.of("shuffle.output-buffer-size", "1MiB"));
+    for (TestWorker worker : cluster.workers) {
+      worker.memory.maxOutputBytes = 4 << 20;
+      worker.dataflow.setQueueLimit(256);
+    }
+    cluster.startAttempt(cluster.workers);
+    String key = TestCluster.KEYS.getFirst();
+    pollWorkers(); // No worker requests a limit, so this removes it.
+    pollWorkers();
+
+    for (int index = 0; index < EVENT_COUNT; index++) {
+      cluster.source.appendRecord(index % 2, new Event(key, "", index).toJson());
+    }
+    for (int count = 0; count < 100; count++) {
+      pollWorkers();
+    }
+
+    assertThat(maxBufferedBytes).isBetween(1L << 20, 6L << 20);
   }
 
   @Test
