@@ -8,7 +8,9 @@ import io.keyflow.api.EventStream;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
+import io.keyflow.api.time.TimeDomain;
 import io.keyflow.api.window.Windows;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.Map;
@@ -160,6 +162,36 @@ class DataflowLatenessTest {
     }
 
     assertThat(cluster.readCount(1, TestCluster.KEYS.getLast())).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "59", message = "watermark of the two-input stage")
+  void passesAnIdleUpstreamStageWithAPendingEventTimeTimer() {
+    cluster.addSecondSource();
+    long timerMillis = cluster.events.getWallMillis() + Duration.ofDays(1).toMillis();
+    cluster.startJob(
+        job ->
+            countPunctualEvents(
+                job.readJson("table", Event.class)
+                    .withEventTime(EVENT_TIME)
+                    .keyBy(Event.class, Event::key)
+                    .<Event>process(
+                        "timers",
+                        (_, context) -> context.registerTimer(TimeDomain.EVENT_TIME, timerMillis))
+                    .mergeWith(readEvents(job).withEventTime(EVENT_TIME))),
+        2,
+        SETTINGS);
+    for (int second = 0; second < 40; second++) {
+      (second == 0 ? cluster.table : cluster.source)
+          .appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+      cluster.advanceMillis(1000);
+    }
+    cluster.takeCheckpoint();
+
+    assertThat(cluster.readCount(1, KEY)).isEqualTo(39);
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
+        .as("watermark of the two-input stage")
+        .isGreaterThan(cluster.events.getWallMillis() - 5000);
   }
 
   private static void countPunctualEvents(EventStream<Event> events) {

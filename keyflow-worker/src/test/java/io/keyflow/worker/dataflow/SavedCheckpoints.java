@@ -53,11 +53,11 @@ final class SavedCheckpoints {
   }
 
   void setRegainEventTime(long millis) {
-    clocks.replaceAll(
-        (_, stage) ->
-            stage.toBuilder()
-                .setRegainTimes(RegainTimes.newBuilder().setEventTimeMillis(millis))
-                .build());
+    setRegainTimes(RegainTimes.newBuilder().setEventTimeMillis(millis).build());
+  }
+
+  void setRegainTimes(RegainTimes times) {
+    clocks.replaceAll((_, stage) -> stage.toBuilder().setRegainTimes(times).build());
   }
 
   /** Moves every position, as the repair of a truncation does. */
