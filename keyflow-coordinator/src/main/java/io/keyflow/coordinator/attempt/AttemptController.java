@@ -60,6 +60,7 @@ public final class AttemptController implements LeaderComponent {
             health,
             followerViews,
             launcher,
+            discoveries,
             new JobStarter(context, membership, launcher, new UpgradeCheck(context, discoveries)));
     this.rebalancer =
         new Rebalancer(

@@ -7,6 +7,7 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.source.SplitDiscovery;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.id.AttemptId;
@@ -41,6 +42,7 @@ final class FailureRecovery {
       HealthMonitor health,
       FollowerViews followerViews,
       AttemptLauncher launcher,
+      List<SplitDiscovery> discoveries,
       JobStarter starter) {
     this.context = context;
     this.membership = membership;
@@ -50,6 +52,7 @@ final class FailureRecovery {
         new PauseTimeouts(
             context,
             membership,
+            discoveries,
             () -> launcher.planPromotions(listUnsuspectedMembers()).isPresent());
     this.evictionPolicy = new EvictionPolicy(context, membership, followerViews, pauseTimeouts);
     this.restartPolicy = new RestartPolicy(context, membership);

@@ -4,6 +4,8 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.source.SplitDiscovery;
+import io.keyflow.protocol.control.WaitCondition;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,6 +25,9 @@ final class PauseTimeouts {
   /** Leaves time for a restore from the store. */
   private static final Duration FALLBACK_TIMEOUT = Duration.ofMillis(3200);
 
+  private static final Duration SOURCE_CHECK_DELAY = Duration.ofSeconds(2);
+  private static final Duration SOURCE_CHECK_INTERVAL = Duration.ofMillis(500);
+
   private static final int MIN_PAUSED_LIMIT = 2;
   private static final int MEMBERS_PER_PAUSED_MEMBER = 10;
   private static final Duration RATE_WINDOW = Duration.ofSeconds(60);
@@ -30,6 +35,7 @@ final class PauseTimeouts {
 
   private final LeaderContext context;
   private final Membership membership;
+  private final List<SplitDiscovery> discoveries;
   private final BooleanSupplier canPromoteBackups;
   private final Deque<Long> evictionNanos = new ArrayDeque<>();
   private long lastWidePauseNanos = Long.MIN_VALUE;
@@ -37,9 +43,14 @@ final class PauseTimeouts {
   private boolean hasTimedOutInStep;
 
   /** {@code canPromoteBackups} tells whether an attempt without the suspects needs no store. */
-  PauseTimeouts(LeaderContext context, Membership membership, BooleanSupplier canPromoteBackups) {
+  PauseTimeouts(
+      LeaderContext context,
+      Membership membership,
+      List<SplitDiscovery> discoveries,
+      BooleanSupplier canPromoteBackups) {
     this.context = context;
     this.membership = membership;
+    this.discoveries = discoveries;
     this.canPromoteBackups = canPromoteBackups;
   }
 
@@ -67,6 +78,13 @@ final class PauseTimeouts {
   boolean hasTimedOut(WorkerSession suspect) {
     evictionNanos.removeIf(timeNanos -> hasElapsed(timeNanos, RATE_WINDOW));
     long startNanos = Math.max(suspect.getSilenceStartNanos(), lastWidePauseNanos);
+    if (isPaused(suspect)
+        && hasElapsed(startNanos, SOURCE_CHECK_DELAY)
+        && !hasElapsed(startNanos, FALLBACK_TIMEOUT)
+        && !canPromoteBackups.getAsBoolean()) {
+      // The paused workers may be the only readers, and cannot report a source failure.
+      discoveries.forEach(discovery -> discovery.scheduleDiscovery(SOURCE_CHECK_INTERVAL));
+    }
     boolean hasTimedOut =
         isPaused(suspect)
             && suspect.getLiveness().getState().isFailed()
@@ -75,7 +93,7 @@ final class PauseTimeouts {
             && hasElapsed(startNanos, FALLBACK_TIMEOUT)
             && (canPromoteBackups.getAsBoolean()
                 ? hasElapsed(startNanos, PROMOTION_TIMEOUT)
-                : context.getStoreAccess() == StoreAccess.OWNED);
+                : context.getStoreAccess() == StoreAccess.OWNED && !hasSourceFailure());
     hasTimedOutInStep |= hasTimedOut;
     return hasTimedOut;
   }
@@ -85,6 +103,19 @@ final class PauseTimeouts {
     if (hasTimedOutInStep) {
       evictionNanos.add(context.getNowNanos());
     }
+  }
+
+  /** A fallback would refuse all keys until it can replay the input (R2). */
+  private boolean hasSourceFailure() {
+    return discoveries.stream().anyMatch(SplitDiscovery::hasLatestDiscoveryFailed)
+        || membership.getMembers().stream()
+            .filter(member -> membership.getAssignment(member).getSplitsCount() > 0)
+            .flatMap(member -> member.getAttemptReport().getWaitConditionsList().stream())
+            .map(WaitCondition::getKind)
+            .anyMatch(
+                kind ->
+                    kind == WaitCondition.Kind.KIND_SOURCE_UNAVAILABLE
+                        || kind == WaitCondition.Kind.KIND_SOURCE_DATA_LOST);
   }
 
   private boolean hasElapsed(long startNanos, Duration duration) {

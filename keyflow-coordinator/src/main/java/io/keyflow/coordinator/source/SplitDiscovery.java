@@ -21,6 +21,7 @@ import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.SplitChanges;
 import io.keyflow.protocol.metadata.SplitMove;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -90,6 +91,15 @@ public final class SplitDiscovery implements LeaderComponent {
 
   public Map<SplitId, Long> getFirstOffsets() {
     return findValidDiscovery().map(Discovery::firstOffsets).orElse(Map.of());
+  }
+
+  /** Starts the next discovery after at most {@code maxDelay}, unless one is running. */
+  public void scheduleDiscovery(Duration maxDelay) {
+    nextDiscoveryNanos = Math.min(nextDiscoveryNanos, context.getNowNanos() + maxDelay.toNanos());
+  }
+
+  public boolean hasLatestDiscoveryFailed() {
+    return caller.getFailure().isPresent();
   }
 
   /** Returns the positions whose splits have been renamed within this source. */

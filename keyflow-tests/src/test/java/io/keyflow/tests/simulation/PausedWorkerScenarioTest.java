@@ -92,6 +92,23 @@ class PausedWorkerScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void waitsForPausedCopiesWhileTheSourceIsUnavailable() {
+    startCluster(6);
+    runForSeconds(6);
+    cluster.getSource().getOutage().activateFor(PERMANENT);
+
+    SimulatedWorker owner = cluster.getMembers().getFirst();
+    cluster.getBackups(owner).getFirst().getProcess().pauseFor(LIMIT);
+    owner.getProcess().pauseFor(LIMIT);
+    events.runFor(LIMIT.minusMillis(100));
+    assertNoRollback();
+
+    // The first worker to resume permits a promotion, which needs no input.
+    runForSeconds(3);
+    assertThat(cluster.isServing()).isTrue();
+  }
+
+  @Test
   void waitsForTheLastWorkersAfterAPauseOfAll() {
     startCluster(6);
 
