@@ -8,6 +8,6 @@ Found by an independent tester (a model). No window was emitted in 50 s of live 
 
 **Cost.** As for an idle partition, the output of later events can be late. A stage with event-time timers or windows still holds back the next one until its own input or idle advance fires them, and status has no wait reason for that.
 
-**Test.** `DataflowLatenessTest.passesAnUpstreamStageWhoseSourceIsIdle` and `waitsForTheEventTimeTimersOfAnIdleUpstreamStage`.
+**Test.** `DataflowLatenessTest.passesAnUpstreamStageWhoseSourceIsIdle` and `waitsForTheEventTimeTimersOfAnIdleUpstreamStage`. `passesAnIdleUpstreamStageWithAPendingEventTimeTimer` shows the open part, and is expected to fail.
 
 **On real processes.** `idle_upstream_stage_stops_watermark.py` passed. `idle_stage_windows_are_late.py` passed.
