@@ -132,6 +132,24 @@ class MultiKeyReadTest {
   }
 
   @Test
+  void readsLargeValuesWhileItsReservationFillsReplyLimit() throws IOException {
+    int valueLength = 1_500_000;
+    try (var limited =
+            new FakeNode(
+                Map.of("max-buffered-size", "4MiB", "view-timeout", "1m", "max-queue-delay", "10s"),
+                NodeSecurity.DISABLED);
+        var client = new RawConnection(limited.getAddress().getRespEndpoint())) {
+      limited.useLargeValueInDefaultView();
+      limited.setLargeValueLength(valueLength);
+
+      String reply = client.executeCommand("MGET", "{t}1", "{t}2");
+
+      assertThat(reply.replace('"' + "x".repeat(valueLength) + '"', "{\"key_length\":4}"))
+          .isEqualTo("*" + List.of(formatEnvelope("{t}1"), formatEnvelope("{t}2")));
+    }
+  }
+
+  @Test
   void waitsForMemoryOfUnreadReply() throws IOException {
     try (var limited =
             new FakeNode(

@@ -24,12 +24,14 @@ public final class Query {
   private @Nullable String keyError;
   private int requestBytes;
   private boolean expectsStatus;
+  private boolean hasReplyReservation;
   private long clientReadingNanos = NO_READING;
 
   /** Selects a view, and copies and validates the key at {@code offset}. */
   public void setTarget(int viewIndex, ByteBuf buffer, int offset, int length) {
     this.viewIndex = viewIndex;
     cursor = 0;
+    hasReplyReservation = false;
     clientReadingNanos = NO_READING;
     if (length > KeyGroups.MAX_KEY_BYTES) {
       keyLength = 0;
@@ -82,6 +84,18 @@ public final class Query {
     return clientReadingNanos;
   }
 
+  /**
+   * Sets whether the reply has memory from {@link ReadPool#reserveReplyBytes}, until the next
+   * target.
+   */
+  public void setReplyReservation(boolean hasReplyReservation) {
+    this.hasReplyReservation = hasReplyReservation;
+  }
+
+  boolean hasReplyReservation() {
+    return hasReplyReservation;
+  }
+
   public Query createCopy() {
     var copy = new Query();
     copy.viewIndex = viewIndex;
@@ -89,6 +103,7 @@ public final class Query {
     copy.keyLength = keyLength;
     copy.keyGroup = keyGroup;
     copy.cursor = cursor;
+    copy.hasReplyReservation = hasReplyReservation;
     copy.keyError = keyError;
     copy.setRequest(requestBytes, expectsStatus);
     return copy;

@@ -38,6 +38,9 @@ final class ReadLane {
   int stalledCount;
   long unsentReplyBytes;
 
+  /** The memory of replies that event loops assemble, in addition to {@link #unsentReplyBytes}. */
+  long reservedReplyBytes;
+
   private final FastThreadLocal<QueryExecutor> executors;
 
   ReadLane(Limits limits, IntFunction<QueryExecutor> executorFactory) {
@@ -56,14 +59,15 @@ final class ReadLane {
         };
   }
 
+  /** Ignores reservations, because their holders must read in order to release them. */
   boolean hasCapacity() {
     return runningCount < limits.maxRunningCount()
         && runningCount - stalledCount < limits.maxActiveCount()
-        && hasReplyCapacity();
+        && unsentReplyBytes < limits.maxReplyBytes();
   }
 
   boolean hasReplyCapacity() {
-    return unsentReplyBytes < limits.maxReplyBytes();
+    return unsentReplyBytes + reservedReplyBytes < limits.maxReplyBytes();
   }
 
   /** Runs {@code task} on a thread of this lane, with the executor of that thread. */

@@ -171,7 +171,7 @@ public final class ReadPool implements AutoCloseable {
 
   /** Releases all or a part of a reservation. */
   public synchronized void releaseReplyBytes(long sizeBytes) {
-    largeLane.unsentReplyBytes -= sizeBytes;
+    largeLane.reservedReplyBytes -= sizeBytes;
     startReads(largeLane);
     completeReservations();
   }
@@ -237,7 +237,7 @@ public final class ReadPool implements AutoCloseable {
       }
       queuedReservations.remove();
       if (next.result.complete(isGranted) && isGranted) {
-        largeLane.unsentReplyBytes += next.sizeBytes;
+        largeLane.reservedReplyBytes += next.sizeBytes;
       }
     }
   }
@@ -270,7 +270,8 @@ public final class ReadPool implements AutoCloseable {
     Iterator<PooledRead> queue = lane.queue.iterator();
     while (!isClosed && lane.hasCapacity() && queue.hasNext()) {
       PooledRead read = queue.next();
-      if (!isBlocked(read, /* requiresTimeout= */ false)) {
+      if ((read.query.hasReplyReservation() || lane.hasReplyCapacity())
+          && !isBlocked(read, /* requiresTimeout= */ false)) {
         queue.remove();
         addRunningRead(read);
         lane.startTask(executor -> runRead(read, executor));

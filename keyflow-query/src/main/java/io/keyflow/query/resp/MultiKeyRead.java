@@ -108,6 +108,10 @@ final class MultiKeyRead {
     }
   }
 
+  boolean hasReservation() {
+    return reservedBytes > 0;
+  }
+
   boolean needsResult() {
     return !hasFailed && answerCount < keyOffsets.length;
   }

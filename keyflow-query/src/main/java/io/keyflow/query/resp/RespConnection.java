@@ -355,6 +355,7 @@ final class RespConnection extends ScheduledConnection
             && canAnswer()
             && !isTurnOver(startNanos);
         index++) {
+      batch.getQuery(index).setReplyReservation(read.hasReservation());
       if (tryExecuteQuery(batch.getQuery(index), waitStartNanos)) {
         read.addResult(batch.getQuery(index), getExecutor());
       }
