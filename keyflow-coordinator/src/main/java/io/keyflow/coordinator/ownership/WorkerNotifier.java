@@ -128,6 +128,7 @@ public final class WorkerNotifier implements LeaderComponent {
             .addAllPausedIncarnations(listPausedMembers())
             .setQueueLimitBytes(selectQueueLimitBytes())
             .setSuspended(metadata.getSuspended())
+            .setReplaced(context.isReplaced())
             .setRestartSafe(isRestartSafe.getAsBoolean())
             .setHandoffEpoch(metadata.getHandoff().getEpoch())
             .build();
@@ -146,7 +147,11 @@ public final class WorkerNotifier implements LeaderComponent {
       // The next trigger or repetition is early enough for the cleared fields.
       var sent =
           new SentState(
-              state.clearReplicatedCheckpointId().clearRestoringWorkerCount().build(),
+              state
+                  .clearReplicatedCheckpointId()
+                  .clearRestoringWorkerCount()
+                  .clearReplaced()
+                  .build(),
               worker.getConnectionCount());
       if (worker.isConnected() && !sent.equals(sentStates.put(worker, sent))) {
         worker.sendMessage(CoordinatorMessage.newBuilder().setClusterState(current));

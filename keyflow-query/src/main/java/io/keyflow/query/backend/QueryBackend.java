@@ -30,7 +30,10 @@ public interface QueryBackend {
     return null;
   }
 
-  /** Returns whether an operator has stopped the job, so that the table names former owners. */
+  /**
+   * Returns whether an operator or a takeover has stopped the job, so that the table names former
+   * owners.
+   */
   default boolean isJobSuspended() {
     return false;
   }

@@ -32,6 +32,23 @@ class StoreFaultScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void workerOfReplacedClusterReportsStoppedJobAndFailsReadinessProbe() throws IOException {
+    startCluster(3);
+    var backend = getWorker(0).getController().getQueryBackend();
+    cluster.getStore().getObjectNames().removeIf(name -> name.startsWith("owners/"));
+    cluster.getStore().writeObject(SUCCESSOR_RECORD, new byte[0]);
+
+    waitForReason(WaitReason.Code.STORE_NOT_OWNED);
+    runForSeconds(2);
+
+    assertThat(backend.isJobSuspended()).as("isJobSuspended, which ends subscriptions").isTrue();
+    assertThat(backend.passesReadinessProbe()).isFalse();
+    cluster.getStore().getObjectNames().remove(SUCCESSOR_RECORD);
+    driver.verifyFinalState();
+    assertThat(backend.isJobSuspended()).isFalse();
+  }
+
+  @Test
   void completesNoCheckpointAfterATakeoverThatNoRenewalHasSeen() throws IOException {
     startCluster(3);
     for (int round = 0; round < 5; round++) {

@@ -301,6 +301,7 @@ public final class WorkerController {
     }
     ownership.applyRegistry(state.getRegistry());
     serving.setJobSuspended(state.getSuspended());
+    serving.setClusterReplaced(state.getReplaced());
     serving.recordLeaderContact();
     if (state.getRestartSafe() && lifecycle.getProgress().workerIndex >= 0) {
       queryBackend.recordRestartSafe();

@@ -38,6 +38,7 @@ public final class ServingState {
   private volatile List<Endpoint> joiningWorkers = List.of();
   private volatile long leaderDeadlineNanos;
   private volatile boolean isJobSuspended;
+  private volatile boolean isClusterReplaced;
   private volatile long restoredReadUpToNanos;
 
   private volatile Runnable statusListener = () -> {};
@@ -144,6 +145,14 @@ public final class ServingState {
 
   boolean isJobSuspended() {
     return isJobSuspended;
+  }
+
+  public void setClusterReplaced(boolean isReplaced) {
+    isClusterReplaced = isReplaced;
+  }
+
+  boolean isClusterReplaced() {
+    return isClusterReplaced;
   }
 
   /** Returns the lease as the query server confirms it with a witness (L11). */

@@ -44,7 +44,7 @@ public final class WorkerQueryBackend implements QueryBackend {
 
   @Override
   public boolean isJobSuspended() {
-    return serving.isJobSuspended();
+    return serving.isJobSuspended() || serving.isClusterReplaced();
   }
 
   @Override
