@@ -28,6 +28,14 @@ public interface SinkPublisher extends Closeable {
    */
   default void fenceEarlierPublishers() throws IOException {}
 
+  /**
+   * Returns the checkpoint ID up to which {@link #publish} skips all output, or -1 if the sink
+   * keeps no such ID. The caller invokes it after {@code publish}, to detect reused IDs.
+   */
+  default long getLastPublishedId() {
+    return -1;
+  }
+
   @Override
   default void close() throws IOException {}
 }

@@ -122,6 +122,11 @@ final class KafkaSinkPublisher implements SinkPublisher {
     refusals = new RefusalFinder(this::probeRecord);
   }
 
+  @Override
+  public long getLastPublishedId() {
+    return lastPublishedId;
+  }
+
   /** Returns null after the commit, or the record because of which the transaction was aborted. */
   private @Nullable RefusedRecord commitBatch(long checkpointId, SinkBatch batch)
       throws IOException {

@@ -53,6 +53,11 @@ final class TransactionTimeout {
       }
 
       @Override
+      public long getLastPublishedId() {
+        return delegate.getLastPublishedId();
+      }
+
+      @Override
       public void fenceEarlierPublishers() throws IOException {
         delegate.fenceEarlierPublishers();
       }

@@ -130,12 +130,27 @@ final class SinkPublication {
         checkpoint,
         () -> {
           OwnerCheck.checkOwner(context.store(), context.operations().getMetadata());
-          return writer.publishOutput(manifest, readOmittedRecords(state, checkpointId));
+          Optional<Refusal> outcome =
+              writer.publishOutput(manifest, readOmittedRecords(state, checkpointId));
+          checkSinkProgress(checkpointId);
+          return outcome;
         },
         outcome ->
             outcome.ifPresentOrElse(
                 refusal -> handleRefusal(checkpoint, manifest, refusal),
                 () -> recordPublication(checkpointId)));
+  }
+
+  /** Throws if the sink has skipped the output because of an ID that this log never allocated. */
+  private void checkSinkProgress(long checkpointId) throws IOException {
+    ClusterMetadata metadata = context.operations().getMetadata();
+    long lastPublishedId = writer.getLastPublishedId();
+    if (lastPublishedId > Math.max(checkpointId, metadata.getLastCheckpointId())) {
+      throw new IOException(
+          ("the sink has output of checkpoint %d, which the coordinators' log lacks: the log is an old copy."
+                  + " Stop all nodes, restore the store from its backup again, remove the coordinators' raft directories, start the nodes and run `keyflow restore --take-over %s`.")
+              .formatted(lastPublishedId, metadata.getClusterId()));
+    }
   }
 
   private void recordPublication(long checkpointId) {

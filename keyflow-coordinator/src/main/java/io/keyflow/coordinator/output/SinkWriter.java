@@ -94,6 +94,11 @@ final class SinkWriter implements AutoCloseable {
     return Optional.empty();
   }
 
+  /** See {@link SinkPublisher#getLastPublishedId}. A publisher must be open. */
+  long getLastPublishedId() {
+    return requireNonNull(current).publisher().getLastPublishedId();
+  }
+
   /** Closes the publisher. {@link #openPublisher} can create another. */
   @Override
   public void close() {

@@ -66,7 +66,8 @@ public final class TakeoverCheck {
       throws IOException {
     String clusterId = metadata.getClusterId();
     List<String> otherOwners = owners.listOtherOwners(clusterId);
-    List<String> writers = StoredCheckpoints.listStore(store).listOtherClusters(clusterId);
+    StoredCheckpoints stored = StoredCheckpoints.listStore(store);
+    List<String> writers = stored.listOtherClusters(clusterId);
     if (approvedId != null) {
       if (!approvedId.equals(clusterId)
           && !otherOwners.contains(approvedId)
@@ -79,6 +80,17 @@ public final class TakeoverCheck {
         throw new IOException(
             "--take-over is %s, but %s belongs to cluster %s."
                 .formatted(approvedId, store, otherOwners.getFirst()));
+      }
+      long maxStoredId = stored.findMaxCheckpointId().orElse(0);
+      if (!approvedId.equals(clusterId)
+          && metadata.getCheckpointsCount() > 0
+          && maxStoredId > metadata.getLastCheckpointId()
+          && !otherOwners.isEmpty()) {
+        throw new IOException(
+            ("%s has checkpoint %d, but the coordinators' log ends at checkpoint %d, so a restore with this log would repeat output and attempt numbers."
+                    + " Stop all nodes, remove the coordinators' raft directories, start the nodes and run `keyflow restore --take-over %s`.")
+                .formatted(
+                    store, maxStoredId, metadata.getLastCheckpointId(), otherOwners.getFirst()));
       }
       return Optional.of(approvedId);
     }

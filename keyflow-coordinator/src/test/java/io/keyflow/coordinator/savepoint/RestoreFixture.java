@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordsRefusedException;
 import io.keyflow.api.connector.Sink;
+import io.keyflow.api.connector.SinkBatch;
+import io.keyflow.api.connector.SinkPublisher;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitEnumerator;
@@ -123,18 +125,26 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     /** Returns a sink that keeps its progress by cluster ID, and refuses the value "oversized". */
     private Sink createSink(List<String> values) {
       return (clusterId, sinkName) ->
-          (checkpointId, batch) -> {
-            sinkOutage.injectFailure(1, "the sink is unavailable");
-            if (checkpointId > publishedIds.getOrDefault(clusterId + sinkName, -1L)) {
-              List<String> transaction = new ArrayList<>();
-              batch.forEachRecord((_, value) -> transaction.add(new String(value, UTF_8)));
-              if (transaction.contains("oversized")) {
-                throw new RecordsRefusedException(
-                    Map.of((long) transaction.indexOf("oversized"), "too large"));
+          new SinkPublisher() {
+            @Override
+            public long getLastPublishedId() {
+              return publishedIds.getOrDefault(clusterId + sinkName, -1L);
+            }
+
+            @Override
+            public void publish(long checkpointId, SinkBatch batch) throws IOException {
+              sinkOutage.injectFailure(1, "the sink is unavailable");
+              if (checkpointId > getLastPublishedId()) {
+                List<String> transaction = new ArrayList<>();
+                batch.forEachRecord((_, value) -> transaction.add(new String(value, UTF_8)));
+                if (transaction.contains("oversized")) {
+                  throw new RecordsRefusedException(
+                      Map.of((long) transaction.indexOf("oversized"), "too large"));
+                }
+                values.addAll(transaction);
+                publishedIds.put(clusterId + sinkName, checkpointId);
+                publicationListener.run();
               }
-              values.addAll(transaction);
-              publishedIds.put(clusterId + sinkName, checkpointId);
-              publicationListener.run();
             }
           };
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
 import java.time.Duration;
@@ -53,6 +54,63 @@ class RestoreOwnershipTest extends RestoreScenario {
 
     assertThat(services.output).endsWith("of the copy");
     assertThat(copy.getMetadata().getMinAttempt()).isGreaterThan(1_000_000);
+  }
+
+  @Test
+  void replacedClusterTakesItsStoreBackOnlyWithAnEmptyLog() throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a");
+    ClusterMetadata replacedLog = cluster.getMetadata();
+    loseLog();
+    cluster.restoreState(LATEST);
+    cluster.completeCheckpoint(20, "alerts", "b");
+    RestoreRequest takeover = requestTakeover();
+    long successorAttempt = cluster.getMetadata().getMinAttempt();
+    cluster.process.killProcess();
+    cluster = startCluster("first", replacedLog);
+
+    assertThatIOException()
+        .isThrownBy(() -> cluster.restoreState(takeover))
+        .withMessageContaining("remove the coordinators' raft directories")
+        .withMessageContaining("--take-over " + takeover.takeOver());
+
+    loseLog();
+    cluster.restoreState(takeover);
+    cluster.completeCheckpoint(30, "alerts", "c");
+    assertThat(services.output).containsExactly("a", "b", "c");
+    assertThat(cluster.getMetadata().getMinAttempt()).isGreaterThan(successorAttempt);
+  }
+
+  @Test
+  void backupFromBeforeTwoMovesKeepsTheOutputThatItsSinkSkips() throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a");
+    ClusterMetadata copiedLog = cluster.getMetadata();
+    for (String name : cluster.store.getObjectNames()) {
+      services.getStore("copy").writeObject(name, cluster.store.readObject(name));
+      services.getStore("backup").writeObject(name, cluster.store.readObject(name));
+    }
+    for (String host : List.of("second", "third")) {
+      cluster.process.killProcess();
+      cluster = startCluster(host, cluster.getMetadata());
+      cluster.restoreState(requestTakeover());
+    }
+    cluster.completeCheckpoint(20, "alerts", "b");
+    cluster.process.killProcess();
+    var copy = new RestoreFixture(services, "first", "copy", copiedLog, Map.of());
+
+    copy.restoreState(requestTakeover());
+    copy.completeCheckpoint(30, "alerts", "c");
+    var status = copy.coordinator.getStatus();
+    copy.runForSeconds(1);
+
+    assertThat(MetadataQueries.getUnpublishedCheckpoints(copy.getMetadata())).hasSize(1);
+    assertThat(status.join().waitReasons())
+        .anyMatch(reason -> reason.message().contains("the log is an old copy"));
+
+    copy.process.killProcess();
+    var successor = new RestoreFixture(services, "first", "backup", EMPTY_LOG, Map.of());
+    successor.restoreState(requestTakeover());
+    successor.completeCheckpoint(30, "alerts", "c");
+    assertThat(services.output).containsExactly("a", "b", "c");
   }
 
   @Test
