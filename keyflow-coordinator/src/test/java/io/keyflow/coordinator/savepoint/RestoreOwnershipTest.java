@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -80,8 +81,7 @@ class RestoreOwnershipTest extends RestoreScenario {
     assertThat(cluster.getMetadata().getMinAttempt()).isGreaterThan(successorAttempt);
   }
 
-  @Test
-  void backupFromBeforeTwoMovesKeepsTheOutputThatItsSinkSkips() throws IOException {
+  private RestoreFixture startBackupFromBeforeTwoMoves() throws IOException {
     cluster.completeCheckpoint(10, "alerts", "a");
     ClusterMetadata copiedLog = cluster.getMetadata();
     for (String name : cluster.store.getObjectNames()) {
@@ -99,6 +99,27 @@ class RestoreOwnershipTest extends RestoreScenario {
 
     copy.restoreState(requestTakeover());
     copy.completeCheckpoint(30, "alerts", "c");
+    return copy;
+  }
+
+  @Test
+  @ExpectedFailure(bug = "old-log-passes-sink-progress", message = "output that was waiting")
+  void backupKeepsItsWaitingOutputAfterItsIdsHavePassedTheSink() throws IOException {
+    RestoreFixture copy = startBackupFromBeforeTwoMoves();
+    for (String host : List.of("fourth", "fifth")) {
+      copy.process.killProcess();
+      copy = new RestoreFixture(services, host, "copy", copy.getMetadata(), Map.of());
+      copy.restoreState(requestTakeover());
+    }
+    copy.runForSeconds(20);
+
+    boolean isWaiting = !MetadataQueries.getUnpublishedCheckpoints(copy.getMetadata()).isEmpty();
+    assertThat(isWaiting || services.output.contains("c")).as("output that was waiting").isTrue();
+  }
+
+  @Test
+  void backupFromBeforeTwoMovesKeepsTheOutputThatItsSinkSkips() throws IOException {
+    RestoreFixture copy = startBackupFromBeforeTwoMoves();
     var status = copy.coordinator.getStatus();
     copy.runForSeconds(1);
 
