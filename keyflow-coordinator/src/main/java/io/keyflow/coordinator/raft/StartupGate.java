@@ -32,6 +32,9 @@ final class StartupGate {
 
   private TermIndex minimumLastEntry = TermIndex.INITIAL_VALUE;
 
+  /** If a peer has an old disk, only this member's log may have a committed entry. */
+  private TermIndex initialLocalEntry = TermIndex.INITIAL_VALUE;
+
   /** Applies one round of polls, started after this process, in which every peer replied. */
   synchronized void applyPoll(MemberPosition local, List<MemberPosition> peers) {
     if (state == State.OPEN) {
@@ -40,6 +43,7 @@ final class StartupGate {
     if (state == State.CLOSED) {
       minimumLeaderTerm = peers.stream().mapToLong(MemberPosition::term).max().orElse(local.term());
       minimumTerm = Math.max(minimumLeaderTerm, local.term());
+      initialLocalEntry = local.lastEntry();
       state = State.RESTRICTED;
     }
     // Replaced and not maximized, because a new leader can truncate an uncommitted entry.
@@ -69,6 +73,7 @@ final class StartupGate {
   synchronized boolean allowsAnswers(TermIndex lastAppliedEntry) {
     return state == State.OPEN
         && lastAppliedEntry.getTerm() >= minimumLeaderTerm
+        && lastAppliedEntry.compareTo(initialLocalEntry) >= 0
         && lastAppliedEntry.compareTo(minimumLastEntry) >= 0;
   }
 

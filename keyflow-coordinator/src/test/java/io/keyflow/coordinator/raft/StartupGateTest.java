@@ -60,4 +60,15 @@ class StartupGateTest {
     assertThat(gate.allowsAnswers(LONGEST_LOG.lastEntry())).isFalse();
     assertThat(gate.allowsAnswers(TermIndex.valueOf(6, 51))).isTrue();
   }
+
+  /** One peer has missed an entry, and the other has lost it with its disk. */
+  @Test
+  void allowsAnswersOnlyAfterApplyingTheEntriesThatOnlyItsOwnLogHas() {
+    var stalePeer = new MemberPosition(4, TermIndex.valueOf(4, 40));
+    gate.applyPoll(LONGEST_LOG, List.of(stalePeer, OLD_DISK));
+
+    assertThat(gate.allowsAnswers(stalePeer.lastEntry())).isFalse();
+    assertThat(gate.allowsAnswers(LONGEST_LOG.lastEntry())).isTrue();
+    assertThat(gate.allowsAnswers(TermIndex.valueOf(5, 41))).as("after a truncation").isTrue();
+  }
 }
