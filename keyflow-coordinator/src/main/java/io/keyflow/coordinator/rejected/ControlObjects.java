@@ -39,7 +39,7 @@ public final class ControlObjects {
   private static final FileFraming FRAMING = new FileFraming(0x4A52464B, 1);
 
   private static final Pattern FILE_NAME =
-      Pattern.compile("([0-9]{12,18})-[0-9a-f]{16}\\.(catalog|replay|refusals)");
+      Pattern.compile("([0-9]{12,18})-[0-9a-f]{16}\\.(catalog|committed|replay|refusals)");
 
   private final CheckpointStore store;
   private final RandomGenerator random;
@@ -120,6 +120,28 @@ public final class ControlObjects {
     return catalogs;
   }
 
+  /** Shows a cluster that continues without the log that the current catalog has committed. */
+  void markCatalogCommitted(ClusterMetadata metadata) throws IOException {
+    String name = getCommitMarkerName(metadata.getOutput().getCatalogName());
+    if (!name.isEmpty() && store.listAllObjects(name).isEmpty()) {
+      store.writeObject(name, new byte[0]);
+    }
+  }
+
+  /** Returns the latest catalog of a cluster whose log is lost that is marked as committed. */
+  RejectedCatalog readCommittedCatalog(String clusterId) throws IOException {
+    List<String> names =
+        store.listAllObjects(getPrefix(clusterId)).stream()
+            .map(CheckpointStore.ObjectInfo::name)
+            .toList();
+    for (String name : names.reversed()) {
+      if (name.endsWith(".catalog") && names.contains(getCommitMarkerName(name))) {
+        return readMessage(name, RejectedCatalog.parser());
+      }
+    }
+    return RejectedCatalog.getDefaultInstance();
+  }
+
   /** Lists every replay of a cluster whose log is lost, oldest first. */
   List<Replay> listAllReplays(String clusterId) throws IOException {
     String prefix = getPrefix(clusterId);
@@ -147,6 +169,7 @@ public final class ControlObjects {
   void deleteUnreferencedObjects(ClusterMetadata metadata) throws IOException {
     OutputState output = metadata.getOutput();
     Set<String> referenced = new HashSet<>(Set.of(output.getCatalogName()));
+    referenced.add(getCommitMarkerName(output.getCatalogName()));
     output.getReplaysList().forEach(replay -> referenced.add(replay.getObjectName()));
     long firstUnpublishedId =
         MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
@@ -182,6 +205,10 @@ public final class ControlObjects {
   private <T> T readMessage(String name, Parser<T> parser) throws IOException {
     ByteReader payload = FRAMING.openFile(name, store.readObject(name));
     return parser.parseFrom(payload.getArray(), payload.getPosition(), payload.getRemaining());
+  }
+
+  private static String getCommitMarkerName(String catalogName) {
+    return catalogName.replaceFirst("\\.catalog$", ".committed");
   }
 
   private static String getPrefix(String clusterId) {

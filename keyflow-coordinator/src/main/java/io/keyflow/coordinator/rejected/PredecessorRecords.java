@@ -25,10 +25,11 @@ import java.util.stream.LongStream;
  * Copies the rejected records of a cluster whose log is lost to the cluster that continues from one
  * of its checkpoints. The copies become visible when that restore commits.
  *
- * <p>Only the log said which catalog and which replays had committed, so this class relies on
- * neither. A line that no sweep has blanked is copied, unless a replay has its record. The records
- * of the replays that the checkpoint does not reflect are stored again. So each record is either in
- * the restored state or listed once; at worst, one whose deletion was interrupted is listed again.
+ * <p>Only the log said whether the catalogs and replays since the last sweep had committed, so this
+ * class relies on neither. A line that no sweep has removed is copied, unless a replay has its
+ * record. The records of the replays that the checkpoint does not reflect are stored again. So each
+ * record is either in the restored state or listed once; at worst, one whose deletion was
+ * interrupted is listed again.
  *
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
@@ -65,9 +66,10 @@ public final class PredecessorRecords {
     }
     DigestMultiset replayed = copyUnappliedReplays(objects.listAllReplays(predecessorId));
     List<RejectedCatalog> catalogs = objects.readAllCatalogs(predecessorId);
-    for (RejectedFile file : RejectedFile.listAllFiles(store, predecessorId)) {
+    RemainingFiles remaining = RemainingFiles.readFilesWithoutLog(store, objects, predecessorId);
+    for (RejectedFile file : remaining.files()) {
       if (!isInputReadAgain(file.checkpointId())) {
-        copyFile(file, catalogs, replayed);
+        copyFile(file, remaining.copyRemovedIndexes(file), catalogs, replayed);
       }
     }
     return recordCount;
@@ -146,7 +148,11 @@ public final class PredecessorRecords {
   }
 
   /** Keeps the blank lines, and so the records' IDs. */
-  private void copyFile(RejectedFile file, List<RejectedCatalog> catalogs, DigestMultiset replayed)
+  private void copyFile(
+      RejectedFile file,
+      BitSet committedRemovals,
+      List<RejectedCatalog> catalogs,
+      DigestMultiset replayed)
       throws IOException {
     // The catalogs tell which of two equal records a replay has.
     boolean isFileRemoved =
@@ -165,6 +171,7 @@ public final class PredecessorRecords {
       while (lines.readLine()) {
         boolean isOmitted =
             lines.isBlank()
+                || committedRemovals.get(lines.getLineIndex())
                 || ((isFileRemoved || removedIndexes.get(lines.getLineIndex()))
                     && replayed.removeDigest(computeDigest(file, lines)));
         writer.writeLine(lines.getLine().getArray(), isOmitted ? 0 : lines.getLine().getPosition());

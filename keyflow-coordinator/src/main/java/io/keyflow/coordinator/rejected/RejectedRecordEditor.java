@@ -113,6 +113,7 @@ public final class RejectedRecordEditor {
         compactFile(file, remaining.copyRemovedIndexes(file));
       }
     }
+    objects.markCatalogCommitted(metadata);
     objects.deleteUnreferencedObjects(metadata);
   }
 

@@ -17,9 +17,19 @@ record RemainingFiles(
     RejectedCatalog catalog, List<RejectedFile> files, List<RejectedFile> removedFiles) {
   static RemainingFiles readFiles(
       CheckpointStore store, ControlObjects objects, ClusterMetadata metadata) throws IOException {
-    var result =
-        new RemainingFiles(objects.readCatalog(metadata), new ArrayList<>(), new ArrayList<>());
-    for (RejectedFile file : RejectedFile.listFiles(store, metadata)) {
+    return applyCatalog(objects.readCatalog(metadata), RejectedFile.listFiles(store, metadata));
+  }
+
+  /** Omits only the removals that the store shows to have committed. */
+  static RemainingFiles readFilesWithoutLog(
+      CheckpointStore store, ControlObjects objects, String clusterId) throws IOException {
+    return applyCatalog(
+        objects.readCommittedCatalog(clusterId), RejectedFile.listAllFiles(store, clusterId));
+  }
+
+  private static RemainingFiles applyCatalog(RejectedCatalog catalog, List<RejectedFile> files) {
+    var result = new RemainingFiles(catalog, new ArrayList<>(), new ArrayList<>());
+    for (RejectedFile file : files) {
       (isRemoved(result.catalog, file) ? result.removedFiles : result.files).add(file);
     }
     return result;

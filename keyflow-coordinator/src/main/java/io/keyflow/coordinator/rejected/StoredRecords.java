@@ -68,11 +68,15 @@ public final class StoredRecords {
 
   public static StoredRecords openWithoutLog(
       CheckpointStore store, RandomGenerator random, String clusterId) throws IOException {
-    return new StoredRecords(
-        store,
-        listAllFiles(store, clusterId),
-        new ControlObjects(store, random).listAllReplays(clusterId),
-        false);
+    var objects = new ControlObjects(store, random);
+    RemainingFiles remaining;
+    try {
+      remaining = RemainingFiles.readFilesWithoutLog(store, objects, clusterId);
+    } catch (IOException e) {
+      skipDamagedObject("the catalog of cluster " + clusterId, e);
+      remaining = listAllFiles(store, clusterId);
+    }
+    return new StoredRecords(store, remaining, objects.listAllReplays(clusterId), false);
   }
 
   /** Writes the records that the state of {@code checkpoint} lacks to a savepoint. */

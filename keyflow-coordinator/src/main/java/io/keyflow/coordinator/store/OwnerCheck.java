@@ -33,6 +33,9 @@ public final class OwnerCheck {
           checkOwner(store, metadata); // A later record has replaced it since the listing.
           return;
         }
+        if (owner.isEmpty() && !StoreOwners.isNamedAfter(name, metadata.getLocation())) {
+          throw new IOException("checkpoint.uri has the corrupt owner record " + name);
+        }
         if (owner.isPresent()
             && !StoreOwners.isSameLocation(owner.get().getLocation(), metadata.getLocation())) {
           throw new IOException(

@@ -98,12 +98,10 @@ final class StoreClaim {
         continue;
       }
       Optional<StoreOwner> stored = owners.readRecord(name);
-      if (!isTakeover
-          && metadata.getCheckpointsCount() > 0
-          && stored.isPresent()
-          && !StoreOwners.isSameLocation(stored.get().getLocation(), location)) {
+      Optional<WaitReason> successor = findSuccessor(metadata, name, stored);
+      if (!isTakeover && metadata.getCheckpointsCount() > 0 && successor.isPresent()) {
         isReplaced = ownRecords.size() == 1;
-        return Optional.of(describeSuccessor(clusterId, stored.get().getLocation()));
+        return successor;
       }
       if (stored.isPresent() && isAhead(stored.get(), metadata)) {
         return Optional.of(
@@ -140,6 +138,24 @@ final class StoreClaim {
       isUnconfirmed = false;
     }
     return Optional.empty();
+  }
+
+  /** Returns the conflict if another location can have written the record {@code name}. */
+  private Optional<WaitReason> findSuccessor(
+      ClusterMetadata metadata, String name, Optional<StoreOwner> stored) {
+    if (stored.isEmpty()
+        && !StoreOwners.isNamedAfter(name, location)
+        && !StoreOwners.isNamedAfter(name, metadata.getLocation())) {
+      return Optional.of(
+          new WaitReason(
+              WaitReason.Code.STORE_NOT_OWNED,
+              "The owner record %s of checkpoint.uri %s is corrupt, and can be that of a copy of this cluster. Stop this cluster if a copy has replaced it; otherwise run `keyflow restore --take-over %s`."
+                  .formatted(name, location.getStore(), metadata.getClusterId())));
+    }
+    return stored
+        .map(StoreOwner::getLocation)
+        .filter(other -> !StoreOwners.isSameLocation(other, location))
+        .map(other -> describeSuccessor(metadata.getClusterId(), other));
   }
 
   /** Returns whether a leader that this log does not know has written {@code stored}. */

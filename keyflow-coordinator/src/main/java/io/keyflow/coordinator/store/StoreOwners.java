@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
@@ -17,6 +19,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
@@ -88,7 +91,18 @@ final class StoreOwners {
   static String getRecordName(String clusterId, StoreOwner owner) {
     return PREFIX
         + String.format(
-            Locale.ROOT, "%s.%016x-%d", clusterId, owner.getLeaderId(), owner.getRenewalCount());
+            Locale.ROOT, "%s.%016x-%d", clusterId, owner.getLeaderId(), owner.getRenewalCount())
+        + formatNameSuffix(owner.getLocation());
+  }
+
+  /** Returns whether a record was written in {@code location}. It works for a corrupt one too. */
+  static boolean isNamedAfter(String recordName, ClusterLocation location) {
+    return recordName.endsWith(formatNameSuffix(location));
+  }
+
+  private static String formatNameSuffix(ClusterLocation location) {
+    String text = location.getStore() + new TreeSet<>(location.getCoordinatorsList());
+    return "." + UUID.nameUUIDFromBytes(text.getBytes(UTF_8));
   }
 
   /** Returns the record's name. */

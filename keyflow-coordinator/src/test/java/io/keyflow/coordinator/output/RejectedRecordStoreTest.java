@@ -78,7 +78,9 @@ class RejectedRecordStoreTest {
 
     assertThat(readReplays()).extracting(ReplayRecord::getOffset).containsExactly(1L, 0L);
     assertThat(leader.store.listAllObjects("rejected/")).isEmpty();
-    assertThat(leader.store.listAllObjects("replays/")).as("two replays and a catalog").hasSize(3);
+    assertThat(leader.store.listAllObjects("replays/"))
+        .as("two replays, a catalog and its marker")
+        .hasSize(4);
   }
 
   @Test

@@ -236,4 +236,34 @@ class RestoreOwnershipTest extends RestoreScenario {
 
     assertThat(services.output).isEqualTo(values);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void corruptOwnerRecordIsAConflictOnlyIfAnotherLocationWroteIt(boolean hasSuccessor)
+      throws IOException {
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.process.killProcess();
+    if (hasSuccessor) {
+      RestoreFixture successor = startCluster("second", cluster.getMetadata());
+      var _ = successor.coordinator.claimStore(true);
+      successor.runForSeconds(1);
+      successor.process.killProcess();
+    }
+    for (var object : cluster.store.listAllObjects("owners/")) {
+      cluster.store.writeObject(object.name(), new byte[64]);
+    }
+
+    cluster = startCluster("first", cluster.getMetadata());
+    var status = cluster.coordinator.getStatus();
+    cluster.runForSeconds(1);
+
+    assertThat(status.join().waitReasons())
+        .filteredOn(reason -> reason.message().contains("is corrupt"))
+        .hasSize(hasSuccessor ? 1 : 0);
+    if (hasSuccessor) {
+      cluster.restoreState(requestTakeover());
+    }
+    cluster.completeCheckpoint(20, "alerts", "a");
+    assertThat(services.output).containsExactly("a");
+  }
 }

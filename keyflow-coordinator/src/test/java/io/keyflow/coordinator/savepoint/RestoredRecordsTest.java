@@ -332,9 +332,6 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "late-write-restores-deleted-record",
-      message = "records after the late write")
   void deletedRecordStaysDeletedAfterALateWriteAndALostLog() throws IOException {
     rejectOffsets(10, 1, 2);
     String name =
@@ -353,7 +350,6 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "corrupt-owner-record", message = "Expecting code to raise a throwable")
   void replacedClusterIsFencedAlthoughItsSuccessorsRecordIsCorrupt() throws IOException {
     cluster.completeCheckpoint(10, "alerts");
     var replaced = cluster.getMetadata();
