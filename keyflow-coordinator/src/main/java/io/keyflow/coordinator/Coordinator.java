@@ -19,6 +19,7 @@ import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.operation.LeaderService;
 import io.keyflow.coordinator.operation.OperationException;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
+import io.keyflow.coordinator.operation.Takeover;
 import io.keyflow.coordinator.session.LeaderSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
@@ -191,7 +192,13 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
 
   @Override
   public CompletableFuture<Void> claimStore(boolean isTakeover) {
-    return callLeader(leader -> leader.getStoreOwnership().claimStore(isTakeover));
+    return callLeader(
+        leader -> leader.getStoreOwnership().claimStore(isTakeover, Takeover.NO_CHANGES));
+  }
+
+  @Override
+  public CompletableFuture<Void> takeOverStore(Takeover takeover) {
+    return callLeader(leader -> leader.getStoreOwnership().claimStore(true, takeover));
   }
 
   @Override

@@ -29,8 +29,18 @@ public interface SinkPublisher extends Closeable {
   default void fenceEarlierPublishers() throws IOException {}
 
   /**
+   * Makes sure that the sink has a durable record of its progress. The caller invokes it before
+   * each {@link #publish}.
+   *
+   * @param mayBePublished whether an earlier call can have committed {@code checkpointId}. If so, a
+   *     missing record was lost, and this method must throw instead of creating one
+   */
+  default void preparePublication(long checkpointId, boolean mayBePublished) throws IOException {}
+
+  /**
    * Returns the checkpoint ID up to which {@link #publish} skips all output, or -1 if the sink
-   * keeps no such ID. The caller invokes it after {@code publish}, to detect reused IDs.
+   * keeps no such ID. The caller invokes it after {@link #fenceEarlierPublishers}, to avoid reused
+   * IDs.
    */
   default long getLastPublishedId() {
     return -1;

@@ -67,7 +67,12 @@ public final class KafkaSink implements Sink {
     var topic = new TopicClient(topicName, clientProperties);
     try {
       topic.createTopicIfAbsent(Optional.empty(), 1, Map.of());
-      return new KafkaSinkPublisher(topic, topicName, transactionalId, properties);
+      return new KafkaSinkPublisher(
+          topic,
+          topicName,
+          transactionalId,
+          properties,
+          MonotonicTime::measureWallClockOffsetMillis);
     } catch (IOException | RuntimeException e) {
       topic.close();
       throw e;

@@ -9,9 +9,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -46,23 +48,29 @@ final class KafkaSinkPublisher implements SinkPublisher {
   private final TopicClient topic;
   private final String topicName;
   private final SinkProgress progress;
-  private final ProgressCopy progressCopy;
+
   private final KafkaProducer<byte[], byte[]> producer;
   private RefusalFinder refusals = new RefusalFinder(this::probeRecord);
   private final boolean isUncompressed;
   private boolean hasUnflushedLargeRecord;
-  private final long initialClockOffsetMillis = MonotonicTime.measureWallClockOffsetMillis();
+  private final LongSupplier clockOffsetMillis;
+  private final long initialClockOffsetMillis;
   private boolean isInitialized;
-  private long lastPublishedId;
+  private OptionalLong lastPublishedId = OptionalLong.empty();
 
   KafkaSinkPublisher(
-      TopicClient topic, String topicName, String transactionalId, Map<String, Object> properties)
+      TopicClient topic,
+      String topicName,
+      String transactionalId,
+      Map<String, Object> properties,
+      LongSupplier clockOffsetMillis)
       throws IOException {
     this.topic = topic;
     this.topicName = topicName;
     this.isUncompressed = "none".equals(properties.get(ProducerConfig.COMPRESSION_TYPE_CONFIG));
     this.progress = new SinkProgress(topicName, transactionalId, properties);
-    this.progressCopy = new ProgressCopy(topic, topicName, transactionalId);
+    this.clockOffsetMillis = clockOffsetMillis;
+    this.initialClockOffsetMillis = clockOffsetMillis.getAsLong();
     Map<String, Object> producerProperties = new HashMap<>(properties);
     producerProperties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, transactionalId);
     try {
@@ -88,24 +96,38 @@ final class KafkaSinkPublisher implements SinkPublisher {
     lastPublishedId =
         progress.readLastPublishedId(
             producer, topic.describeTopic().partitions().getFirst().replicas().size());
-    progressCopy.checkTopicPermission();
-    if (lastPublishedId < 0) {
-      lastPublishedId = progressCopy.readId();
-    }
     isInitialized = true;
+  }
+
+  @Override
+  public void preparePublication(long checkpointId, boolean mayBePublished) throws IOException {
+    long stepMillis = initialClockOffsetMillis - clockOffsetMillis.getAsLong();
+    if (stepMillis > MAX_CLOCK_STEP_MILLIS) {
+      throw new IOException(
+          "The wall clock has stepped back by %d ms, which extends the backoffs of Kafka's producer. It is replaced"
+              .formatted(stepMillis));
+    }
+    fenceEarlierPublishers();
+    progress.checkTopicExists(topic);
+    if (lastPublishedId.isPresent()) {
+      return;
+    }
+    if (mayBePublished) {
+      throw progress.createLossException(checkpointId);
+    }
+    try {
+      commitBatch(-1, _ -> {});
+    } catch (KafkaException e) {
+      throw topic.convertFailure("record the progress of", e);
+    }
+    lastPublishedId = OptionalLong.of(-1);
   }
 
   @Override
   public void publish(long checkpointId, SinkBatch batch) throws IOException {
     fenceEarlierPublishers();
-    if (checkpointId <= lastPublishedId) {
+    if (checkpointId <= getLastPublishedId()) {
       return;
-    }
-    long stepMillis = initialClockOffsetMillis - MonotonicTime.measureWallClockOffsetMillis();
-    if (stepMillis > MAX_CLOCK_STEP_MILLIS) {
-      throw new IOException(
-          "The wall clock has stepped back by %d ms, which extends the backoffs of Kafka's producer. It is replaced"
-              .formatted(stepMillis));
     }
     try {
       refusals.checkBatch(batch);
@@ -118,13 +140,13 @@ final class KafkaSinkPublisher implements SinkPublisher {
     } catch (KafkaException e) {
       throw topic.convertFailure("publish checkpoint " + checkpointId + " to", e);
     }
-    lastPublishedId = checkpointId;
+    lastPublishedId = OptionalLong.of(checkpointId);
     refusals = new RefusalFinder(this::probeRecord);
   }
 
   @Override
   public long getLastPublishedId() {
-    return lastPublishedId;
+    return lastPublishedId.orElse(-1);
   }
 
   /** Returns null after the commit, or the record because of which the transaction was aborted. */
@@ -138,9 +160,6 @@ final class KafkaSinkPublisher implements SinkPublisher {
 
       batch.forEachWholeRecord(
           record -> {
-            if (nextIndex[0] == 0) {
-              progressCopy.sendId(producer, checkpointId);
-            }
             long index = nextIndex[0]++;
             isolateLargeRecords(RefusalFinder.getSizeBytes(record));
             checkSend(
@@ -157,10 +176,6 @@ final class KafkaSinkPublisher implements SinkPublisher {
       producer.commitTransaction();
       return null;
     } catch (KafkaException e) {
-      if (nextIndex[0] == 0 && progressCopy.disableIfUnauthorized(e)) {
-        producer.abortTransaction();
-        return commitBatch(checkpointId, batch);
-      }
       if (firstRefused.get() == null) {
         throw e;
       }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
@@ -18,6 +19,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.StringDeserializer;
 
@@ -25,17 +27,21 @@ import org.apache.kafka.common.serialization.StringDeserializer;
  * The ID of a sink's last published checkpoint, kept under its transactional ID in partition 0 of
  * the compacted topic {@code TOPIC.keyflow-progress}. Consumer group offsets would need no topic,
  * but they expire, and a checkpoint would then be published twice.
+ *
+ * <p>Thread ownership: that of its publisher.
  */
 final class SinkProgress {
   static final String TOPIC_SUFFIX = ".keyflow-progress";
 
   private static final String FENCE_KEY = "fence";
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration DELETION_CHECK_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_EMPTY_POLL_COUNT = 600;
 
   private final TopicPartition partition;
   private final String transactionalId;
   private final Map<String, Object> properties;
+  private Uuid topicId = Uuid.ZERO_UUID;
 
   SinkProgress(
       String outputTopicName, String transactionalId, Map<String, Object> clientProperties) {
@@ -60,11 +66,29 @@ final class SinkProgress {
   }
 
   /**
-   * Returns the last committed ID, or -1. Creates the topic if it is absent.
+   * Throws if the topic is known to be deleted since the last read, so that no publication starts
+   * whose outcome would be unknown.
+   */
+  void checkTopicExists(TopicClient client) throws IOException {
+    if (client.isTopicDeleted(partition.topic(), topicId, DELETION_CHECK_TIMEOUT)) {
+      throw new IOException("Kafka topic '%s' was deleted".formatted(partition.topic()));
+    }
+  }
+
+  IOException createLossException(long checkpointId) {
+    return new IOException(
+        ("Kafka topic '%s' has lost the sink's progress, so it is unknown whether the output of checkpoint %d was published."
+                + " Produce a record with the key %s to partition 0 of that topic: the value %2$d skips that output, and the value 0 publishes it")
+            .formatted(partition.topic(), checkpointId, transactionalId));
+  }
+
+  /**
+   * Returns the last committed ID, or empty if there is no record. Creates the topic if it is
+   * absent.
    *
    * @param producer has fenced all earlier ones, and has no open transaction
    */
-  long readLastPublishedId(Producer<byte[], byte[]> producer, int minReplicaCount)
+  OptionalLong readLastPublishedId(Producer<byte[], byte[]> producer, int minReplicaCount)
       throws IOException {
     try (var topic = new TopicClient(partition.topic(), properties)) {
       topic.createTopicIfAbsent(
@@ -75,6 +99,7 @@ final class SinkProgress {
               TopicConfig.CLEANUP_POLICY_COMPACT,
               TopicConfig.SEGMENT_BYTES_CONFIG,
               "4194304"));
+      topicId = topic.describeTopic().topicId();
       String cleanupPolicy = topic.fetchTopicSetting(TopicConfig.CLEANUP_POLICY_CONFIG);
       if (!cleanupPolicy.equals(TopicConfig.CLEANUP_POLICY_COMPACT)) {
         throw new IOException(
@@ -106,13 +131,13 @@ final class SinkProgress {
     return result.resultNow().offset() + 1;
   }
 
-  private long readUpToOffset(long endOffset) throws IOException {
+  private OptionalLong readUpToOffset(long endOffset) throws IOException {
     var consumer =
         new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
     try {
       consumer.assign(List.of(partition));
       consumer.seekToBeginning(List.of(partition));
-      long checkpointId = -1;
+      String lastValue = null;
       int emptyPollCount = 0;
       while (consumer.position(partition) < endOffset) {
         List<ConsumerRecord<String, String>> records =
@@ -124,11 +149,13 @@ final class SinkProgress {
         }
         for (ConsumerRecord<String, String> record : records) {
           if (transactionalId.equals(record.key())) {
-            checkpointId = Long.parseLong(record.value());
+            lastValue = record.value();
           }
         }
       }
-      return checkpointId;
+      return lastValue == null
+          ? OptionalLong.empty()
+          : OptionalLong.of(Long.parseLong(lastValue.strip()));
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));
     }

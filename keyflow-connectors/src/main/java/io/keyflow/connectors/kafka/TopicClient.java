@@ -11,7 +11,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -21,8 +20,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AdminClientConfig;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -34,10 +31,11 @@ import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * Blocking metadata and offset requests for one topic. They use connections of their own, so they
@@ -112,14 +110,19 @@ final class TopicClient implements Closeable {
     return requireNonNull(descriptions.get(topicName));
   }
 
-  /** Returns false also for a broker before Kafka 2.3, which does not tell. */
-  boolean isReadAuthorized() throws IOException {
-    var options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
-    var descriptions =
-        awaitResult("describe", admin.describeTopics(List.of(topicName), options).allTopicNames());
-    Set<AclOperation> operations =
-        requireNonNull(descriptions.get(topicName)).authorizedOperations();
-    return operations != null && operations.contains(AclOperation.READ);
+  /**
+   * Returns whether a broker reports within {@code timeout} that topic {@code name} no longer has
+   * the ID {@code topicId}.
+   */
+  boolean isTopicDeleted(String name, Uuid topicId, Duration timeout) {
+    var options = new DescribeTopicsOptions().timeoutMs((int) timeout.toMillis());
+    try {
+      var descriptions =
+          awaitResult("describe", admin.describeTopics(List.of(name), options).allTopicNames());
+      return !requireNonNull(descriptions.get(name)).topicId().equals(topicId);
+    } catch (IOException e) {
+      return hasCause(e, UnknownTopicOrPartitionException.class);
+    }
   }
 
   /** Returns offsets in the order of {@code partitions}. The latest is the last stable offset. */
@@ -158,20 +161,6 @@ final class TopicClient implements Closeable {
       }
     }
     return offsets;
-  }
-
-  /** Returns the group's committed offset, once no transaction is about to change it, or -1. */
-  long fetchGroupOffset(String groupId, TopicPartition partition) throws IOException {
-    var result =
-        admin.listConsumerGroupOffsets(
-            Map.of(groupId, new ListConsumerGroupOffsetsSpec().topicPartitions(List.of(partition))),
-            new ListConsumerGroupOffsetsOptions().requireStable(true));
-    OffsetAndMetadata committed =
-        awaitResult(
-                "read the offsets of group '%s' for".formatted(groupId),
-                result.partitionsToOffsetAndMetadata(groupId))
-            .get(partition);
-    return committed == null ? -1 : committed.offset();
   }
 
   /** Returns whether a request of this class has failed with an exception of {@code type}. */

@@ -53,6 +53,11 @@ final class TransactionTimeout {
       }
 
       @Override
+      public void preparePublication(long checkpointId, boolean mayBePublished) throws IOException {
+        delegate.preparePublication(checkpointId, mayBePublished);
+      }
+
+      @Override
       public long getLastPublishedId() {
         return delegate.getLastPublishedId();
       }

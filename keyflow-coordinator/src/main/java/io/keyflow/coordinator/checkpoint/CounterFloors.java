@@ -42,12 +42,17 @@ public record CounterFloors(long checkpointId, long attempt) {
         manifest.getCheckpointId() + offset + maxReplicatedCount, manifest.getAttempt() + offset);
   }
 
-  /** Returns floors above all that the original of a copied log can have used since the copy. */
-  public static CounterFloors exceedLog(ClusterMetadata metadata, long nowMillis) {
+  /**
+   * Returns floors above all that the original of a copied log can have used since the copy. A
+   * sink's {@code maxPublishedId} shows how far its own moves have raised both numbers.
+   */
+  public static CounterFloors exceedLog(
+      ClusterMetadata metadata, long maxPublishedId, long nowMillis) {
+    long missingIdCount = Math.max(0, maxPublishedId - metadata.getLastCheckpointId());
     return exceedSavepoint(
         Manifest.newBuilder()
-            .setCheckpointId(metadata.getLastCheckpointId())
-            .setAttempt(MetadataQueries.getNextAttempt(metadata).value())
+            .setCheckpointId(metadata.getLastCheckpointId() + missingIdCount)
+            .setAttempt(MetadataQueries.getNextAttempt(metadata).value() + missingIdCount)
             .setTriggerTimeMillis(
                 MetadataQueries.getDurableCheckpoint(metadata).getTriggerTimeMillis())
             .build(),

@@ -44,6 +44,12 @@ final class Manifests {
         .setJob(metadata.getJob())
         .setInput(metadata.getInput())
         .addAllOwnershipChangeCheckpointIds(metadata.getOwnershipChangeCheckpointIdsList())
+        .addAllSinksWithProgress(
+            metadata.getOutput().getSinksMap().entrySet().stream()
+                .filter(sink -> sink.getValue().getStartedCheckpointId() > 0)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList())
         .addAllUnpublishedManifestNames(listUnpublishedManifests(metadata));
   }
 

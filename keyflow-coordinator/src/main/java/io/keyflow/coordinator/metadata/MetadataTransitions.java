@@ -205,10 +205,12 @@ final class MetadataTransitions {
   }
 
   private boolean relocateCluster(RelocateCluster command) {
-    next.setLastCheckpointId(
-            Math.max(current.getLastCheckpointId(), command.getMinCheckpointId() - 1))
-        .clearReservedCheckpointId()
-        .setMinAttempt(Math.max(current.getMinAttempt(), command.getMinAttempt()));
+    if (command.getMinCheckpointId() - 1 > current.getLastCheckpointId()) {
+      next.setLastCheckpointId(command.getMinCheckpointId() - 1).clearReservedCheckpointId();
+    }
+    next.setMinAttempt(Math.max(current.getMinAttempt(), command.getMinAttempt()));
+    markPublished(command.getDiscardedCheckpointId());
+    OutputTransitions.adoptSinkProgress(current, command.getSinkProgressMap(), next);
     return setLocation(command.getLocation());
   }
 

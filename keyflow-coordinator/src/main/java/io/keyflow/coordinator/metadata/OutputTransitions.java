@@ -9,6 +9,7 @@ import io.keyflow.protocol.rejected.OutputState;
 import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.rejected.Replay;
 import io.keyflow.protocol.rejected.SinkState;
+import java.util.Map;
 
 /** Applies output commands under the conditions that rejected.proto states. */
 final class OutputTransitions {
@@ -22,6 +23,11 @@ final class OutputTransitions {
       case PUBLISHED_CHECKPOINT_ID ->
           sink.setPublishedCheckpointId(
               Math.max(sink.getPublishedCheckpointId(), command.getPublishedCheckpointId()));
+      case STARTED_CHECKPOINT_ID ->
+          sink.setStartedCheckpointId(
+                  Math.max(sink.getStartedCheckpointId(), command.getStartedCheckpointId()))
+              .clearProgressUnverified();
+      case PROGRESS_UNVERIFIED -> sink.setProgressUnverified(command.getProgressUnverified());
       case PUBLISHER_EPOCH ->
           sink.setPublisherEpoch(Math.max(sink.getPublisherEpoch(), command.getPublisherEpoch()));
       case SET_ASIDE_CHECKPOINT_ID ->
@@ -44,6 +50,23 @@ final class OutputTransitions {
       next.getOutputBuilder().putSinks(command.getSink(), sink.build());
     }
     return !next.build().equals(current);
+  }
+
+  /** Records which of a moved log's waiting output its original has published. */
+  static void adoptSinkProgress(
+      ClusterMetadata current, Map<String, Long> idsBySink, ClusterMetadata.Builder next) {
+    long durableId = MetadataQueries.getDurableCheckpointId(current).value();
+    idsBySink.forEach(
+        (name, publishedId) -> {
+          SinkState.Builder sink = OutputQueries.getSinkState(current, name).toBuilder();
+          if (publishedId < 0) {
+            sink.setProgressUnverified(true);
+          } else if (!sink.getProgressUnverified()) {
+            sink.setPublishedCheckpointId(
+                Math.max(sink.getPublishedCheckpointId(), Math.min(publishedId, durableId)));
+          }
+          next.getOutputBuilder().putSinks(name, sink.build());
+        });
   }
 
   /** Keeps replayed output that its sink still refuses from blocking that sink again. */

@@ -61,6 +61,9 @@ public interface CoordinatorOperations {
    */
   CompletableFuture<Void> claimStore(boolean isTakeover);
 
+  /** Like {@code claimStore(true)}, and applies {@code takeover} only if the claim succeeds. */
+  CompletableFuture<Void> takeOverStore(Takeover takeover);
+
   /**
    * Replaces the job's state: stops the current attempt, allocates a checkpoint ID of at least
    * {@code minimumCheckpointId}, runs {@code importer}, commits its manifest under that ID and

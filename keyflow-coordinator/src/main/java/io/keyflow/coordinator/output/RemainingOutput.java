@@ -43,9 +43,9 @@ public final class RemainingOutput {
   public void publishOutput(Manifest last) throws IOException {
     Map<String, Long> publishedIdsBySink = objects.readCoveredCheckpointIds(last.getClusterId());
     for (String name : listUnpublishedManifests(last)) {
-      publishCheckpoint(manifests.readManifest(name), publishedIdsBySink);
+      publishCheckpoint(manifests.readManifest(name), last, publishedIdsBySink);
     }
-    publishCheckpoint(last, publishedIdsBySink);
+    publishCheckpoint(last, last, publishedIdsBySink);
   }
 
   /** Follows each manifest's references to earlier ones, and returns them oldest first. */
@@ -67,24 +67,26 @@ public final class RemainingOutput {
     return List.copyOf(namesById.values());
   }
 
-  private void publishCheckpoint(Manifest manifest, Map<String, Long> publishedIdsBySink)
-      throws IOException {
+  private void publishCheckpoint(
+      Manifest manifest, Manifest last, Map<String, Long> publishedIdsBySink) throws IOException {
     for (String sinkName :
         OutputQueries.countOutput(manifest).keySet().stream()
             .flatMap(OutputQueries::listReceivers)
             .toList()) {
       // Writing a file of rejected records again would bring its deleted records back.
       if (manifest.getCheckpointId() > publishedIdsBySink.getOrDefault(sinkName, -1L)) {
-        publishToSink(manifest, sinkName);
+        publishToSink(manifest, sinkName, last.getSinksWithProgressList().contains(sinkName));
       }
     }
   }
 
-  private void publishToSink(Manifest manifest, String sinkName) throws IOException {
+  private void publishToSink(Manifest manifest, String sinkName, boolean mayBePublished)
+      throws IOException {
     String clusterId = manifest.getClusterId();
     long checkpointId = manifest.getCheckpointId();
     try (var writer = new SinkWriter(store, resolver, sinkName)) {
       writer.openPublisher(manifest);
+      writer.preparePublication(checkpointId, mayBePublished);
       SortedMap<Long, String> omitted = objects.readAllRefusals(clusterId, checkpointId, sinkName);
       Optional<Refusal> refusal = writer.publishOutput(manifest, omitted);
       while (refusal.isPresent()) {

@@ -36,6 +36,9 @@ import tools.jackson.databind.JsonNode;
  * records are in the log before a publisher uses them, and a leader uses a new publisher only after
  * a log write, so that a deposed leader cannot fence its successor and publish an older selection.
  *
+ * <p>Invariant: the start of a publication is in the log before it can commit. So progress that the
+ * log has not started is another log's, and only a started publication needs the sink's progress.
+ *
  * <p>Thread ownership: confined to the control thread, except for the {@link SinkWriter}, which one
  * blocking task at a time uses.
  */
@@ -112,7 +115,7 @@ final class SinkPublication {
 
   private void confirmPublisher(CompletedCheckpoint checkpoint, Opening opening) {
     if (!opening.isNewPublisher()) {
-      publishOutput(checkpoint, opening.manifest());
+      preparePublication(checkpoint, opening.manifest());
       return;
     }
     long epoch = getSinkState().getPublisherEpoch() + 1;
@@ -120,7 +123,35 @@ final class SinkPublication {
     commitCommand(
         OutputCommand.newBuilder().setPublisherEpoch(epoch),
         sink -> sink.getPublisherEpoch() >= epoch,
-        () -> publishOutput(checkpoint, opening.manifest()));
+        () -> preparePublication(checkpoint, opening.manifest()));
+  }
+
+  private void preparePublication(CompletedCheckpoint checkpoint, Manifest manifest) {
+    long checkpointId = checkpoint.getCheckpointId();
+    boolean mayBePublished = getSinkState().getStartedCheckpointId() >= checkpointId;
+    callWriter(
+        checkpoint,
+        () -> writer.preparePublication(checkpointId, mayBePublished),
+        lastPublishedId -> {
+          if (lastPublishedId >= checkpointId && !isOwnProgress(lastPublishedId)) {
+            reportOldLog(checkpointId, lastPublishedId);
+          } else {
+            commitCommand(
+                OutputCommand.newBuilder().setStartedCheckpointId(checkpointId),
+                sink -> sink.getStartedCheckpointId() >= checkpointId,
+                () -> publishOutput(checkpoint, manifest));
+          }
+        });
+  }
+
+  /** Release 0.2.0 logged no start, so it can have published any retained checkpoint. */
+  private boolean isOwnProgress(long lastPublishedId) {
+    SinkState state = getSinkState();
+    if (state.getStartedCheckpointId() > 0 || state.getProgressUnverified()) {
+      return lastPublishedId <= state.getStartedCheckpointId();
+    }
+    return context.operations().getMetadata().getCheckpointsList().stream()
+        .anyMatch(checkpoint -> checkpoint.getCheckpointId() == lastPublishedId);
   }
 
   private void publishOutput(CompletedCheckpoint checkpoint, Manifest manifest) {
@@ -130,10 +161,7 @@ final class SinkPublication {
         checkpoint,
         () -> {
           OwnerCheck.checkOwner(context.store(), context.operations().getMetadata());
-          Optional<Refusal> outcome =
-              writer.publishOutput(manifest, readOmittedRecords(state, checkpointId));
-          checkSinkProgress(checkpointId);
-          return outcome;
+          return writer.publishOutput(manifest, readOmittedRecords(state, checkpointId));
         },
         outcome ->
             outcome.ifPresentOrElse(
@@ -141,16 +169,19 @@ final class SinkPublication {
                 () -> recordPublication(checkpointId)));
   }
 
-  /** Throws if the sink has skipped the output because of an ID that this log never allocated. */
-  private void checkSinkProgress(long checkpointId) throws IOException {
-    ClusterMetadata metadata = context.operations().getMetadata();
-    long lastPublishedId = writer.getLastPublishedId();
-    if (lastPublishedId > Math.max(checkpointId, metadata.getLastCheckpointId())) {
-      throw new IOException(
-          ("the sink has output of checkpoint %d, which the coordinators' log lacks: the log is an old copy."
-                  + " Stop all nodes, restore the store from its backup again, remove the coordinators' raft directories, start the nodes and run `keyflow restore --take-over %s`.")
-              .formatted(lastPublishedId, metadata.getClusterId()));
-    }
+  private void reportOldLog(long checkpointId, long lastPublishedId) {
+    String message =
+        ("Sink '%s' would skip checkpoint %d, because it has output of checkpoint %d that the coordinators' log lacks: the log is an old copy."
+                + " Stop all nodes, restore the store from its backup again, remove the coordinators' raft directories, start the nodes and run `keyflow restore --take-over %s`.")
+            .formatted(
+                sinkName,
+                checkpointId,
+                lastPublishedId,
+                context.operations().getMetadata().getClusterId());
+    commitCommand(
+        OutputCommand.newBuilder().setProgressUnverified(true),
+        SinkState::getProgressUnverified,
+        () -> scheduleRetry(MAX_FAILURE_RETRY_DELAY, message));
   }
 
   private void recordPublication(long checkpointId) {

@@ -94,9 +94,11 @@ final class SinkWriter implements AutoCloseable {
     return Optional.empty();
   }
 
-  /** See {@link SinkPublisher#getLastPublishedId}. A publisher must be open. */
-  long getLastPublishedId() {
-    return requireNonNull(current).publisher().getLastPublishedId();
+  /** Prepares the open publisher, and returns its {@link SinkPublisher#getLastPublishedId}. */
+  long preparePublication(long checkpointId, boolean mayBePublished) throws IOException {
+    SinkPublisher publisher = requireNonNull(current).publisher();
+    publisher.preparePublication(checkpointId, mayBePublished);
+    return publisher.getLastPublishedId();
   }
 
   /** Closes the publisher. {@link #openPublisher} can create another. */

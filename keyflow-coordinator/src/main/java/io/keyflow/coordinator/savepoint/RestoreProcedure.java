@@ -17,6 +17,8 @@ import io.keyflow.coordinator.operation.CheckpointImporter;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.operation.MetadataWaiter;
 import io.keyflow.coordinator.operation.PinnedCheckpoint;
+import io.keyflow.coordinator.operation.Takeover;
+import io.keyflow.coordinator.output.PublishedIds;
 import io.keyflow.coordinator.output.RemainingOutput;
 import io.keyflow.coordinator.rejected.KeptRecords;
 import io.keyflow.coordinator.rejected.PredecessorRecords;
@@ -262,22 +264,28 @@ public final class RestoreProcedure {
 
   private void claimStore(Start start) throws IOException {
     if (start.predecessorId().isPresent()) {
+      Takeover takeover = prepareTakeover(start);
       takeoverCheck.fenceOwner(
           start.metadata().getClusterId(),
           start.predecessorId().get(),
           start.activity().orElseThrow(),
-          () -> {
-            // A cluster that has moved with its log publishes as soon as it owns the store.
-            if (start.request().discardUnpublishedOutput()) {
-              operations
-                  .markPublished(MetadataQueries.getDurableCheckpointId(start.metadata()).value())
-                  .join();
-            }
-            operations.claimStore(true).join();
-          });
+          () -> operations.takeOverStore(takeover).join());
     } else {
       operations.claimStore(false).join();
     }
+  }
+
+  /** A cluster that has its log publishes as soon as it owns the store. */
+  private Takeover prepareTakeover(Start start) {
+    ClusterMetadata metadata = start.metadata();
+    if (metadata.getCheckpointsCount() == 0) {
+      return Takeover.NO_CHANGES;
+    }
+    return new Takeover(
+        start.request().discardUnpublishedOutput()
+            ? MetadataQueries.getDurableCheckpointId(metadata).value()
+            : 0,
+        PublishedIds.readIds(deployment.sinks(), metadata.getClusterId()));
   }
 
   private Result restoreEmptyState(Start restore, OperationProgress progress) throws IOException {

@@ -8,6 +8,7 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.operation.OperationException;
+import io.keyflow.coordinator.operation.Takeover;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
@@ -32,7 +33,7 @@ public final class StoreOwnership implements LeaderComponent {
 
   private static final Duration MIN_REPORTED_DELAY = Duration.ofSeconds(5);
 
-  private record Request(boolean isTakeover, CompletableFuture<Void> result) {}
+  private record Request(boolean isTakeover, Takeover changes, CompletableFuture<Void> result) {}
 
   private final LeaderContext context;
   private final ClusterLocation location;
@@ -42,6 +43,7 @@ public final class StoreOwnership implements LeaderComponent {
   private Optional<WaitReason> conflict = Optional.empty();
   private @Nullable Request request;
   private Optional<IOException> writeFailure = Optional.empty();
+  private Takeover takeover = Takeover.NO_CHANGES;
   private boolean isClaimed;
   private long nextRenewalNanos;
   private long lastStepNanos;
@@ -62,12 +64,12 @@ public final class StoreOwnership implements LeaderComponent {
   }
 
   /** See {@link io.keyflow.coordinator.operation.CoordinatorOperations#claimStore}. */
-  public CompletableFuture<Void> claimStore(boolean isTakeover) {
+  public CompletableFuture<Void> claimStore(boolean isTakeover, Takeover changes) {
     if (request != null && !request.result().isDone()) {
       throw new OperationException(
           OperationException.Reason.REJECTED, "Another restore is in progress");
     }
-    request = new Request(isTakeover, new CompletableFuture<>());
+    request = new Request(isTakeover, changes, new CompletableFuture<>());
     context.getLoop().requestStep();
     return request.result();
   }
@@ -87,8 +89,8 @@ public final class StoreOwnership implements LeaderComponent {
     }
     lastStepNanos = context.getNowNanos();
     ClusterMetadata metadata = context.getMetadata();
-    if (isClaimed && !metadata.getLocation().equals(location)) {
-      writer.proposeCommand(createLocationCommand(metadata));
+    if (isClaimed && !isClaimLogged(metadata)) {
+      writer.proposeCommand(createLocationCommand(metadata), () -> takeover = Takeover.NO_CHANGES);
     } else if (!metadata.getClusterId().isEmpty()
         && (request != null || context.getLoop().hasReached(nextRenewalNanos))) {
       startRenewal(metadata);
@@ -96,23 +98,33 @@ public final class StoreOwnership implements LeaderComponent {
     context.setStoreAccess(computeAccess(metadata));
   }
 
+  private boolean isClaimLogged(ClusterMetadata metadata) {
+    return metadata.getLocation().equals(location) && takeover.equals(Takeover.NO_CHANGES);
+  }
+
   /** A log that has moved can be an older copy, whose original has used further numbers (C1). */
   private MetadataCommand.Builder createLocationCommand(ClusterMetadata metadata) {
     MetadataCommand.Builder command = MetadataCommand.newBuilder();
-    if (!claim.isRelocated(metadata)) {
+    if (!claim.isRelocated(metadata) && takeover.equals(Takeover.NO_CHANGES)) {
       return command.setLocation(location);
     }
-    CounterFloors floors = CounterFloors.exceedLog(metadata, context.getWallMillis());
+    long maxPublishedId = takeover.publishedIdsBySink().values().stream().reduce(0L, Math::max);
+    CounterFloors floors =
+        claim.isRelocated(metadata)
+            ? CounterFloors.exceedLog(metadata, maxPublishedId, context.getWallMillis())
+            : CounterFloors.NONE;
     command
         .getRelocateClusterBuilder()
         .setLocation(location)
+        .setDiscardedCheckpointId(takeover.discardedCheckpointId())
+        .putAllSinkProgress(takeover.publishedIdsBySink())
         .setMinCheckpointId(floors.checkpointId())
         .setMinAttempt(floors.attempt());
     return command;
   }
 
   private StoreAccess computeAccess(ClusterMetadata metadata) {
-    if (!isClaimed || !metadata.getLocation().equals(location)) {
+    if (!isClaimed || !isClaimLogged(metadata)) {
       return conflict.isPresent() ? StoreAccess.CONFLICT : StoreAccess.UNVERIFIED;
     }
     boolean isRenewalLate = context.getMillisSince(nextRenewalNanos) > RENEWAL_INTERVAL.toMillis();
@@ -192,6 +204,9 @@ public final class StoreOwnership implements LeaderComponent {
                 ? RENEWAL_INTERVAL.toNanos()
                 : random.nextLong(2 * RENEWAL_INTERVAL.toNanos()));
     if (served != null) {
+      if (isClaimed && served.isTakeover()) {
+        takeover = served.changes();
+      }
       finishRequest(served);
     }
   }

@@ -72,7 +72,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     String splitIdentity = "topic";
     Runnable publicationListener = () -> {};
     private final Map<String, SimulatedStore> storesByUri = new HashMap<>();
-    private final Map<String, Long> publishedIds = new HashMap<>();
+    final Map<String, Long> publishedIds = new HashMap<>();
 
     Services() {
       source.enableDataIdentity();
@@ -126,6 +126,20 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     private Sink createSink(List<String> values) {
       return (clusterId, sinkName) ->
           new SinkPublisher() {
+            @Override
+            public void fenceEarlierPublishers() throws IOException {
+              sinkOutage.injectFailure(1, "the sink is unavailable");
+            }
+
+            @Override
+            public void preparePublication(long checkpointId, boolean mayBePublished)
+                throws IOException {
+              if (mayBePublished && !publishedIds.containsKey(clusterId + sinkName)) {
+                throw new IOException("the progress is lost");
+              }
+              publishedIds.putIfAbsent(clusterId + sinkName, -1L);
+            }
+
             @Override
             public long getLastPublishedId() {
               return publishedIds.getOrDefault(clusterId + sinkName, -1L);

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -81,7 +80,7 @@ class RestoreOwnershipTest extends RestoreScenario {
     assertThat(cluster.getMetadata().getMinAttempt()).isGreaterThan(successorAttempt);
   }
 
-  private RestoreFixture startBackupFromBeforeTwoMoves() throws IOException {
+  private RestoreFixture startBackupFromBeforeTwoMoves(boolean isSinkAvailable) throws IOException {
     cluster.completeCheckpoint(10, "alerts", "a");
     ClusterMetadata copiedLog = cluster.getMetadata();
     for (String name : cluster.store.getObjectNames()) {
@@ -97,20 +96,76 @@ class RestoreOwnershipTest extends RestoreScenario {
     cluster.process.killProcess();
     var copy = new RestoreFixture(services, "first", "copy", copiedLog, Map.of());
 
+    if (!isSinkAvailable) {
+      services.sinkOutage.activate();
+    }
     copy.restoreState(requestTakeover());
     copy.completeCheckpoint(30, "alerts", "c");
     return copy;
   }
 
   @Test
-  @ExpectedFailure(bug = "old-log-passes-sink-progress", message = "output that was waiting")
-  void backupKeepsItsWaitingOutputAfterItsIdsHavePassedTheSink() throws IOException {
-    RestoreFixture copy = startBackupFromBeforeTwoMoves();
+  void backupFromBeforeTwoMovesContinuesAboveItsSink() throws IOException {
+    RestoreFixture copy = startBackupFromBeforeTwoMoves(true);
+
+    assertThat(services.output).containsExactly("a", "b", "c");
+    assertThat(copy.getMetadata().getMinAttempt())
+        .isGreaterThan(cluster.getMetadata().getMinAttempt());
+  }
+
+  @Test
+  void backupSkipsItsWaitingOutputThatTheOriginalHasPublished() throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a");
+    services.sinkOutage.activate();
+    cluster.completeCheckpoint(20, "alerts", "b");
+    ClusterMetadata copiedLog = cluster.getMetadata();
+    for (String name : cluster.store.getObjectNames()) {
+      services.getStore("copy").writeObject(name, cluster.store.readObject(name));
+    }
+    services.sinkOutage.deactivate();
+    cluster.runForSeconds(10);
+    cluster.completeCheckpoint(30, "alerts", "c");
+    cluster.process.killProcess();
+
+    var copy = new RestoreFixture(services, "first", "copy", copiedLog, Map.of());
+    copy.restoreState(requestTakeover());
+    copy.completeCheckpoint(40, "alerts", "d");
+
+    assertThat(services.output).containsExactly("a", "b", "c", "d");
+  }
+
+  @Test
+  void refusedTakeoverDiscardsNoOutput() throws IOException {
+    services.sinkOutage.activate();
+    cluster.completeCheckpoint(10, "alerts", "a");
+    ClusterMetadata oldLog = cluster.getMetadata();
+    cluster.completeCheckpoint(20, "alerts");
+    cluster.process.killProcess();
+    RestoreFixture copy = startCluster("second", oldLog);
+
+    assertThatThrownBy(
+            () ->
+                copy.restoreState(
+                    new RestoreRequest(null, null, false, false, true, oldLog.getClusterId())))
+        .hasMessageContaining("the log is old");
+
+    assertThat(MetadataQueries.getUnpublishedCheckpoints(copy.getMetadata())).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void backupKeepsItsWaitingOutputAfterItsIdsHavePassedTheSink(boolean isSinkAvailableAtMoves)
+      throws IOException {
+    RestoreFixture copy = startBackupFromBeforeTwoMoves(false);
+    if (isSinkAvailableAtMoves) {
+      services.sinkOutage.deactivate();
+    }
     for (String host : List.of("fourth", "fifth")) {
       copy.process.killProcess();
       copy = new RestoreFixture(services, host, "copy", copy.getMetadata(), Map.of());
       copy.restoreState(requestTakeover());
     }
+    services.sinkOutage.deactivate();
     copy.runForSeconds(20);
 
     boolean isWaiting = !MetadataQueries.getUnpublishedCheckpoints(copy.getMetadata()).isEmpty();
@@ -119,7 +174,9 @@ class RestoreOwnershipTest extends RestoreScenario {
 
   @Test
   void backupFromBeforeTwoMovesKeepsTheOutputThatItsSinkSkips() throws IOException {
-    RestoreFixture copy = startBackupFromBeforeTwoMoves();
+    RestoreFixture copy = startBackupFromBeforeTwoMoves(false);
+    services.sinkOutage.deactivate();
+    copy.runForSeconds(10);
     var status = copy.coordinator.getStatus();
     copy.runForSeconds(1);
 

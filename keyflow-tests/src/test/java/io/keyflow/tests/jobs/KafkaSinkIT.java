@@ -14,7 +14,6 @@ import io.keyflow.cli.local.KafkaBroker;
 import io.keyflow.connectors.kafka.KafkaSink;
 import io.keyflow.operators.SinkEdgeWriter;
 import io.keyflow.tests.connectors.SinkContract;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -94,49 +93,75 @@ class KafkaSinkIT implements SinkContract {
   }
 
   @Test
-  void skipsPublishedCheckpointsAfterTheProgressTopicIsDeleted() throws Exception {
+  void repeatsNoCheckpointUntilAnOperatorRestoresTheDeletedProgress() throws Exception {
     try (SinkPublisher first = createPublisher("a", Map.of())) {
       first.publish(1, createBatch("1"));
     }
     deleteProgressTopic();
 
-    try (SinkPublisher second = createPublisher("a", Map.of())) {
-      second.publish(1, createBatch("1"));
-      second.publish(2, createBatch("2"));
+    for (int retry = 0; retry < 2; retry++) {
+      try (SinkPublisher second = createPublisher("a", Map.of())) {
+        assertThatThrownBy(() -> second.preparePublication(1, true))
+            .hasMessageContaining("the key keyflow-a-" + topic);
+      }
     }
+    try (var operator =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", bootstrapServers),
+            new StringSerializer(),
+            new StringSerializer())) {
+      operator
+          .send(new ProducerRecord<>(topic + ".keyflow-progress", "keyflow-a-" + topic, "1"))
+          .get();
+    }
+    try (SinkPublisher third = createPublisher("a", Map.of())) {
+      third.preparePublication(1, true);
+      third.publish(1, createBatch("1"));
+      third.publish(2, createBatch("2"));
+    }
+
     assertCommittedValues("1", "2");
   }
 
-  /** The group also has no offset after its expiry, or if the client lacks Read permissions. */
   @Test
-  @ExpectedFailure(bug = "81", message = "[\"1\", \"1\", \"2\"]")
-  void skipsPublishedCheckpointsWithoutTheProgressTopicAndTheGroupOffset() throws Exception {
+  void recordsItsProgressBeforeEachPublicationThatLacksIt() throws Exception {
     try (SinkPublisher first = createPublisher("a", Map.of())) {
       first.publish(1, createBatch("1"));
+      deleteProgressTopic();
+      await()
+          .atMost(CommittedOutput.WAIT_TIMEOUT)
+          .pollInSameThread()
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> first.preparePublication(2, false))
+                      .hasMessageContaining("was deleted"));
     }
-    String groupId = "keyflow-a-" + topic;
-    await()
-        .atMost(CommittedOutput.WAIT_TIMEOUT)
-        .until(
-            () ->
-                !admin
-                    .listConsumerGroupOffsets(groupId)
-                    .partitionsToOffsetAndMetadata()
-                    .get()
-                    .isEmpty());
-    admin.deleteConsumerGroups(List.of(groupId)).all().get();
-    deleteProgressTopic();
+    try (SinkPublisher interrupted = createPublisher("a", Map.of())) {
+      interrupted.preparePublication(2, false);
+    }
+    try (SinkPublisher successor = createPublisher("a", Map.of())) {
+      successor.preparePublication(2, true);
+      successor.publish(2, createBatch("2"));
+    }
 
-    try (SinkPublisher second = createPublisher("a", Map.of())) {
-      second.publish(1, createBatch("1"));
-      second.publish(2, createBatch("2"));
-    }
     assertCommittedValues("1", "2");
   }
 
   @Test
-  void publishesWithoutThePermissionsForTheCopyOfItsProgress(@TempDir Path directory)
-      throws Exception {
+  void publishesWhileConsumerGroupsAreUnavailable(@TempDir Path directory) throws Exception {
+    try (var groupless =
+            new KafkaBroker(directory, _ -> Map.of("offsets.topic.replication.factor", "3"));
+        SinkPublisher publisher =
+            new KafkaSink(topic, Map.of("bootstrap.servers", groupless.getBootstrapServers()))
+                .createPublisher("a", topic)) {
+      publisher.publish(1, createBatch("1"));
+
+      assertThat(publisher.getLastPublishedId()).isOne();
+    }
+  }
+
+  @Test
+  void publishesWithoutReadPermissionsOnItsTopicOrAGroup(@TempDir Path directory) throws Exception {
     Map<String, String> authorizer =
         Map.of(
             "authorizer.class.name",

@@ -1,0 +1,79 @@
+package io.keyflow.coordinator.savepoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Output is neither repeated nor skipped if a sink's progress is lost or is another log's. */
+class SinkProgressTest extends RestoreScenario {
+  @Test
+  void waitsIfTheProgressOfAnUnloggedCommitIsLost() throws IOException {
+    services.publicationListener =
+        () -> {
+          services.publishedIds.clear();
+          throw new IllegalStateException("the commit's reply is lost");
+        };
+    cluster.completeCheckpoint(10, "alerts", "a");
+    services.publicationListener = () -> {};
+    cluster.process.killProcess();
+    cluster = startCluster("first", cluster.getMetadata());
+    cluster.completeCheckpoint(20, "alerts", "b");
+
+    assertThat(services.output).containsExactly("a");
+    assertWaitReason("the progress is lost");
+
+    services.publishedIds.put(cluster.getMetadata().getClusterId() + "alerts", 1L);
+    cluster.runForSeconds(10);
+    assertThat(services.output).containsExactly("a", "b");
+  }
+
+  @Test
+  void continuesIfTheProgressIsLostBetweenPublications() throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a");
+    services.publishedIds.clear();
+    cluster.startNextTerm();
+    cluster.completeCheckpoint(20, "alerts", "b");
+
+    assertThat(services.output).containsExactly("a", "b");
+  }
+
+  @Test
+  void refusesARestoreWithoutTheLogAndTheProgress() throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a");
+    cluster.completeCheckpoint(20, "alerts", "b");
+    Map<String, Long> progress = Map.copyOf(services.publishedIds);
+    services.publishedIds.clear();
+    loseLog();
+
+    assertThatThrownBy(() -> cluster.restoreState(LATEST))
+        .hasMessageContaining("the progress is lost");
+
+    services.publishedIds.putAll(progress);
+    cluster.restoreState(LATEST);
+    assertThat(services.output).containsExactly("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3})
+  void skipsNoOutputWhoseIdAnOriginalInTheSameLocationHasUsed(long originalId) throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a");
+    services.publishedIds.replaceAll((_, _) -> originalId);
+    for (int index = 0; index < 5; index++) {
+      cluster.completeCheckpoint(20, "alerts", "b");
+    }
+    cluster.runForSeconds(10);
+
+    assertWaitReason("would skip checkpoint 2");
+  }
+
+  private void assertWaitReason(String text) {
+    var status = cluster.coordinator.getStatus();
+    cluster.runForSeconds(1);
+    assertThat(status.join().waitReasons()).anyMatch(reason -> reason.message().contains(text));
+  }
+}
