@@ -2,12 +2,14 @@
 
 Found by the authors of docs/connectors.md (models). With a real broker, a new publisher repeated a committed checkpoint.
 
-**Cause.** The topic was the only record of a commit that the log lacked.
+**Cause.** The topic was the only record of a commit that the log lacked, and no record meant "nothing published".
 
-**Fix.** Each transaction also commits the ID as the offset of a consumer group, which is read if the topic has no record.
+**First fix, removed.** Each transaction also committed the ID as a consumer group's offset. That copy expired, needed more permissions, and stopped the sink while consumer groups were unavailable.
 
-**Cost.** Two more requests for each transaction, and a group that lag monitors list. The copy needs Read on the output topic and the group, and expires with Kafka's offset retention. Without those permissions the sink works as before, without this protection. The first version failed without Read on the topic, because the producer treats that refusal as fatal.
+**Fix.** A publisher creates the progress record before its first publication, and the leader logs the start of each one. If the record of a started publication is missing, the sink waits, and status names the record that the operator must produce. Otherwise it continues by itself. Manifests list the sinks that have progress, so a restore without the log refuses in the same way.
 
-**Test.** `KafkaSinkIT.skipsPublishedCheckpointsAfterTheProgressTopicIsDeleted` and `publishesWithoutThePermissionsForTheCopyOfItsProgress`.
+**Cost.** One log entry and one metadata request for each publication.
 
-**Rerun.** There is no script; the tests use a real broker.
+**Limit.** Output can still repeat if the topic is deleted and either the log is lost before any checkpoint follows the sink's first publication, or release 0.2.0 made the unlogged commit.
+
+**Test.** `SinkProgressTest`, and in `KafkaSinkIT`, with a real broker, `repeatsNoCheckpointUntilAnOperatorRestoresTheDeletedProgress`, `recordsItsProgressBeforeEachPublicationThatLacksIt` and `publishesWhileConsumerGroupsAreUnavailable`.

@@ -6,9 +6,12 @@
 
 **Cause:** A takeover adds one margin to the log's last checkpoint ID, but each move of the original had added one too. Neither the backup's log nor its store shows those moves.
 
-**Fix:** The leader compares `SinkPublisher.getLastPublishedId` with the log's last checkpoint ID. If the sink is ahead, the output stays unpublished, and `SINK_UNAVAILABLE` names the cause and the remedy: continue from the backup's store with an empty log, which gives a new cluster ID.
+**First fix:** The sink waited while its progress exceeded the log's last checkpoint ID. Once the IDs had passed it, the waiting output was skipped (`old-log-passes-sink-progress`).
 
-**Cost and limits:** One default method in the connector API, and the sink waits for the operator. The check detects nothing once the log's IDs have passed the sink's, by checkpoints or by another move: output that is still waiting then is skipped (`old-log-passes-sink-progress`, an expected failure in the same test class).
+**Fix:** A takeover reads each sink's progress, raises the IDs above it, and logs which waiting output the original has published. Independently, the leader logs the start of each publication, and lets a sink skip only what this log has started. That covers a sink that was down at the takeover, and a copy in the original's location: the output waits, also after further moves, and `SINK_UNAVAILABLE` names the remedy.
 
-**Test:** `RestoreOwnershipTest.backupFromBeforeTwoMovesKeepsTheOutputThatItsSinkSkips` fails without the check, and also runs the remedy.
-In one run of the tester's case, status showed the wait reason and the unpublished records. The script still fails, because it accepts only publication. The remedy was not run on real processes.
+**Cost:** A takeover contacts the sinks, and waits for the timeout of one that is down.
+
+**Test:** The four tests of `RestoreOwnershipTest` whose names start with `backup`, and `SinkProgressTest.skipsNoOutputWhoseIdAnOriginalInTheSameLocationHasUsed`.
+
+**Rerun:** The tester's case passes on real processes: the backup continues at checkpoint 3003783, and publishes all 10 records.

@@ -8,6 +8,6 @@ Found by an independent tester (a model). After a step back during a broker's re
 
 **Cost.** A step during a transaction delays output until that times out.
 
-**Test.** `BrokerFaultTest.backoffsDoNotDependOnTheWallClock`, which covers only the reader.
+**Test.** `BrokerFaultTest.backoffsDoNotDependOnTheWallClock` for the reader, and `KafkaSinkPublisherTest` for the producer.
 
 **Rerun.** The case passes on real processes.
