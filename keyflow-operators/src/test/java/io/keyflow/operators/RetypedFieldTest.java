@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.evolution.ValueConverter;
-import io.keyflow.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 class RetypedFieldTest {
@@ -13,7 +12,6 @@ class RetypedFieldTest {
   record After(int orderCount, String amount) {}
 
   @Test
-  @ExpectedFailure(bug = "45", message = "Expecting code to raise a throwable")
   void refusesARenameWithAChangeToAnUnrelatedType() {
     assertThatThrownBy(
             () ->

@@ -19,10 +19,17 @@ import org.junit.jupiter.api.Test;
 class StateMigrationTest {
   private record Before(String name, long removed) {}
 
-  private record After(Optional<Boolean> added, String name) {}
+  private record After(String name) {}
+
+  private record Extended(Optional<Long> added, long removed, String name) {}
 
   @Test
   void restoresAChainIntoReorderedStatesWithChangedFieldsAndExportsIt() {
+    assertRestoredChain(After.class, "");
+    assertRestoredChain(Extended.class, "\"removed\":1,");
+  }
+
+  private static void assertRestoredChain(Class<?> newType, String expectedFieldPrefix) {
     var oldValue = new ValueStateDescriptor<>("value", Codecs.of(Before.class));
     var oldList = new ListStateDescriptor<>("list", Codecs.of(Before.class), 2);
     var oldMap = new MapStateDescriptor<>("map", Codecs.LONG, Codecs.of(Before.class));
@@ -33,11 +40,11 @@ class StateMigrationTest {
           key.get(oldMap).put(9L, new Before(event, 1));
           key.registerTimer(TimeDomain.EVENT_TIME, 77);
         };
-    var newValue = new ValueStateDescriptor<>("value", Codecs.of(After.class));
+    var newValue = new ValueStateDescriptor<>("value", Codecs.of(newType));
     StateDescriptor[] newStates = {
-      new MapStateDescriptor<>("map", Codecs.LONG, Codecs.of(After.class)),
+      new MapStateDescriptor<>("map", Codecs.LONG, Codecs.of(newType)),
       new ValueStateDescriptor<>("unused", Codecs.LONG),
-      new ListStateDescriptor<>("list", Codecs.of(After.class), 3),
+      new ListStateDescriptor<>("list", Codecs.of(newType), 3),
       newValue
     };
     var lines = new ArrayList<String>();
@@ -71,7 +78,7 @@ class StateMigrationTest {
         {"stage":"stage","key":"key","version":3,"updated_at":20,"states":{\
         "map":[{"key":9,"value":{"name":"c"}}],"list":[{"name":"b"},{"name":"c"}],\
         "value":{"name":"c"}}}\
-        """,
+        """.replace("{\"name", "{" + expectedFieldPrefix + "\"name"),
             """
         {"stage":"stage","key":"key","timer":{"domain":"EVENT_TIME","timestamp":77}}\
         """);

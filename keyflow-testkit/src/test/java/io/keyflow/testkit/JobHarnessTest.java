@@ -23,6 +23,8 @@ import org.junit.jupiter.api.Test;
 class JobHarnessTest {
   record OldProfile(String name, int age, double removedScore) {}
 
+  record ReducedProfile(String name, int age) {}
+
   record NewProfile(List<String> tags, long age, String name) {}
 
   record MutableProfile(List<String> tags) {
@@ -152,13 +154,16 @@ class JobHarnessTest {
   @Test
   void restoresCheckpointOnlyIntoCompatibleJob() {
     try (var original = new JobHarness(createLastValueJob(OldProfile.class));
+        var reduced = new JobHarness(createLastValueJob(ReducedProfile.class));
         var upgraded = new JobHarness(createLastValueJob(NewProfile.class));
         var incompatible = new JobHarness(createLastValueJob(Long.class))) {
       original.sendRecord("values", "{\"name\":\"Ada\",\"age\":36,\"removed_score\":0.5}");
       incompatible.sendRecord("values", "7");
       HarnessCheckpoint checkpoint = original.takeCheckpoint();
 
-      upgraded.restoreCheckpoint(checkpoint);
+      assertThatThrownBy(() -> upgraded.restoreCheckpoint(checkpoint)).hasMessageContaining("suggests a rename");
+      reduced.restoreCheckpoint(checkpoint);
+      upgraded.restoreCheckpoint(reduced.takeCheckpoint());
 
       assertThat(upgraded.queryJson("last", "k"))
           .contains("{\"tags\":[],\"age\":36,\"name\":\"Ada\"}");

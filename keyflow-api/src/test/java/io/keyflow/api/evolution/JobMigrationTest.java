@@ -46,6 +46,10 @@ class JobMigrationTest {
       JsonNumber lat,
       @Nullable String note) {}
 
+  record ReducedStop(String facility, OldStatus status) {}
+
+  record ReducedParcel(int count, Map<String, List<ReducedStop>> routes, JsonNumber lat, @Nullable String note) {}
+
   record Defaults(
       boolean flag, long total, double ratio, String text, JsonNumber number, List<String> tags) {}
 
@@ -118,9 +122,13 @@ class JobMigrationTest {
             new OldStop("YVR", 2.5, OldStatus.DELIVERED));
     var stored =
         new OldParcel(-7, stops, Map.of("west", stops), JsonNumber.parse("1e2"), "fragile");
+    var reduced = new ByteWriter(0);
+    planMigration(List.of(declareValue("s", OldParcel.class)), List.of(declareValue("s", ReducedParcel.class)))
+        .states().getFirst().valueConverter()
+        .convert(new ByteReader(CodecFixtures.encode(Codecs.of(OldParcel.class), stored)), reduced);
     StageMigration migration =
         planMigration(
-            List.of(declareValue("s", OldParcel.class)),
+            List.of(declareValue("s", ReducedParcel.class)),
             List.of(declareValue("s", NewParcel.class)));
     var output = new ByteWriter(0);
 
@@ -128,7 +136,7 @@ class JobMigrationTest {
         .states()
         .getFirst()
         .valueConverter()
-        .convert(new ByteReader(CodecFixtures.encode(Codecs.of(OldParcel.class), stored)), output);
+        .convert(new ByteReader(reduced.toByteArray()), output);
 
     var expectedStops =
         List.of(

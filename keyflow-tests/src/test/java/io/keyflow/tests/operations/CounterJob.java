@@ -14,9 +14,9 @@ import java.util.function.BiFunction;
 public final class CounterJob implements Job {
   public record Event(String key, long id) {}
 
-  public record Original(long count, String removed, long idSum) {}
+  public record Original(long count, String label, long idSum) {}
 
-  public record Upgraded(long idSum, long added, long count) {}
+  public record Upgraded(long idSum, long added, long count, String label) {}
 
   public record Incompatible(String count) {}
 
@@ -34,9 +34,9 @@ public final class CounterJob implements Job {
           defineCounter(
               job,
               Upgraded.class,
-              new Upgraded(0, 0, 0),
+              new Upgraded(0, 0, 0, ""),
               (state, event) ->
-                  new Upgraded(state.idSum() + event.id(), state.added() + 1, state.count() + 1));
+                  new Upgraded(state.idSum() + event.id(), state.added() + 1, state.count() + 1, state.label()));
       default -> defineCounter(job, Incompatible.class, new Incompatible(""), (state, _) -> state);
     }
   }
