@@ -19,9 +19,11 @@ final class PendingCell {
   private final Cell cell;
   private final CellChange change;
   private final ByteWriter added;
+  private final Runnable accessCheck;
   private final ByteReader addedReader = new ByteReader();
 
-  PendingCell(CellChange change, int maxBufferBytes) {
+  PendingCell(CellChange change, int maxBufferBytes, Runnable accessCheck) {
+    this.accessCheck = accessCheck;
     this.added = new ByteWriter(256, maxBufferBytes);
     this.cell = change.getCell();
     this.change = change;
@@ -35,6 +37,8 @@ final class PendingCell {
   <T> void addElement(long entry, Codec<T> codec, T value) {
     int start = beginElement();
     Elements.encodeElement(added, codec, value);
+    // If the call was abandoned inside the codec, another thread may have freed the entry.
+    accessCheck.run();
     endElement(entry, start);
   }
 

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.codec.Codecs;
+import java.util.AbstractList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class FailingCodecTest {
@@ -11,6 +14,40 @@ class FailingCodecTest {
     @Override
     public String second() {
       throw new AssertionError(second);
+    }
+  }
+
+  @Test
+  void callAbandonedInsideCodecDoesNotContinueWithItsEntry() {
+    var isAbandoned = new AtomicBoolean();
+    var element =
+        new AbstractList<String>() {
+          @Override
+          public String get(int index) {
+            isAbandoned.set(true);
+            return "text";
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+    record Texts(List<String> texts) {}
+    try (var test = new TestStore(1)) {
+      test.addElement("key", TestStore.LIST, "stored");
+      KeyTransaction transaction =
+          test.store.replaceTransaction(
+              () -> {
+                if (isAbandoned.get()) {
+                  throw new IllegalStateException("abandoned");
+                }
+              });
+      test.beginTransaction("key");
+
+      assertThatThrownBy(
+              () -> transaction.addElement(TestStore.LIST, Codecs.of(Texts.class), new Texts(element)))
+          .hasMessage("abandoned");
     }
   }
 
