@@ -11,6 +11,8 @@ import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -41,6 +43,10 @@ final class ForeignAnnotations {
       Pattern.compile("L((?:\\w+/)+(?:" + ALL_ANNOTATIONS + "));");
   private static final Set<String> NAME_ATTRIBUTES =
       Set.of("value", "name", "names", "alias", "alternate", "alternateNames", "alternativeNames");
+
+  /** Jackson's discriminator for each {@code JsonTypeInfo.Id} that has a default one. */
+  private static final Map<String, String> DEFAULT_DISCRIMINATORS =
+      Map.of("NAME", "@type", "SIMPLE_NAME", "@type", "CLASS", "@class", "MINIMAL_CLASS", "@c");
 
   /** Moshi's default. Other libraries use the empty string. */
   private static final String UNSET_NAME = "\0";
@@ -97,16 +103,34 @@ final class ForeignAnnotations {
                   .formatted(
                       variant.getSimpleName(), sealedType.getSimpleName(), name, annotation));
         }
-        if (hasName(annotation, "JsonTypeInfo|JsonbTypeInfo")
-            && readAttributes(annotation, Set.of("property", "key"))
-                .anyMatch(value -> !value.equals("") && !value.equals(discriminator))) {
+        if (hasName(annotation, "JsonTypeInfo")
+            && findDiscriminator(annotation).isPresent()
+            && readAttributes(annotation, Set.of("include"))
+                .anyMatch(inclusion -> !inclusion.toString().matches("(EXISTING_)?PROPERTY"))) {
+          throw new IllegalArgumentException(
+              ("%s has its discriminator '%s' among the record's fields, which contradicts %s. Use"
+                      + " include = PROPERTY, or remove that annotation.")
+                  .formatted(sealedType.getSimpleName(), discriminator, annotation));
+        }
+        String expectedDiscriminator =
+            hasName(annotation, "JsonTypeInfo|JsonbTypeInfo") ? findDiscriminator(annotation).orElse(discriminator) : discriminator;
+        if (!expectedDiscriminator.equals(discriminator)) {
           throw new IllegalArgumentException(
               ("%s has the discriminator '%s', which contradicts %s. Give it the expected name"
-                      + " with @JsonDiscriminator, or remove that annotation.")
-                  .formatted(sealedType.getSimpleName(), discriminator, annotation));
+                      + " with @JsonDiscriminator(\"%s\"), or remove that annotation.")
+                  .formatted(sealedType.getSimpleName(), discriminator, annotation, expectedDiscriminator));
         }
       }
     }
+  }
+
+  private static Optional<String> findDiscriminator(Annotation typeInfo) {
+    return Stream.concat(
+            readAttributes(typeInfo, Set.of("property", "key")).map(Object::toString),
+            readAttributes(typeInfo, Set.of("use"))
+                .map(id -> DEFAULT_DISCRIMINATORS.getOrDefault(id.toString(), "")))
+        .filter(name -> !name.isEmpty())
+        .findFirst();
   }
 
   private static Stream<Annotation> listSubtypeEntries(Annotation annotation, Class<?> variant) {

@@ -105,6 +105,22 @@ class JsonNamesTest {
     record Lost(int days) implements ConsistentUnion {}
   }
 
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  sealed interface WithDefaultDiscriminator {
+    record Lost() implements WithDefaultDiscriminator {}
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME)
+  @JsonDiscriminator("@type")
+  sealed interface ConsistentDefaultDiscriminator {
+    record Lost() implements ConsistentDefaultDiscriminator {}
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT, property = "type")
+  sealed interface WithWrapperObject {
+    record Lost() implements WithWrapperObject {}
+  }
+
   enum Status {
     @JsonName("pre-transit")
     @JsonProperty("pre-transit")
@@ -148,6 +164,17 @@ class JsonNamesTest {
     assertThat(roundTripJson(Codecs.of(ConsistentUnion.class), json)).isEqualTo(json);
     assertThatThrownBy(() -> Codecs.of(WithDiscriminator.class))
         .hasMessageContainingAll("contradicts", "@JsonDiscriminator");
+  }
+
+  @Test
+  void checksTheDefaultDiscriminatorAndItsInclusion() {
+    String json = "{\"%s\":\"Lost\"}".formatted(JsonTypeInfo.Id.NAME.getDefaultPropertyName());
+
+    assertThat(roundTripJson(Codecs.of(ConsistentDefaultDiscriminator.class), json)).isEqualTo(json);
+    assertThatThrownBy(() -> Codecs.of(WithDefaultDiscriminator.class))
+        .hasMessageContainingAll("contradicts", "@JsonDiscriminator(\"@type\")");
+    assertThatThrownBy(() -> Codecs.of(WithWrapperObject.class))
+        .hasMessageContainingAll("contradicts", "include = PROPERTY");
   }
 
   @Test
