@@ -113,12 +113,18 @@ final class ForeignAnnotations {
                   .formatted(sealedType.getSimpleName(), discriminator, annotation));
         }
         String expectedDiscriminator =
-            hasName(annotation, "JsonTypeInfo|JsonbTypeInfo") ? findDiscriminator(annotation).orElse(discriminator) : discriminator;
+            hasName(annotation, "JsonTypeInfo|JsonbTypeInfo")
+                ? findDiscriminator(annotation).orElse(discriminator)
+                : discriminator;
         if (!expectedDiscriminator.equals(discriminator)) {
           throw new IllegalArgumentException(
               ("%s has the discriminator '%s', which contradicts %s. Give it the expected name"
                       + " with @JsonDiscriminator(\"%s\"), or remove that annotation.")
-                  .formatted(sealedType.getSimpleName(), discriminator, annotation, expectedDiscriminator));
+                  .formatted(
+                      sealedType.getSimpleName(),
+                      discriminator,
+                      annotation,
+                      expectedDiscriminator));
         }
       }
     }

@@ -78,7 +78,8 @@ class StateMigrationTest {
         {"stage":"stage","key":"key","version":3,"updated_at":20,"states":{\
         "map":[{"key":9,"value":{"name":"c"}}],"list":[{"name":"b"},{"name":"c"}],\
         "value":{"name":"c"}}}\
-        """.replace("{\"name", "{" + expectedFieldPrefix + "\"name"),
+        """
+                .replace("{\"name", "{" + expectedFieldPrefix + "\"name"),
             """
         {"stage":"stage","key":"key","timer":{"domain":"EVENT_TIME","timestamp":77}}\
         """);

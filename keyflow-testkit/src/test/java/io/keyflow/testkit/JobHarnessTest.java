@@ -161,7 +161,8 @@ class JobHarnessTest {
       incompatible.sendRecord("values", "7");
       HarnessCheckpoint checkpoint = original.takeCheckpoint();
 
-      assertThatThrownBy(() -> upgraded.restoreCheckpoint(checkpoint)).hasMessageContaining("suggests a rename");
+      assertThatThrownBy(() -> upgraded.restoreCheckpoint(checkpoint))
+          .hasMessageContaining("suggests a rename");
       reduced.restoreCheckpoint(checkpoint);
       upgraded.restoreCheckpoint(reduced.takeCheckpoint());
 

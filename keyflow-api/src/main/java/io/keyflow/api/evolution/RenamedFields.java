@@ -23,7 +23,8 @@ final class RenamedFields {
       throw new IncompatibleSchemaException(
           path + "." + String.join(".", removedNames),
           "removing %s while adding %s suggests a rename. To keep a field's values, keep its record and its type, and annotate it with its stored name, as in @JsonName(\"%s\"). To discard them, remove and add fields in separate upgrades."
-              .formatted(formatFields(removedFields), formatFields(addedFields), removedNames.getLast()));
+              .formatted(
+                  formatFields(removedFields), formatFields(addedFields), removedNames.getLast()));
     }
   }
 
@@ -38,8 +39,7 @@ final class RenamedFields {
     return fields;
   }
 
-  private static void collectFields(
-      List<String> names, Schema schema, List<List<String>> fields) {
+  private static void collectFields(List<String> names, Schema schema, List<List<String>> fields) {
     switch (schema.kind()) {
       case OPTIONAL -> collectFields(names, schema.children().getFirst(), fields);
       case RECORD -> {

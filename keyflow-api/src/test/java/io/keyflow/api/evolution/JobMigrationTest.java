@@ -48,7 +48,8 @@ class JobMigrationTest {
 
   record ReducedStop(String facility, OldStatus status) {}
 
-  record ReducedParcel(int count, Map<String, List<ReducedStop>> routes, JsonNumber lat, @Nullable String note) {}
+  record ReducedParcel(
+      int count, Map<String, List<ReducedStop>> routes, JsonNumber lat, @Nullable String note) {}
 
   record Defaults(
       boolean flag, long total, double ratio, String text, JsonNumber number, List<String> tags) {}
@@ -123,8 +124,12 @@ class JobMigrationTest {
     var stored =
         new OldParcel(-7, stops, Map.of("west", stops), JsonNumber.parse("1e2"), "fragile");
     var reduced = new ByteWriter(0);
-    planMigration(List.of(declareValue("s", OldParcel.class)), List.of(declareValue("s", ReducedParcel.class)))
-        .states().getFirst().valueConverter()
+    planMigration(
+            List.of(declareValue("s", OldParcel.class)),
+            List.of(declareValue("s", ReducedParcel.class)))
+        .states()
+        .getFirst()
+        .valueConverter()
         .convert(new ByteReader(CodecFixtures.encode(Codecs.of(OldParcel.class), stored)), reduced);
     StageMigration migration =
         planMigration(

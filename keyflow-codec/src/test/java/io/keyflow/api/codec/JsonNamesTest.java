@@ -116,7 +116,10 @@ class JsonNamesTest {
     record Lost() implements ConsistentDefaultDiscriminator {}
   }
 
-  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT, property = "type")
+  @JsonTypeInfo(
+      use = JsonTypeInfo.Id.NAME,
+      include = JsonTypeInfo.As.WRAPPER_OBJECT,
+      property = "type")
   sealed interface WithWrapperObject {
     record Lost() implements WithWrapperObject {}
   }
@@ -170,7 +173,8 @@ class JsonNamesTest {
   void checksTheDefaultDiscriminatorAndItsInclusion() {
     String json = "{\"%s\":\"Lost\"}".formatted(JsonTypeInfo.Id.NAME.getDefaultPropertyName());
 
-    assertThat(roundTripJson(Codecs.of(ConsistentDefaultDiscriminator.class), json)).isEqualTo(json);
+    assertThat(roundTripJson(Codecs.of(ConsistentDefaultDiscriminator.class), json))
+        .isEqualTo(json);
     assertThatThrownBy(() -> Codecs.of(WithDefaultDiscriminator.class))
         .hasMessageContainingAll("contradicts", "@JsonDiscriminator(\"@type\")");
     assertThatThrownBy(() -> Codecs.of(WithWrapperObject.class))

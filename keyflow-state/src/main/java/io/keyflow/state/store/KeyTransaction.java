@@ -73,7 +73,8 @@ public final class KeyTransaction implements KeyState {
     EntryShape shape = schema.getShape(Entry.ROOT);
     cellsBySlot = new PendingCell[schema.getLayout().slots().size()];
     for (CellChange cell : change.getCells()) {
-      cellsBySlot[cell.getCell().getSlot()] = new PendingCell(cell, limits.maxCallBytes(), accessCheck);
+      cellsBySlot[cell.getCell().getSlot()] =
+          new PendingCell(cell, limits.maxCallBytes(), accessCheck);
     }
     maps =
         Arrays.stream(shape.getMapFields())

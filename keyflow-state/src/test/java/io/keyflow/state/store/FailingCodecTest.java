@@ -46,7 +46,9 @@ class FailingCodecTest {
       test.beginTransaction("key");
 
       assertThatThrownBy(
-              () -> transaction.addElement(TestStore.LIST, Codecs.of(Texts.class), new Texts(element)))
+              () ->
+                  transaction.addElement(
+                      TestStore.LIST, Codecs.of(Texts.class), new Texts(element)))
           .hasMessage("abandoned");
     }
   }

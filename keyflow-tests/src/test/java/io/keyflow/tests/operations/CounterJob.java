@@ -36,7 +36,11 @@ public final class CounterJob implements Job {
               Upgraded.class,
               new Upgraded(0, 0, 0, ""),
               (state, event) ->
-                  new Upgraded(state.idSum() + event.id(), state.added() + 1, state.count() + 1, state.label()));
+                  new Upgraded(
+                      state.idSum() + event.id(),
+                      state.added() + 1,
+                      state.count() + 1,
+                      state.label()));
       default -> defineCounter(job, Incompatible.class, new Incompatible(""), (state, _) -> state);
     }
   }

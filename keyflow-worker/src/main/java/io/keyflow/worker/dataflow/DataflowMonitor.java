@@ -87,6 +87,10 @@ final class DataflowMonitor {
         .listSourceTasks()
         .forEach(
             task -> task.getStatus().getWaitCondition(isCatchingUp).ifPresent(conditions::add));
+    tasks.listKeyedTasks().stream()
+        .flatMap(task -> task.getStatistics().getWaitCondition().stream())
+        .distinct()
+        .forEach(conditions::add);
     replayTask.getWaitCondition().ifPresent(conditions::add);
     conditions.addAll(tasks.getTables().listWaitConditions());
     if (current != null && current.outputQuota().isExhausted()) {

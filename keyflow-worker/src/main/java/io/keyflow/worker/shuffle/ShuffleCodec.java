@@ -28,7 +28,7 @@ import java.util.List;
  * credit    = channel:u16 limit:i64 pauseRequest:u8
  * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
  *           | 3 watermark caughtUp:u8 readUpTo:i64
- * watermark = millis:i64 idle:u8 idleReadUpTo:i64
+ * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64
  * </pre>
  */
 final class ShuffleCodec {
@@ -196,10 +196,11 @@ final class ShuffleCodec {
     frame
         .writeLong(watermark.millis())
         .writeBoolean(watermark.isIdle())
-        .writeLong(watermark.idleReadUpToNanos());
+        .writeLong(watermark.idleReadUpToNanos())
+        .writeLong(watermark.timerLimitMillis());
   }
 
   private static Watermark decodeWatermark(ByteBuf frame) {
-    return new Watermark(frame.readLong(), frame.readBoolean(), frame.readLong());
+    return new Watermark(frame.readLong(), frame.readBoolean(), frame.readLong(), frame.readLong());
   }
 }

@@ -6,8 +6,12 @@ package io.keyflow.worker.shuffle;
  * @param isIdle whether all of those splits are idle, so that they hold back no other split
  * @param idleReadUpToNanos the time, on this worker's monotonic clock, up to which the idle ones
  *     among the splits are known to have had no event, or {@link #NO_IDLE_SPLIT}
+ * @param timerLimitMillis the time before the first event-time timer of the idle stages upstream,
+ *     whose output must not become late, or {@link #NO_TIMER_LIMIT}
  */
-public record Watermark(long millis, boolean isIdle, long idleReadUpToNanos) {
+public record Watermark(
+    long millis, boolean isIdle, long idleReadUpToNanos, long timerLimitMillis) {
+  public static final long NO_TIMER_LIMIT = Long.MAX_VALUE;
   public static final long NO_IDLE_SPLIT = Long.MAX_VALUE;
 
   /** The watermark of no splits: the identity of {@link #mergeWith}. */
@@ -15,6 +19,17 @@ public record Watermark(long millis, boolean isIdle, long idleReadUpToNanos) {
 
   public Watermark(long millis, boolean isIdle) {
     this(millis, isIdle, NO_IDLE_SPLIT);
+  }
+
+  public Watermark(long millis, boolean isIdle, long idleReadUpToNanos) {
+    this(millis, isIdle, idleReadUpToNanos, NO_TIMER_LIMIT);
+  }
+
+  /** Returns this watermark with a time of at most {@link #timerLimitMillis}. */
+  public Watermark applyTimerLimit() {
+    return millis <= timerLimitMillis
+        ? this
+        : new Watermark(timerLimitMillis, isIdle, idleReadUpToNanos, timerLimitMillis);
   }
 
   /**
@@ -26,13 +41,14 @@ public record Watermark(long millis, boolean isIdle, long idleReadUpToNanos) {
     return new Watermark(
         selectsOther ? other.millis : millis,
         isIdle && other.isIdle,
-        Math.min(idleReadUpToNanos, other.idleReadUpToNanos));
+        Math.min(idleReadUpToNanos, other.idleReadUpToNanos),
+        Math.min(timerLimitMillis, other.timerLimitMillis));
   }
 
   /** Returns this watermark for a monotonic clock that is {@code offsetNanos} ahead. */
   Watermark shiftClock(long offsetNanos) {
     return idleReadUpToNanos == NO_IDLE_SPLIT
         ? this
-        : new Watermark(millis, isIdle, idleReadUpToNanos + offsetNanos);
+        : new Watermark(millis, isIdle, idleReadUpToNanos + offsetNanos, timerLimitMillis);
   }
 }

@@ -10,7 +10,6 @@ import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.api.window.Windows;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.Map;
@@ -162,10 +161,48 @@ class DataflowLatenessTest {
     }
 
     assertThat(cluster.readCount(1, TestCluster.KEYS.getLast())).isEqualTo(1);
+
+    appendEventEverySecond(15);
+    assertThat(cluster.workers.getFirst().dataflow.getWaitConditions(false))
+        .asString()
+        .contains("punctual", "a window or timer of an earlier stage");
+    cluster.table.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+    appendEventEverySecond(5);
+    assertThat(cluster.workers.getFirst().dataflow.getWaitConditions(false)).isEmpty();
+    assertThat(cluster.readCount(1, TestCluster.KEYS.getLast())).isEqualTo(2);
   }
 
   @Test
-  @ExpectedFailure(bug = "59", message = "watermark of the two-input stage")
+  void advancesUpToTheFirstTimerOfAnIdleStageBehindAnotherStage() {
+    cluster.addSecondSource();
+    long timerMillis = cluster.events.getWallMillis() + 25_000;
+    cluster.startJob(
+        job ->
+            countPunctualEvents(
+                countEvents(
+                        "intermediate",
+                        job.readJson("table", Event.class)
+                            .withEventTime(EVENT_TIME)
+                            .keyBy(Event.class, Event::key)
+                            .<Event>process(
+                                "timers",
+                                (_, context) ->
+                                    context.registerTimer(TimeDomain.EVENT_TIME, timerMillis)),
+                        Event::key)
+                    .mergeWith(readEvents(job).withEventTime(EVENT_TIME))),
+        2,
+        SETTINGS);
+    cluster.table.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+    appendEventEverySecond(40);
+    cluster.takeCheckpoint();
+    cluster.startAttempt(cluster.workers);
+    appendEventEverySecond(15);
+    cluster.takeCheckpoint();
+
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis()).isEqualTo(timerMillis - 1);
+  }
+
+  @Test
   void passesAnIdleUpstreamStageWithAPendingEventTimeTimer() {
     cluster.addSecondSource();
     long timerMillis = cluster.events.getWallMillis() + Duration.ofDays(1).toMillis();
@@ -192,6 +229,13 @@ class DataflowLatenessTest {
     assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
         .as("watermark of the two-input stage")
         .isGreaterThan(cluster.events.getWallMillis() - 5000);
+  }
+
+  private void appendEventEverySecond(int eventCount) {
+    for (int index = 0; index < eventCount; index++) {
+      cluster.source.appendRecord(0, formatEvent(cluster.events.getWallMillis()));
+      cluster.advanceMillis(1000);
+    }
   }
 
   private static void countPunctualEvents(EventStream<Event> events) {

@@ -65,6 +65,7 @@ final class KeyedEpoch<O> {
   private final MemoryQuota.Account memoryAccount;
   private final WatermarkGate watermarkGate;
   private final TimerDriver timerDriver;
+  private final TimerWaits timerWaits;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
@@ -73,6 +74,7 @@ final class KeyedEpoch<O> {
   private boolean isCaughtUp;
   private boolean hasOverrunMemory;
   private long forwardedWatermarkMillis = Long.MIN_VALUE;
+  private long forwardedTimerLimitMillis = Watermark.NO_TIMER_LIMIT;
   private TaskOutput<O> output;
 
   KeyedEpoch(KeyedTask<O> task, KeyedOperator operator, TaskOutput<O> output, KeyedTaskPlan plan) {
@@ -100,6 +102,8 @@ final class KeyedEpoch<O> {
       heldEvents.retryExceptions();
     }
     this.clocks = plan.clocks().toBuilder();
+    timerWaits = new TimerWaits(definition.stage().name());
+    statistics.setTimerWaits(timerWaits);
     statistics.setStateStatistics(operator.getStatistics());
     this.memoryAccount = epoch.memoryQuota().openAccount(statistics.getStateStatistics());
     operator.advanceWatermark(clocks.getEventTimeMillis());
@@ -333,7 +337,9 @@ final class KeyedEpoch<O> {
         // The lost checkpoint had this watermark with no more input (R2).
         // An earlier stage may now hold an event, whose output must not become late.
         long maxMillis =
-            definition.eventTime().followsStage() ? progress.eventTime().millis() : Long.MAX_VALUE;
+            definition.eventTime().followsStage()
+                ? progress.eventTime().applyTimerLimit().millis()
+                : Long.MAX_VALUE;
         advanceEventTime(Math.min(clocks.getRegainTimes().getEventTimeMillis(), maxMillis));
       }
     }
@@ -348,7 +354,9 @@ final class KeyedEpoch<O> {
     }
     heldEventDriver.setReadUpToNanos(readUpToNanos);
     isProgressPending = true;
-    inputWatermark = definition.eventTime().limitIdleAdvance(progress.eventTime(), clock);
+    timerWaits.recordWatermark(progress.eventTime(), clock.getElapsedNanos());
+    inputWatermark =
+        definition.eventTime().limitIdleAdvance(progress.eventTime().applyTimerLimit(), clock);
     if (readUpToNanos == Progress.UNKNOWN_TIME && progress.eventTime().millis() == Long.MIN_VALUE) {
       return; // A sender that has not reported in this epoch must not cancel the pending
       // watermarks.
@@ -387,21 +395,27 @@ final class KeyedEpoch<O> {
         definition.eventTime().forwardsIdleness()
             && inputWatermark.isIdle()
             && watermarkMillis >= inputWatermark.millis()
-            && operator.getNextEventTimerMillis() == Long.MAX_VALUE
             && heldEvents.getWatermarkLimit() == Long.MAX_VALUE;
+    long timerLimitMillis =
+        isIdle
+            ? Math.min(inputWatermark.timerLimitMillis(), getTimerLimitMillis())
+            : Watermark.NO_TIMER_LIMIT;
     if (!isProgressPending
         && isIdle == isOutputIdle
+        && timerLimitMillis == forwardedTimerLimitMillis
         && watermarkMillis == forwardedWatermarkMillis) {
       return;
     }
     forwardedWatermarkMillis = watermarkMillis;
+    forwardedTimerLimitMillis = timerLimitMillis;
     isProgressPending = false;
     isOutputIdle = isIdle;
     operator.setOutputIdle(isIdle);
     output.writeProgress(
         new Progress(
             isIdle
-                ? new Watermark(watermarkMillis, true, inputWatermark.idleReadUpToNanos())
+                ? new Watermark(
+                    watermarkMillis, true, inputWatermark.idleReadUpToNanos(), timerLimitMillis)
                 : new Watermark(watermarkMillis, !definition.eventTime().isDeclared()),
             hasRegained,
             heldEventDriver.limitReadUpToNanos(readUpToNanos)));
@@ -416,11 +430,16 @@ final class KeyedEpoch<O> {
    * therefore waits.
    */
   private long getOutputWatermarkMillis() {
-    long firedMillis =
-        Math.min(
-            clocks.getEventTimeMillis(),
-            Math.max(operator.getNextEventTimerMillis(), Long.MIN_VALUE + 1) - 1);
+    long firedMillis = Math.min(clocks.getEventTimeMillis(), getTimerLimitMillis());
     return Math.max(
         forwardedWatermarkMillis, Math.min(firedMillis, heldEvents.getWatermarkLimit()));
+  }
+
+  /** Returns the greatest watermark at which the output of no event-time timer is late. */
+  private long getTimerLimitMillis() {
+    long timerMillis = operator.getNextEventTimerMillis();
+    return timerMillis == Long.MAX_VALUE
+        ? Watermark.NO_TIMER_LIMIT
+        : Math.max(timerMillis, Long.MIN_VALUE + 1) - 1;
   }
 }

@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.operators.HeldEvents;
 import io.keyflow.operators.RecordLayout;
+import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.StateStatistics;
 import io.keyflow.worker.shuffle.Progress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jctools.queues.SpscArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The throughput, the lag, the state size and a sample of the keys of one keyed task.
@@ -46,6 +49,7 @@ public final class KeyedTaskStatistics {
 
   private volatile long readUpToNanos = Progress.UNKNOWN_TIME;
   private volatile boolean isReadUpToFrozen;
+  private volatile @Nullable TimerWaits timerWaits;
   private volatile long barrierLagMillis = Long.MAX_VALUE;
 
   /** Returns the {@link Progress#readUpToNanos} that the task's state reflects. */
@@ -120,9 +124,18 @@ public final class KeyedTaskStatistics {
   }
 
   void resetReadUpTo() {
+    timerWaits = null;
     barrierLagMillis = Long.MAX_VALUE;
     isReadUpToFrozen = false;
     readUpToNanos = Progress.UNKNOWN_TIME;
+  }
+
+  public Optional<WaitCondition> getWaitCondition() {
+    return Optional.ofNullable(timerWaits).flatMap(TimerWaits::getWaitCondition);
+  }
+
+  void setTimerWaits(TimerWaits waits) {
+    timerWaits = waits;
   }
 
   public long getWatermarkMillis() {

@@ -69,7 +69,8 @@ public record StageEventTime(
         Math.min(
             watermark.millis(), Math.max(0, idleUntilMillis) - idleDisorderMillis.getAsLong() - 1),
         true,
-        watermark.idleReadUpToNanos());
+        watermark.idleReadUpToNanos(),
+        watermark.timerLimitMillis());
   }
 
   private static boolean meetsOtherSources(

@@ -1,0 +1,70 @@
+package io.keyflow.worker.task.keyed;
+
+import io.keyflow.protocol.control.WaitCondition;
+import io.keyflow.worker.shuffle.Watermark;
+import java.time.Instant;
+import java.util.Optional;
+
+/**
+ * The timers for which a keyed task's queries or event time wait in one epoch, for the status.
+ *
+ * <p>Thread ownership: the task's thread writes, and any thread may read.
+ */
+final class TimerWaits {
+  /** A timer limit can be outdated for a moment while an idle stage resumes. */
+  private static final long MIN_REPORTED_WAIT_NANOS = 5_000_000_000L;
+
+  private final String stageName;
+  private long limitMillis = Watermark.NO_TIMER_LIMIT;
+  private long limitStartNanos;
+  private volatile long reportedLimitMillis = Watermark.NO_TIMER_LIMIT;
+  private volatile long awaitedTimerMillis;
+
+  TimerWaits(String stageName) {
+    this.stageName = stageName;
+  }
+
+  /** Sets the processing-time timer for which a fallback waits, or 0. */
+  void setAwaitedTimerMillis(long millis) {
+    awaitedTimerMillis = millis;
+  }
+
+  /** Records the input's watermark, before its timer limit is applied. */
+  void recordWatermark(Watermark watermark, long nowNanos) {
+    long newLimitMillis =
+        watermark.millis() > watermark.timerLimitMillis()
+            ? watermark.timerLimitMillis()
+            : Watermark.NO_TIMER_LIMIT;
+    if (newLimitMillis != limitMillis) {
+      limitMillis = newLimitMillis;
+      limitStartNanos = nowNanos;
+    }
+    reportedLimitMillis =
+        nowNanos - limitStartNanos >= MIN_REPORTED_WAIT_NANOS
+            ? limitMillis
+            : Watermark.NO_TIMER_LIMIT;
+  }
+
+  Optional<WaitCondition> getWaitCondition() {
+    long timerMillis = awaitedTimerMillis;
+    if (timerMillis > 0) {
+      return createCondition(
+          "Queries wait for the processing-time timers of stage '%s' up to %s, which the lost checkpoint may have fired. `keyflow restore` accepts the latest saved checkpoint instead."
+              .formatted(stageName, Instant.ofEpochMilli(timerMillis)));
+    }
+    long watermarkMillis = reportedLimitMillis;
+    return watermarkMillis == Watermark.NO_TIMER_LIMIT
+        ? Optional.empty()
+        : createCondition(
+            "Event time of stage '%s' waits at %s for a window or timer of an earlier stage whose sources are idle. It continues with their next events, or if they use withIdleAdvance."
+                .formatted(stageName, Instant.ofEpochMilli(watermarkMillis)));
+  }
+
+  private static Optional<WaitCondition> createCondition(String message) {
+    return Optional.of(
+        WaitCondition.newBuilder()
+            .setKind(WaitCondition.Kind.KIND_SOURCE_LAG)
+            .setMessage(message)
+            .build());
+  }
+}
