@@ -21,9 +21,19 @@ public final class CollectingHandler implements RecordHandler {
   private final List<String> values = new ArrayList<>();
 
   private final List<String> invalidRecordKeys = new ArrayList<>();
+  private boolean shouldEndPoll;
 
   public List<String> getInvalidRecordKeys() {
     return invalidRecordKeys;
+  }
+
+  public void endPollsAfterOneRecord() {
+    shouldEndPoll = true;
+  }
+
+  @Override
+  public boolean shouldEndPoll() {
+    return shouldEndPoll;
   }
 
   public List<String> getValues() {

@@ -47,6 +47,7 @@ public final class CallGuard {
   private long observedCallNumber;
   private long lastSupervisionNanos;
   private long callNanos;
+  private boolean hasProgressed;
   private long cancelledNanos;
   private long timedOutCallNumber = NO_CALL;
   private long callNumberAfterTimeout = NO_CALL;
@@ -106,6 +107,11 @@ public final class CallGuard {
     return callNanos > 0;
   }
 
+  /** Returns whether a call began or ended between the latest two supervisions. */
+  public synchronized boolean hasProgressed() {
+    return hasProgressed;
+  }
+
   /** Returns the guard for the thread that takes over from an abandoned call. */
   public CallGuard createSuccessor() {
     var successor = new CallGuard();
@@ -124,6 +130,7 @@ public final class CallGuard {
     lastSupervisionNanos = nowNanos;
     long currentCallNumber = (long) CALL_NUMBER.getVolatile(this);
     Thread caller = thread;
+    hasProgressed = currentCallNumber != observedCallNumber;
     if (currentCallNumber != observedCallNumber || (currentCallNumber & 1) == 0) {
       if (timedOutCallNumber != NO_CALL) {
         callNumberAfterTimeout = timedOutCallNumber + 2;

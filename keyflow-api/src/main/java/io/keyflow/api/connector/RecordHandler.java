@@ -47,4 +47,12 @@ public interface RecordHandler {
       RecordAttributes attributes) {
     onInvalidRecord(splitIndex, recordOffset, prefix, cause);
   }
+
+  /**
+   * Returns whether the poll should end with the record just delivered, because the job's functions
+   * are slow. If a reader continues for seconds, the rest of its poll is read again after a seek.
+   */
+  default boolean shouldEndPoll() {
+    return false;
+  }
 }

@@ -158,7 +158,7 @@ final class FileCursor {
       if (batch[index] == '\n') {
         deliverLine(batch, (int) (position - batchStart), index, handler);
         position = batchStart + index + 1;
-        if (position - firstLineStart >= maxBytes) {
+        if (position - firstLineStart >= maxBytes || handler.shouldEndPoll()) {
           return;
         }
       }

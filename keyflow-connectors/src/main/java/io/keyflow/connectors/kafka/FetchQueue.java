@@ -164,6 +164,9 @@ final class FetchQueue {
         decoder.deliverRecord(partition.getSplitIndex(), handler);
         partition.advancePosition(decoder.getOffset() + 1);
         remainingRecordCount--;
+        if (handler.shouldEndPoll()) {
+          remainingBytes = 0;
+        }
       }
     }
   }

@@ -131,6 +131,16 @@ class JsonLinesSourceTest {
   }
 
   @Test
+  void endsAPollAtTheHandlersRequest() throws IOException {
+    SourceReader reader = createReader(appendText("input.jsonl", "[1]\n[2]\n[3]\n"));
+    var handler = new CollectingHandler();
+    handler.endPollsAfterOneRecord();
+
+    assertThat(reader.poll(Duration.ZERO, handler)).isOne();
+    assertThat(readToEnd(reader)).containsExactly("[2]", "[3]");
+  }
+
+  @Test
   void fileIsAPrefixOfAnotherUntilItHasALineOfItsOwn() throws IOException {
     appendText("a.jsonl", "[0]\n");
     appendText("b.jsonl", "[0]\n[1]\n");

@@ -38,6 +38,23 @@ class FetchQueueTest implements RecordHandler, RecordAttributes.Visitor {
   private final List<ByteBuffer> releasedBuffers = new ArrayList<>();
   private final List<String> attributes = new ArrayList<>();
   private PartitionState partition;
+  private boolean shouldEndPoll;
+
+  @Override
+  public boolean shouldEndPoll() {
+    return shouldEndPoll;
+  }
+
+  @Test
+  void endsADeliveryAtTheHandlersRequest() throws IOException {
+    var record = new SimpleRecord(new byte[1]);
+    shouldEndPoll = true;
+
+    deliverAll(MemoryRecords.withRecords(Compression.NONE, record, record).buffer(), 0, true);
+
+    assertThat(deliveries).extracting(Delivery::offset).containsExactly(0L, 1L);
+    assertThat(partition.getPosition()).isEqualTo(2);
+  }
 
   @ParameterizedTest
   @CsvSource({
@@ -224,7 +241,7 @@ class FetchQueueTest implements RecordHandler, RecordAttributes.Visitor {
     queue.addResponse("1", buffer, batches);
     while (!queue.isEmpty()) {
       assertThat(releasedBuffers).isEmpty();
-      assertThat(queue.deliverRecords(this, 100)).isLessThanOrEqualTo(100);
+      assertThat(queue.deliverRecords(this, 100)).isLessThanOrEqualTo(shouldEndPoll ? 1 : 100);
     }
     if (partition.getFailure() != null) {
       throw partition.getFailure();

@@ -58,6 +58,8 @@ public final class SimulatedSource {
   private boolean isLagKnown = true;
   private boolean hasFingerprints;
   private boolean identifiesData;
+  private int fixedPollRecordCount;
+  private boolean endsPollsOnRequest;
 
   public SimulatedSource(EventQueue events) {
     this.events = events;
@@ -156,6 +158,12 @@ public final class SimulatedSource {
   /** Makes {@link Source#identifyData} return the ID of the split. */
   public void enableDataIdentity() {
     identifiesData = true;
+  }
+
+  /** Makes polls deliver {@code recordCount} records of each split, instead of a random few. */
+  public void setPollSize(int recordCount, boolean endsPollsOnRequest) {
+    this.fixedPollRecordCount = recordCount;
+    this.endsPollsOnRequest = endsPollsOnRequest;
   }
 
   public void hideLag() {
@@ -300,7 +308,7 @@ public final class SimulatedSource {
         long count =
             Math.min(
                 getVisibleEndOffset(assignedSplits[index]) - positions[index],
-                1 + events.getRandom().nextInt(MAX_RECORDS_PER_SPLIT_POLL));
+                fixedPollRecordCount > 0 ? fixedPollRecordCount : 1 + events.getRandom().nextInt(MAX_RECORDS_PER_SPLIT_POLL));
         for (; count > 0; count--, recordCount++) {
           StoredRecord record = splits.get(assignedSplits[index]).get(positions[index]);
           ByteString content = record.content();
@@ -319,6 +327,9 @@ public final class SimulatedSource {
               0,
               content == null ? 0 : content.size(),
               record.attributes());
+          if (endsPollsOnRequest && handler.shouldEndPoll()) {
+            return recordCount + 1;
+          }
         }
       }
       if (recordCount == 0 && splitFailure != null) {

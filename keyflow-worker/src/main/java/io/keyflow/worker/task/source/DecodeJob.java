@@ -29,6 +29,8 @@ final class DecodeJob<T> implements AttributedRecordHandler {
   private final CallGuard guard;
   private final ByteWriter content = new ByteWriter();
   private final AttributeBuffer attributeBuffer = new AttributeBuffer(content);
+  private long maxRecordCount = Long.MAX_VALUE;
+  private int recordCount;
   private volatile long startNanos;
   private volatile boolean isDone;
   private volatile @Nullable Throwable abandonedCallFailure;
@@ -40,6 +42,21 @@ final class DecodeJob<T> implements AttributedRecordHandler {
 
   SourceRecordHandler<T> getHandler() {
     return handler;
+  }
+
+  /** Prepares for a poll, which the reader is asked to end after {@code newMaxRecordCount} records. */
+  void startPoll(long newMaxRecordCount) {
+    maxRecordCount = newMaxRecordCount;
+    recordCount = 0;
+  }
+
+  int getRecordCount() {
+    return recordCount;
+  }
+
+  @Override
+  public boolean shouldEndPoll() {
+    return recordCount >= maxRecordCount;
   }
 
   /** A reader's count need not include invalid records, but this result does. */
@@ -81,8 +98,8 @@ final class DecodeJob<T> implements AttributedRecordHandler {
    * Ends the job and returns true if its call is abandoned. Called by the {@link CallSupervisor}.
    */
   boolean superviseCall(long nowNanos, Duration callTimeout) {
-    if (guard.isInLongCall()) {
-      startNanos = nowNanos; // The call has its own timeout, so it is not a stall.
+    if (guard.isInLongCall() || guard.hasProgressed()) {
+      startNanos = nowNanos; // Each call has its own timeout, so it is not a stall.
     }
     if (!guard.supervise(nowNanos, CallSupervisor.INTERVAL, callTimeout)) {
       return false;
@@ -105,6 +122,7 @@ final class DecodeJob<T> implements AttributedRecordHandler {
       int arrayOffset,
       int length,
       RecordAttributes attributes) {
+    recordCount++;
     long timestamp = handler.resolveTimestamp(timestampMillis);
     writeHeader(splitIndex, recordOffset, array == null ? NO_VALUE : length, attributes);
     content.writeLong(timestamp);

@@ -101,7 +101,7 @@ final class DetachedPoller<T> {
     var guard = new CallGuard();
     return new DecodeJob<>(
         new SourceRecordHandler<>(
-            definition,
+            task,
             epoch,
             splits,
             new SourceCaller<>(definition, output, guard),

@@ -40,6 +40,7 @@ final class SourcePoller<T> {
   private boolean hasDiscardedJobs;
   private boolean isInDirectPoll;
   private long serialUntilNanos = Long.MIN_VALUE;
+  private long maxJobRecordCount = Long.MAX_VALUE;
 
   SourcePoller(
       SourceTask<T> task, TaskEpoch epoch, List<SplitState> splits, SourceCaller<T> caller) {
@@ -50,7 +51,7 @@ final class SourcePoller<T> {
     this.output = caller.getOutput();
     demand = new DecodeDemand(definition.clock());
     directHandler =
-        new SourceRecordHandler<>(definition, epoch, splits, caller, false, task::markBusy);
+        new SourceRecordHandler<>(task, epoch, splits, caller, false, task::markBusy);
   }
 
   boolean hasRunningJobs() {
@@ -114,11 +115,20 @@ final class SourcePoller<T> {
       if (!hasDiscardedJobs) {
         output.appendStagedOutput(job.getHandler().getOutput());
         job.getHandler().advanceSplits();
+        adaptJobSize(job.getHandler(), job.getRecordCount());
         freeJobs.addFirst(job);
       }
     }
     task.setOldestJob(runningJobs.peekFirst());
     return runningJobs.size() < previousJobCount;
+  }
+
+  /** A job's records count only at its end, for which a recovery may wait (R2). */
+  private void adaptJobSize(SourceRecordHandler<T> handler, int recordCount) {
+    maxJobRecordCount =
+        recordCount > 0 && handler.isPollSlow()
+            ? Math.ceilDiv(recordCount, handler.countPollSupervisions())
+            : Math.max(maxJobRecordCount, 2L * recordCount);
   }
 
   private boolean needsSerialDecoding() {
@@ -130,7 +140,9 @@ final class SourcePoller<T> {
     freeJobs.clear();
     isInDirectPoll = true;
     try {
-      return reader.poll(timeout, directHandler);
+      int recordCount = reader.poll(timeout, directHandler);
+      adaptJobSize(directHandler, recordCount);
+      return recordCount;
     } finally {
       // A poll that fails can still have delivered records.
       directHandler.endPoll(reader);
@@ -141,6 +153,7 @@ final class SourcePoller<T> {
 
   private int pollIntoJob(SourceReader reader, Duration timeout) throws IOException {
     DecodeJob<T> job = freeJobs.isEmpty() ? createJob() : freeJobs.removeFirst();
+    job.startPoll(maxJobRecordCount);
     try {
       return reader.poll(runningJobs.isEmpty() ? timeout : TIMEOUT_WHILE_DECODING, job);
     } finally {
@@ -154,6 +167,6 @@ final class SourcePoller<T> {
     var guard = new CallGuard();
     var caller = new SourceCaller<>(definition, output.createStagedOutput(), guard);
     return new DecodeJob<>(
-        new SourceRecordHandler<>(definition, epoch, splits, caller, true, _ -> {}), guard);
+        new SourceRecordHandler<>(task, epoch, splits, caller, true, _ -> {}), guard);
   }
 }

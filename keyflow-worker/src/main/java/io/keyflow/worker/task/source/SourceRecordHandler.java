@@ -27,6 +27,13 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
   /** Credit is checked only between polls, so the records after this much output are read again. */
   private static final long MAX_POLL_OUTPUT_BYTES = 16 << 20;
 
+  /** No barrier or rollback passes during a poll, so the reader is asked to end it after 0.2 to 0.4 s. */
+  private static final int POLL_END_SUPERVISION_COUNT = 2;
+
+  /** If the reader continues, the records after 3 s are read again. */
+  private static final int MAX_POLL_SUPERVISION_COUNT = 15;
+
+  private final SourceTask<T> task;
   private final SourceCaller<T> caller;
   private final boolean isParallel;
   private final boolean rejectsFailures;
@@ -44,6 +51,7 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
 
   private final PolledEventTimes eventTimes = new PolledEventTimes();
   private boolean isInBatch;
+  private long startSupervisionCount;
   private long outputLimitBytes;
   private boolean hasExceededOutputLimit;
   private long wallMillis;
@@ -60,12 +68,14 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
    * @param batchStart called at the first record of each poll, with the monotonic time
    */
   SourceRecordHandler(
-      SourceTask.Definition<T> definition,
+      SourceTask<T> task,
       TaskEpoch epoch,
       List<SplitState> splits,
       SourceCaller<T> caller,
       boolean isParallel,
       LongConsumer batchStart) {
+    SourceTask.Definition<T> definition = task.getDefinition();
+    this.task = task;
     this.caller = caller;
     this.isParallel = isParallel;
     this.rejectsFailures = definition.node().failurePolicy().rejectsAfter(1);
@@ -146,10 +156,25 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
     decodeRecord(splitIndex, recordOffset, timestamp, array, arrayOffset, length, attributes);
   }
 
+  @Override
+  public boolean shouldEndPoll() {
+    return isInBatch && isPollSlow();
+  }
+
+  boolean isPollSlow() {
+    return countPollSupervisions() >= POLL_END_SUPERVISION_COUNT;
+  }
+
+  /** Returns the number of supervisions since the first record of the latest poll with records. */
+  long countPollSupervisions() {
+    return task.getSupervisionCount() - startSupervisionCount;
+  }
+
   /** Replaces a missing timestamp by the wall clock. Called during the poll. */
   long resolveTimestamp(long timestampMillis) {
     if (!isInBatch) {
       isInBatch = true;
+      startSupervisionCount = task.getSupervisionCount();
       outputLimitBytes = getOutput().sumWrittenBytes() + MAX_POLL_OUTPUT_BYTES;
       long nowNanos = clock.getElapsedNanos();
       batchStart.accept(nowNanos);
@@ -192,7 +217,7 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
         return;
       }
     }
-    if (getOutput().sumWrittenBytes() > outputLimitBytes) {
+    if (getOutput().sumWrittenBytes() > outputLimitBytes || (!isParallel && countPollSupervisions() >= MAX_POLL_SUPERVISION_COUNT)) {
       if (isParallel) {
         hasExceededOutputLimit = true;
         parallelFailure = new IllegalStateException("The output of the poll exceeds its limit");

@@ -75,6 +75,8 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   /** The decodes in progress, including those of earlier attempts. */
   private final Queue<DecodeJob<T>> supervisedJobs = new ConcurrentLinkedQueue<>();
 
+  private final AtomicLong supervisionCount = new AtomicLong();
+
   /** Confined to the control thread. */
   private List<SplitId> assignedSplits = List.of();
 
@@ -231,14 +233,15 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
         : Math.max(0, nowNanos - job.getStartNanos());
   }
 
-  /** A retry of one record, or a dependency that hangs, makes successive calls time out. */
+  /** A retry of one record, or a dependency that hangs, makes successive calls time out. A poll of many slow calls is no stall either. */
   @Override
   protected boolean isInputSuspected(Duration callTimeout) {
-    return getCallGuard().isInLongCall();
+    return getCallGuard().isInLongCall() || getCallGuard().hasProgressed();
   }
 
   @Override
   public synchronized void superviseCalls(long nowNanos, Duration callTimeout) {
+    supervisionCount.incrementAndGet();
     super.superviseCalls(nowNanos, callTimeout);
     if (supervisedJobs.removeIf(job -> job.superviseCall(nowNanos, callTimeout))) {
       wakeUp();
@@ -261,6 +264,11 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
           supervisedJobs.remove(job);
           wakeUp();
         });
+  }
+
+  /** Returns a coarse time that is cheap to read for each record, and omits process pauses. */
+  long getSupervisionCount() {
+    return supervisionCount.get();
   }
 
   UnassignedSplits getUnassignedSplits() {

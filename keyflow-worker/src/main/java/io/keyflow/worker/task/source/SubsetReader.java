@@ -79,6 +79,11 @@ final class SubsetReader implements SourceReader {
                 cause,
                 attributes);
           }
+
+          @Override
+          public boolean shouldEndPoll() {
+            return handler.shouldEndPoll();
+          }
         });
   }
 
