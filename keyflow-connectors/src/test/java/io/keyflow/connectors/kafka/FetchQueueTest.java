@@ -47,10 +47,9 @@ class FetchQueueTest implements RecordHandler, RecordAttributes.Visitor {
 
   @Test
   void endsADeliveryAtTheHandlersRequest() throws IOException {
-    var record = new SimpleRecord(new byte[1]);
     shouldEndPoll = true;
 
-    deliverAll(MemoryRecords.withRecords(Compression.NONE, record, record).buffer(), 0, true);
+    deliverAll(createTwoRecords(), 0, true);
 
     assertThat(deliveries).extracting(Delivery::offset).containsExactly(0L, 1L);
     assertThat(partition.getPosition()).isEqualTo(2);

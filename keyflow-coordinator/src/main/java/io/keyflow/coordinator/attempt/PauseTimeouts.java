@@ -1,7 +1,6 @@
 package io.keyflow.coordinator.attempt;
 
 import io.keyflow.coordinator.leader.LeaderContext;
-import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.source.SplitDiscovery;
@@ -26,7 +25,8 @@ final class PauseTimeouts {
   private static final Duration FALLBACK_TIMEOUT = Duration.ofMillis(3200);
 
   private static final Duration SOURCE_CHECK_DELAY = Duration.ofSeconds(2);
-  private static final Duration SOURCE_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration SOURCE_CHECK_INTERVAL = Duration.ofMillis(200);
+  private static final Duration MAX_SOURCE_CHECK_AGE = FALLBACK_TIMEOUT.minus(SOURCE_CHECK_DELAY);
 
   private static final int MIN_PAUSED_LIMIT = 2;
   private static final int MEMBERS_PER_PAUSED_MEMBER = 10;
@@ -80,7 +80,6 @@ final class PauseTimeouts {
     long startNanos = Math.max(suspect.getSilenceStartNanos(), lastWidePauseNanos);
     if (isPaused(suspect)
         && hasElapsed(startNanos, SOURCE_CHECK_DELAY)
-        && !hasElapsed(startNanos, FALLBACK_TIMEOUT)
         && !canPromoteBackups.getAsBoolean()) {
       // The paused workers may be the only readers, and cannot report a source failure.
       discoveries.forEach(discovery -> discovery.scheduleDiscovery(SOURCE_CHECK_INTERVAL));
@@ -93,7 +92,7 @@ final class PauseTimeouts {
             && hasElapsed(startNanos, FALLBACK_TIMEOUT)
             && (canPromoteBackups.getAsBoolean()
                 ? hasElapsed(startNanos, PROMOTION_TIMEOUT)
-                : context.getStoreAccess() == StoreAccess.OWNED && !hasSourceFailure());
+                : context.hasReachedStoreSince(startNanos) && !hasSourceFailure());
     hasTimedOutInStep |= hasTimedOut;
     return hasTimedOut;
   }
@@ -105,9 +104,13 @@ final class PauseTimeouts {
     }
   }
 
-  /** A fallback would refuse all keys until it can replay the input (R2). */
+  /**
+   * A fallback would refuse all keys until it can replay the input (R2). A source that hangs
+   * reports no error, so only a recent reply excludes a failure.
+   */
   private boolean hasSourceFailure() {
-    return discoveries.stream().anyMatch(SplitDiscovery::hasLatestDiscoveryFailed)
+    return discoveries.stream()
+            .anyMatch(discovery -> !discovery.hasSucceededWithin(MAX_SOURCE_CHECK_AGE))
         || membership.getMembers().stream()
             .filter(member -> membership.getAssignment(member).getSplitsCount() > 0)
             .flatMap(member -> member.getAttemptReport().getWaitConditionsList().stream())

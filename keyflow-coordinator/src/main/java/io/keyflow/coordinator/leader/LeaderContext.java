@@ -38,6 +38,7 @@ public final class LeaderContext {
   private @Nullable OversizedCommandException oversizedCommand;
   private long oversizedCommandNanos;
   private StoreAccess storeAccess = StoreAccess.UNVERIFIED;
+  private long storeRenewalNanos = Long.MIN_VALUE;
   private boolean isReplaced;
 
   public LeaderContext(
@@ -90,6 +91,15 @@ public final class LeaderContext {
 
   public StoreAccess getStoreAccess() {
     return storeAccess;
+  }
+
+  public void recordStoreRenewal() {
+    storeRenewalNanos = getNowNanos();
+  }
+
+  /** Returns whether the store is owned, and has replied after {@code startNanos}. */
+  public boolean hasReachedStoreSince(long startNanos) {
+    return storeAccess == StoreAccess.OWNED && storeRenewalNanos > startNanos;
   }
 
   public void setStoreAccess(StoreAccess storeAccess) {

@@ -62,6 +62,7 @@ public final class SplitDiscovery implements LeaderComponent {
   private @Nullable InputPosition matchedInput;
   private Optional<SplitMatch> match = Optional.empty();
   private CheckpointId reportedCheckpointId = CheckpointId.NONE;
+  private long discoveryStartNanos = Long.MIN_VALUE;
   private long nextDiscoveryNanos;
   private boolean hasRequestedCheckpoint;
 
@@ -98,8 +99,10 @@ public final class SplitDiscovery implements LeaderComponent {
     nextDiscoveryNanos = Math.min(nextDiscoveryNanos, context.getNowNanos() + maxDelay.toNanos());
   }
 
-  public boolean hasLatestDiscoveryFailed() {
-    return caller.getFailure().isPresent();
+  /** Returns whether the latest finished discovery succeeded, and began within {@code maxAge}. */
+  public boolean hasSucceededWithin(Duration maxAge) {
+    return caller.getFailure().isEmpty()
+        && !context.getLoop().hasElapsed(discoveryStartNanos, maxAge);
   }
 
   /** Returns the positions whose splits have been renamed within this source. */
@@ -120,10 +123,12 @@ public final class SplitDiscovery implements LeaderComponent {
         || (discovery != null && mayHaveMoved(discovery))
         || context.getLoop().hasReached(nextDiscoveryNanos)) {
       boolean isStoreOwner = context.isStoreOwner();
+      long startNanos = context.getNowNanos();
       caller.startCall(
           () -> discoverSplits(metadata, isStoreOwner),
           result -> {
             discovery = result;
+            discoveryStartNanos = startNanos;
             discoveryNumber++;
             hasRequestedCheckpoint = false;
             matchedInput = null;

@@ -196,6 +196,7 @@ public final class StoreOwnership implements LeaderComponent {
     context.setReplaced(claim.isReplaced());
     writeFailure = claim.getWriteFailure();
     isClaimed = result.isEmpty();
+    context.recordStoreRenewal();
     RandomGenerator random = context.getEnvironment().getRandom();
     // Two claimants that have both withdrawn must not collide again.
     nextRenewalNanos =

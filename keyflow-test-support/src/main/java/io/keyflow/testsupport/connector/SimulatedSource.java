@@ -47,6 +47,7 @@ public final class SimulatedSource {
   private final EventQueue events;
   private final List<List<StoredRecord>> splits = new ArrayList<>();
   private final FaultPeriod outage;
+  private final FaultPeriod discoveryStall;
   private final FaultPeriod firstSplitOutage;
   private final Map<Integer, IOException> splitFailures = new HashMap<>();
   private final Map<Integer, StaleEnd> staleEnds = new HashMap<>();
@@ -64,11 +65,17 @@ public final class SimulatedSource {
   public SimulatedSource(EventQueue events) {
     this.events = events;
     this.outage = new FaultPeriod(events);
+    this.discoveryStall = new FaultPeriod(events);
     this.firstSplitOutage = new FaultPeriod(events);
   }
 
   public FaultPeriod getOutage() {
     return outage;
+  }
+
+  /** Makes every discovery hang without an error until the period's end. */
+  public FaultPeriod getDiscoveryStall() {
+    return discoveryStall;
   }
 
   /** Makes split 0 unreadable for every node, like a partition without a leader. */
@@ -196,6 +203,9 @@ public final class SimulatedSource {
         return new SplitEnumerator() {
           @Override
           public List<SplitPosition> discoverSplits() throws IOException {
+            while (discoveryStall.isActive()) {
+              events.runFor(Duration.ofMillis(10));
+            }
             checkReachable(nodeOutage);
             return IntStream.range(0, splits.size())
                 .mapToObj(
@@ -308,7 +318,9 @@ public final class SimulatedSource {
         long count =
             Math.min(
                 getVisibleEndOffset(assignedSplits[index]) - positions[index],
-                fixedPollRecordCount > 0 ? fixedPollRecordCount : 1 + events.getRandom().nextInt(MAX_RECORDS_PER_SPLIT_POLL));
+                fixedPollRecordCount > 0
+                    ? fixedPollRecordCount
+                    : 1 + events.getRandom().nextInt(MAX_RECORDS_PER_SPLIT_POLL));
         for (; count > 0; count--, recordCount++) {
           StoredRecord record = splits.get(assignedSplits[index]).get(positions[index]);
           ByteString content = record.content();

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,31 @@ class PausedWorkerScenarioTest extends SimulationScenario {
     // The first worker to resume permits a promotion, which needs no input.
     runForSeconds(3);
     assertThat(cluster.isServing()).isTrue();
+  }
+
+  @Test
+  void waitsForPausedCopiesWhileTheSourceHangs() {
+    startCluster(6);
+    runForSeconds(6);
+    var attempt = new AtomicLong();
+    // A hanging call also suspends the test's own calls.
+    events.schedule(Duration.ofSeconds(8), () -> attempt.set(getAttempt()));
+    cluster.getSource().getDiscoveryStall().activateFor(Duration.ofSeconds(9));
+    pauseOwnerAndBackup();
+    runForSeconds(9);
+    assertThat(attempt).hasValue(1);
+  }
+
+  /** The delays cover the interval at which the leader renews its claim to the store. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1000, 1500})
+  void waitsForPausedCopiesIfTheStoreFailsAtTheSameTime(int delayMillis) {
+    startCluster(6);
+    events.runFor(Duration.ofMillis(delayMillis));
+    cluster.getStore().getOutage().activateFor(PERMANENT);
+    pauseOwnerAndBackup();
+    runForSeconds(8);
+    assertNoRollback();
   }
 
   @Test

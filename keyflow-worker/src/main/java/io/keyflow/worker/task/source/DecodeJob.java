@@ -44,7 +44,9 @@ final class DecodeJob<T> implements AttributedRecordHandler {
     return handler;
   }
 
-  /** Prepares for a poll, which the reader is asked to end after {@code newMaxRecordCount} records. */
+  /**
+   * Prepares for a poll, which the reader is asked to end after {@code newMaxRecordCount} records.
+   */
   void startPoll(long newMaxRecordCount) {
     maxRecordCount = newMaxRecordCount;
     recordCount = 0;

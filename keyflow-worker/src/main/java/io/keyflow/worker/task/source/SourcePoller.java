@@ -50,8 +50,7 @@ final class SourcePoller<T> {
     this.splits = splits;
     this.output = caller.getOutput();
     demand = new DecodeDemand(definition.clock());
-    directHandler =
-        new SourceRecordHandler<>(task, epoch, splits, caller, false, task::markBusy);
+    directHandler = new SourceRecordHandler<>(task, epoch, splits, caller, false, task::markBusy);
   }
 
   boolean hasRunningJobs() {

@@ -27,7 +27,10 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
   /** Credit is checked only between polls, so the records after this much output are read again. */
   private static final long MAX_POLL_OUTPUT_BYTES = 16 << 20;
 
-  /** No barrier or rollback passes during a poll, so the reader is asked to end it after 0.2 to 0.4 s. */
+  /**
+   * No barrier or rollback passes during a poll, so the reader is asked to end it after 0.2 to 0.4
+   * s.
+   */
   private static final int POLL_END_SUPERVISION_COUNT = 2;
 
   /** If the reader continues, the records after 3 s are read again. */
@@ -217,7 +220,8 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
         return;
       }
     }
-    if (getOutput().sumWrittenBytes() > outputLimitBytes || (!isParallel && countPollSupervisions() >= MAX_POLL_SUPERVISION_COUNT)) {
+    if (getOutput().sumWrittenBytes() > outputLimitBytes
+        || (!isParallel && countPollSupervisions() >= MAX_POLL_SUPERVISION_COUNT)) {
       if (isParallel) {
         hasExceededOutputLimit = true;
         parallelFailure = new IllegalStateException("The output of the poll exceeds its limit");

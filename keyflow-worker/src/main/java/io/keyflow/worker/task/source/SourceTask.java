@@ -233,7 +233,10 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
         : Math.max(0, nowNanos - job.getStartNanos());
   }
 
-  /** A retry of one record, or a dependency that hangs, makes successive calls time out. A poll of many slow calls is no stall either. */
+  /**
+   * A retry of one record, or a dependency that hangs, makes successive calls time out. A poll of
+   * many slow calls is no stall either.
+   */
   @Override
   protected boolean isInputSuspected(Duration callTimeout) {
     return getCallGuard().isInLongCall() || getCallGuard().hasProgressed();
