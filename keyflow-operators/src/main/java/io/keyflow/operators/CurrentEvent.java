@@ -64,6 +64,11 @@ final class CurrentEvent {
     decodedEvent = null;
   }
 
+  /** Returns false in the call of a timer. */
+  boolean isPresent() {
+    return codec != null;
+  }
+
   boolean isRejected() {
     return isRejected;
   }

@@ -31,13 +31,14 @@ final class FunctionCaller<O> {
       KeyedStore store,
       OperatorOutput<O> output,
       CallGuard guard,
-      TimerLoopDetector timerLoops) {
+      TimerLoopDetector timerLoops,
+      RegisteredTimerTracker timerTracker) {
     this.timerLoops = timerLoops;
     this.stage = stage;
     this.output = output;
     this.guard = guard;
     transaction = store.replaceTransaction(guard::checkActive);
-    context = new FunctionContext<>(stage, transaction, output, guard, event, metadata);
+    context = new FunctionContext<>(stage, transaction, output, guard, event, metadata, timerTracker);
   }
 
   OperatorOutput<O> getOutput() {

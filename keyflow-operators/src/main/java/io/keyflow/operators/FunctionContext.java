@@ -33,6 +33,7 @@ final class FunctionContext<O> implements StageContext<O> {
   private final CallGuard guard;
   private final CurrentEvent event;
   private final RecordMetadata metadata;
+  private final RegisteredTimerTracker timerTracker;
   private final ByteWriter keyScratch = new ByteWriter();
   private final long[] minRegisteredTimestamps = new long[2];
   private long watermark = Long.MIN_VALUE;
@@ -45,7 +46,9 @@ final class FunctionContext<O> implements StageContext<O> {
       OperatorOutput<O> output,
       CallGuard guard,
       CurrentEvent event,
-      RecordMetadata metadata) {
+      RecordMetadata metadata,
+      RegisteredTimerTracker timerTracker) {
+    this.timerTracker = timerTracker;
     this.slots = new StateSlots(stage);
     var inputs = new InputMatcher(stage);
     this.inputNames = inputs.getInputNames();
@@ -148,6 +151,9 @@ final class FunctionContext<O> implements StageContext<O> {
     int domainId = getDomainId(domain);
     transaction.registerTimer(domainId, timestamp);
     minRegisteredTimestamps[domainId] = Math.min(minRegisteredTimestamps[domainId], timestamp);
+    if (domain == TimeDomain.PROCESSING_TIME) {
+      timerTracker.addTimer(timestamp, event.isPresent());
+    }
   }
 
   @Override

@@ -32,6 +32,8 @@ public interface KeyedOperator extends AutoCloseable {
 
   HeldEvents getHeldEvents();
 
+  RegisteredTimerTracker getTimerTracker();
+
   /**
    * Completes an abandoned call as a failed one, on the thread that takes over.
    *

@@ -33,6 +33,7 @@ final class StageOperator<O> implements KeyedOperator {
   private final @Nullable MapLookahead mapLookahead;
   private final int[] keyHashes = new int[KeyedStore.PREFETCH_BATCH_SIZE];
   private final TimerLoopDetector timerLoops = new TimerLoopDetector();
+  private final RegisteredTimerTracker timerTracker = new RegisteredTimerTracker();
   private FunctionCaller<O> caller;
   private boolean isOutputIdle;
   private long watermark = Long.MIN_VALUE;
@@ -54,7 +55,7 @@ final class StageOperator<O> implements KeyedOperator {
       String jobFingerprint) {
     this.stage = stage;
     this.store = store;
-    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops);
+    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops, timerTracker);
     resetCaller(null);
     mapLookahead = MapLookahead.createIfNeeded(stage, store);
     heldKeys = new HeldKeys<>(stage, this, store, jobFingerprint);
@@ -74,11 +75,16 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
+  public RegisteredTimerTracker getTimerTracker() {
+    return timerTracker;
+  }
+
+  @Override
   public int recoverFromAbandonedCall(CallTimeoutException failure, CallGuard newGuard) {
     GroupedKey key = getCurrentKey();
     caller =
         new FunctionCaller<>(
-            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops);
+            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops, timerTracker);
     resetCaller(null);
     byte[] batch = currentBatch;
     currentBatch = null;
@@ -435,7 +441,7 @@ final class StageOperator<O> implements KeyedOperator {
         || failure instanceof StateLimitException
         || failure instanceof CallTimeoutException) {
       caller =
-          new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard(), timerLoops);
+          new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard(), timerLoops, timerTracker);
     }
     caller.setOutputIdle(isOutputIdle);
     caller.getContext().setWatermark(watermark);

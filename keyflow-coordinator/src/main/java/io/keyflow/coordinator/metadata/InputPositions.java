@@ -104,7 +104,7 @@ public final class InputPositions {
 
   /** Makes the {@code restored} stages remember the times of a later checkpoint (R2). */
   static InputPosition addRegainTimes(
-      InputPosition restored, InputPosition replaced, long triggerTimeMillis) {
+      InputPosition restored, InputPosition replaced, long triggerTimeMillis, long lostDurationMillis) {
     Map<String, StageWatermark> stages = new TreeMap<>();
     restored.getWatermarksList().forEach(stage -> stages.put(stage.getStage(), stage));
     for (StageWatermark later : replaced.getWatermarksList()) {
@@ -115,16 +115,17 @@ public final class InputPositions {
               .setSourceTimeMillis(Long.MIN_VALUE)
               .build();
       StageWatermark stage = stages.getOrDefault(later.getStage(), initial);
-      long eventTimeMillis = later.getEventTimeMillis();
+      RegainTimes times =
+          RegainTimes.newBuilder()
+              .setEventTimeMillis(later.getEventTimeMillis())
+              .setProcessingTimeMillis(triggerTimeMillis)
+              .setLostDurationMillis(lostDurationMillis)
+              .build();
       for (StageWatermark clocks : List.of(stage, later)) {
         if (clocks.hasRegainTimes()) {
-          eventTimeMillis = Math.max(eventTimeMillis, clocks.getRegainTimes().getEventTimeMillis());
+          times = JobTime.mergeRegainTimes(times, clocks.getRegainTimes());
         }
       }
-      RegainTimes.Builder times =
-          RegainTimes.newBuilder()
-              .setEventTimeMillis(eventTimeMillis)
-              .setProcessingTimeMillis(triggerTimeMillis);
       stages.put(stage.getStage(), stage.toBuilder().setRegainTimes(times).build());
     }
     return restored.toBuilder().clearWatermarks().addAllWatermarks(stages.values()).build();

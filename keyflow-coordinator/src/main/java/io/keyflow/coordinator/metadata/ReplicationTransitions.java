@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.metadata;
 
+import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteReplication;
@@ -9,6 +10,9 @@ import io.keyflow.protocol.metadata.StartAttempt;
 
 /** Completes replicated checkpoints (M1), and selects the one that an attempt restores (M4, C3). */
 record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder next) {
+  /** Timers fire between a checkpoint's trigger and its snapshots. */
+  private static final long ALIGNMENT_MARGIN_MILLIS = 1000;
+
   /** Returns whether the command has an effect. */
   boolean completeReplication(CompleteReplication command) {
     ReplicatedCheckpoint base = current.getReplicatedCheckpoint();
@@ -39,7 +43,7 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       restoredId = current.getReplicatedCheckpoint().getCheckpointId();
       next.setReplicatedCheckpoint(
               replicas.applyRestore(attempt.getAssignment(), attempt.getEpoch()))
-          .setAttempt(attempt.toBuilder().setReplicatedCheckpointId(restoredId));
+          .setAttempt(attempt.toBuilder().setReplicatedCheckpointId(restoredId).setDurableRestoreTimeMillis(getDurableRestoreTimeMillis()));
     } else if (current.hasReplicatedCheckpoint()) {
       next.clearReplicatedCheckpoint()
           .setInput(
@@ -49,7 +53,7 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       if (lost.getCheckpointId() > MetadataQueries.getDurableCheckpointId(current).value()) {
         next.setInput(
             InputPositions.addRegainTimes(
-                next.getInput(), lost.getInput(), lost.getTriggerTimeMillis()));
+                next.getInput(), lost.getInput(), lost.getTriggerTimeMillis(), computeLostDurationMillis(lost)));
       }
     }
     if (command.hasJob()) {
@@ -62,5 +66,26 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
     } else {
       next.clearPendingCheckpointId().clearPendingCheckpointAttempt();
     }
+  }
+
+  /**
+   * Returns for how long the job had run from the durable checkpoint to {@code lost}. The job time
+   * omits recoveries, and the wall clock can have been set back.
+   */
+  private long computeLostDurationMillis(ReplicatedCheckpoint lost) {
+    long durableMillis = MetadataQueries.getDurableCheckpoint(current).getTriggerTimeMillis();
+    long wallDurationMillis =
+        lost.getTriggerTimeMillis() - Math.max(durableMillis, getDurableRestoreTimeMillis());
+    long jobDurationMillis =
+        JobTime.selectStartMillis(lost.getInput(), lost.getTriggerTimeMillis())
+            - JobTime.selectStartMillis(current.getInput(), durableMillis);
+    return Math.max(wallDurationMillis, jobDurationMillis) + ALIGNMENT_MARGIN_MILLIS;
+  }
+
+  private long getDurableRestoreTimeMillis() {
+    Attempt attempt = current.getAttempt();
+    return attempt.getReplicatedCheckpointId() == 0
+        ? attempt.getStartTimeMillis()
+        : attempt.getDurableRestoreTimeMillis();
   }
 }

@@ -11,11 +11,12 @@ class RegainTimesTest {
   @Test
   void keepsTheGreatestEventTimeOfSeveralFallbacksUntilARestore() {
     InputPosition first =
-        InputPositions.addRegainTimes(InputPosition.getDefaultInstance(), createInput(900), 1);
-    InputPosition second = InputPositions.addRegainTimes(first, createInput(500), 2);
+        InputPositions.addRegainTimes(InputPosition.getDefaultInstance(), createInput(900), 1, 7000);
+    InputPosition second = InputPositions.addRegainTimes(first, createInput(500), 2, 3000);
 
     assertThat(second.getWatermarks(0).getEventTimeMillis()).isEqualTo(Long.MIN_VALUE);
     assertThat(second.getWatermarks(0).getRegainTimes().getEventTimeMillis()).isEqualTo(900);
+    assertThat(second.getWatermarks(0).getRegainTimes().getLostDurationMillis()).isEqualTo(7000);
     assertThat(InputPositions.applyRestore(second, second).getWatermarks(0).hasRegainTimes())
         .isFalse();
   }

@@ -1,6 +1,7 @@
 package io.keyflow.protocol.assignment;
 
 import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
 
@@ -48,6 +49,22 @@ public final class JobTime {
       merged.setMaxExpiredTimeMillis(
           Math.max(left.getMaxExpiredTimeMillis(), merged.getMaxExpiredTimeMillis()));
     }
+    if (left.hasRegainTimes()) {
+      merged.setRegainTimes(mergeRegainTimes(left.getRegainTimes(), merged.getRegainTimes()));
+    }
     return merged.build();
+  }
+
+  /** Returns the times that satisfy both {@code left} and {@code right} (R2). */
+  public static RegainTimes mergeRegainTimes(RegainTimes left, RegainTimes right) {
+    return RegainTimes.newBuilder()
+        .setEventTimeMillis(Math.max(left.getEventTimeMillis(), right.getEventTimeMillis()))
+        .setProcessingTimeMillis(
+            Math.max(left.getProcessingTimeMillis(), right.getProcessingTimeMillis()))
+        .setLostDurationMillis(
+            Math.max(left.getLostDurationMillis(), right.getLostDurationMillis()))
+        .setAwaitedTimerMillis(
+            Math.max(left.getAwaitedTimerMillis(), right.getAwaitedTimerMillis()))
+        .build();
   }
 }

@@ -3,6 +3,7 @@ package io.keyflow.worker.dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.SplitId;
@@ -70,12 +71,15 @@ final class SavedCheckpoints {
   }
 
   void addSnapshot(WorkerSnapshot snapshot) {
+    if (latestId != snapshot.checkpointId().value()) {
+      clocks.clear();
+    }
     latestId = snapshot.checkpointId().value();
     if (snapshot.input().hasReplay()) {
       replayPosition = snapshot.input().getReplay();
     }
     snapshot.input().getSplitsList().forEach(split -> positions.put(split.getId(), split));
-    snapshot.input().getWatermarksList().forEach(stage -> clocks.put(stage.getStage(), stage));
+    snapshot.input().getWatermarksList().forEach(stage -> clocks.merge(stage.getStage(), stage, JobTime::mergeClocks));
     snapshot.outputs().forEach(output -> publishOutput(output.block()));
     for (int stageIndex = 0; stageIndex < snapshot.stages().size(); stageIndex++) {
       for (StateSnapshot state : snapshot.stages().get(stageIndex)) {

@@ -6,7 +6,6 @@ import io.keyflow.operators.HeldEvents;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.protocol.control.AttemptFailure;
-import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Tasklet;
@@ -25,6 +24,7 @@ import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;
 import io.keyflow.worker.task.source.SplitLag;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One ownership epoch of a keyed task that has its key groups: it feeds the aligned input to the
@@ -66,6 +66,7 @@ final class KeyedEpoch<O> {
   private final WatermarkGate watermarkGate;
   private final TimerDriver timerDriver;
   private final TimerWaits timerWaits;
+  private @Nullable RegainTracker regainTracker;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
@@ -102,6 +103,9 @@ final class KeyedEpoch<O> {
       heldEvents.retryExceptions();
     }
     this.clocks = plan.clocks().toBuilder();
+    if (clocks.hasRegainTimes()) {
+      regainTracker = new RegainTracker(operator, clocks.getRegainTimes());
+    }
     timerWaits = new TimerWaits(definition.stage().name());
     statistics.setTimerWaits(timerWaits);
     statistics.setStateStatistics(operator.getStatistics());
@@ -155,6 +159,9 @@ final class KeyedEpoch<O> {
   private long runOperator() {
     long wallMillis = clock.getWallMillis();
     operator.advanceProcessingTime(wallMillis);
+    if (regainTracker != null) {
+      regainTracker.advanceTime(wallMillis, isInputCaughtUp);
+    }
     advanceMonotonicTimes();
     boolean isMemoryFull = checkMemory();
     if (hasOverrunMemory) {
@@ -292,6 +299,9 @@ final class KeyedEpoch<O> {
               - SplitLag.END_VALIDITY_NANOS / 1_000_000);
     }
     recordExpiredTime();
+    if (regainTracker != null) {
+      clocks.setRegainTimes(regainTracker.createRemainingTimes());
+    }
     var outputs = output.writeBarrier(forwarded);
     StageWatermark barrierClocks = clocks.build();
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
@@ -337,9 +347,7 @@ final class KeyedEpoch<O> {
         // The lost checkpoint had this watermark with no more input (R2).
         // An earlier stage may now hold an event, whose output must not become late.
         long maxMillis =
-            definition.eventTime().followsStage()
-                ? progress.eventTime().applyTimerLimit().millis()
-                : Long.MAX_VALUE;
+            definition.eventTime().followsStage() ? progress.eventTime().applyTimerLimit().millis() : Long.MAX_VALUE;
         advanceEventTime(Math.min(clocks.getRegainTimes().getEventTimeMillis(), maxMillis));
       }
     }
@@ -374,15 +382,14 @@ final class KeyedEpoch<O> {
 
   /** Returns whether the task has all input and has fired all timers of a lost checkpoint (R2). */
   private boolean checkRegained() {
-    if (isInputCaughtUp && clocks.hasRegainTimes()) {
-      RegainTimes times = clocks.getRegainTimes();
-      long eventTimerMillis = operator.getNextEventTimerMillis();
-      if ((eventTimerMillis == Long.MAX_VALUE || eventTimerMillis > times.getEventTimeMillis())
-          && operator.getNextProcessingTimerMillis()
-              > Math.min(times.getProcessingTimeMillis(), clock.getWallMillis())) {
+    if (isInputCaughtUp && regainTracker != null) {
+      if (regainTracker.haveTimersFired(clock.getWallMillis())) {
+        regainTracker = null;
         clocks.clearRegainTimes();
         isProgressPending = true;
       }
+      timerWaits.setAwaitedTimerMillis(
+          regainTracker == null ? 0 : regainTracker.getAwaitedTimerMillis());
     }
     return isInputCaughtUp && !clocks.hasRegainTimes();
   }
@@ -414,8 +421,7 @@ final class KeyedEpoch<O> {
     output.writeProgress(
         new Progress(
             isIdle
-                ? new Watermark(
-                    watermarkMillis, true, inputWatermark.idleReadUpToNanos(), timerLimitMillis)
+                ? new Watermark(watermarkMillis, true, inputWatermark.idleReadUpToNanos(), timerLimitMillis)
                 : new Watermark(watermarkMillis, !definition.eventTime().isDeclared()),
             hasRegained,
             heldEventDriver.limitReadUpToNanos(readUpToNanos)));
@@ -430,7 +436,8 @@ final class KeyedEpoch<O> {
    * therefore waits.
    */
   private long getOutputWatermarkMillis() {
-    long firedMillis = Math.min(clocks.getEventTimeMillis(), getTimerLimitMillis());
+    long firedMillis =
+Math.min(clocks.getEventTimeMillis(), getTimerLimitMillis());
     return Math.max(
         forwardedWatermarkMillis, Math.min(firedMillis, heldEvents.getWatermarkLimit()));
   }
