@@ -45,6 +45,13 @@ public interface HeldEvents {
   long getWatermarkLimit();
 
   /**
+   * Treats each key's held events as if they had arrived at the greatest watermark so far at which
+   * none is late and none of its timers is due. A replay outruns its watermarks, so it would
+   * otherwise hold later stages below the watermark of a lost checkpoint (R2).
+   */
+  void raiseWatermarkLimits();
+
+  /**
    * Sets the time up to which the stage has received all input. {@code wallMillis} is 0 if it is
    * unknown.
    */

@@ -71,6 +71,10 @@ sealed interface HeldItem {
       output.writeBytes(payload);
     }
 
+    Event withWatermark(long watermark) {
+      return new Event(new Clocks(watermark, clocks.sourceTime, clocks.processingTime), inputIndex, inputNames, timestamp, sourceTimestamp, origin, sourceOffset, schema, payload);
+    }
+
     byte[] toBytes() {
       var output = new ByteWriter(payload.length + schema.length + 128);
       writeIdentity(output);

@@ -23,6 +23,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,6 +176,40 @@ final class HeldKeys<O> implements HeldEvents {
   public long getWatermarkLimit() {
     rebuildIndexesIfInvalid();
     return keyCount == 0 ? Long.MAX_VALUE : keyCountsByWatermarkLimit.firstKey();
+  }
+
+  @Override
+  public void raiseWatermarkLimits() {
+    getEntries().scanKeys().forEach(this::raiseWatermarkLimit);
+  }
+
+  private void raiseWatermarkLimit(GroupedKey key) {
+    operator.holdDueTimers(key);
+    HeldKey header = readHeader(key);
+    List<HeldItem.Event> events =
+        LongStream.range(header.firstSequence, header.nextSequence)
+            .mapToObj(sequence -> requireNonNull(getEntries().readEvent(key, sequence)))
+            .map(HeldItem.Event::fromBytes)
+            .toList();
+    long limit =
+        Stream.concat(
+                events.stream().map(HeldItem.Event::timestamp),
+                getEntries().getTimers(key, FunctionContext.getDomainId(TimeDomain.EVENT_TIME)).stream())
+            .mapToLong(timestamp -> Math.max(timestamp, Long.MIN_VALUE + 1) - 1)
+            .reduce(operator.getClocks().watermark(), Math::min);
+    if (limit <= header.watermarkLimit) {
+      return;
+    }
+    for (int index = 0; index < events.size(); index++) {
+      HeldItem.Event event = events.get(index);
+      if (event.clocks().watermark() < limit) {
+        getEntries().writeEvent(key, header.firstSequence + index, event.withWatermark(limit).toBytes());
+      }
+    }
+    decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);
+    keyCountsByWatermarkLimit.merge(limit, 1, Integer::sum);
+    header.watermarkLimit = limit;
+    getEntries().writeHeader(key, header.toBytes());
   }
 
   @Override

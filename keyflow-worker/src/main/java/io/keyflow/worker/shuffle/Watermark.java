@@ -8,9 +8,11 @@ package io.keyflow.worker.shuffle;
  *     among the splits are known to have had no event, or {@link #NO_IDLE_SPLIT}
  * @param timerLimitMillis the time before the first event-time timer of the idle stages upstream,
  *     whose output must not become late, or {@link #NO_TIMER_LIMIT}
+ * @param heldLimitMillis the greatest watermark at which the output of no held event upstream is
+ *     late, or {@code Long.MAX_VALUE}. Only a fallback advances beyond {@code millis} (R2)
  */
 public record Watermark(
-    long millis, boolean isIdle, long idleReadUpToNanos, long timerLimitMillis) {
+    long millis, boolean isIdle, long idleReadUpToNanos, long timerLimitMillis, long heldLimitMillis) {
   public static final long NO_TIMER_LIMIT = Long.MAX_VALUE;
   public static final long NO_IDLE_SPLIT = Long.MAX_VALUE;
 
@@ -22,14 +24,14 @@ public record Watermark(
   }
 
   public Watermark(long millis, boolean isIdle, long idleReadUpToNanos) {
-    this(millis, isIdle, idleReadUpToNanos, NO_TIMER_LIMIT);
+    this(millis, isIdle, idleReadUpToNanos, NO_TIMER_LIMIT, Long.MAX_VALUE);
   }
 
   /** Returns this watermark with a time of at most {@link #timerLimitMillis}. */
   public Watermark applyTimerLimit() {
     return millis <= timerLimitMillis
         ? this
-        : new Watermark(timerLimitMillis, isIdle, idleReadUpToNanos, timerLimitMillis);
+        : new Watermark(timerLimitMillis, isIdle, idleReadUpToNanos, timerLimitMillis, heldLimitMillis);
   }
 
   /**
@@ -42,13 +44,13 @@ public record Watermark(
         selectsOther ? other.millis : millis,
         isIdle && other.isIdle,
         Math.min(idleReadUpToNanos, other.idleReadUpToNanos),
-        Math.min(timerLimitMillis, other.timerLimitMillis));
+        Math.min(timerLimitMillis, other.timerLimitMillis), Math.min(heldLimitMillis, other.heldLimitMillis));
   }
 
   /** Returns this watermark for a monotonic clock that is {@code offsetNanos} ahead. */
   Watermark shiftClock(long offsetNanos) {
     return idleReadUpToNanos == NO_IDLE_SPLIT
         ? this
-        : new Watermark(millis, isIdle, idleReadUpToNanos + offsetNanos, timerLimitMillis);
+        : new Watermark(millis, isIdle, idleReadUpToNanos + offsetNanos, timerLimitMillis, heldLimitMillis);
   }
 }

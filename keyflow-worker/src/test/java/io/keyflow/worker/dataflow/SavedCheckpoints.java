@@ -57,6 +57,10 @@ final class SavedCheckpoints {
     setRegainTimes(RegainTimes.newBuilder().setEventTimeMillis(millis).build());
   }
 
+  void setRegainEventTime(String stage, long millis) {
+    clocks.put(stage, getClocks(stage).toBuilder().setRegainTimes(RegainTimes.newBuilder().setEventTimeMillis(millis)).build());
+  }
+
   void setRegainTimes(RegainTimes times) {
     clocks.replaceAll((_, stage) -> stage.toBuilder().setRegainTimes(times).build());
   }

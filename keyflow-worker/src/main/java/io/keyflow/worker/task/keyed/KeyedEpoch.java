@@ -76,6 +76,7 @@ final class KeyedEpoch<O> {
   private boolean hasOverrunMemory;
   private long forwardedWatermarkMillis = Long.MIN_VALUE;
   private long forwardedTimerLimitMillis = Watermark.NO_TIMER_LIMIT;
+  private long forwardedHeldLimitMillis = Long.MAX_VALUE;
   private TaskOutput<O> output;
 
   KeyedEpoch(KeyedTask<O> task, KeyedOperator operator, TaskOutput<O> output, KeyedTaskPlan plan) {
@@ -346,8 +347,7 @@ final class KeyedEpoch<O> {
       if (clocks.hasRegainTimes()) {
         // The lost checkpoint had this watermark with no more input (R2).
         // An earlier stage may now hold an event, whose output must not become late.
-        long maxMillis =
-            definition.eventTime().followsStage() ? progress.eventTime().applyTimerLimit().millis() : Long.MAX_VALUE;
+        long maxMillis = progress.eventTime().heldLimitMillis();
         advanceEventTime(Math.min(clocks.getRegainTimes().getEventTimeMillis(), maxMillis));
       }
     }
@@ -383,7 +383,8 @@ final class KeyedEpoch<O> {
   /** Returns whether the task has all input and has fired all timers of a lost checkpoint (R2). */
   private boolean checkRegained() {
     if (isInputCaughtUp && regainTracker != null) {
-      if (regainTracker.haveTimersFired(clock.getWallMillis())) {
+      if (regainTracker.haveTimersFired(clocks.getEventTimeMillis(), clock.getWallMillis())) {
+        heldEvents.raiseWatermarkLimits();
         regainTracker = null;
         clocks.clearRegainTimes();
         isProgressPending = true;
@@ -407,7 +408,12 @@ final class KeyedEpoch<O> {
         isIdle
             ? Math.min(inputWatermark.timerLimitMillis(), getTimerLimitMillis())
             : Watermark.NO_TIMER_LIMIT;
+    long heldLimitMillis =
+        definition.eventTime().isDeclared()
+            ? Math.max(watermarkMillis, Math.min(inputWatermark.heldLimitMillis(), heldEvents.getWatermarkLimit()))
+            : Long.MAX_VALUE;
     if (!isProgressPending
+        && heldLimitMillis == forwardedHeldLimitMillis
         && isIdle == isOutputIdle
         && timerLimitMillis == forwardedTimerLimitMillis
         && watermarkMillis == forwardedWatermarkMillis) {
@@ -415,14 +421,15 @@ final class KeyedEpoch<O> {
     }
     forwardedWatermarkMillis = watermarkMillis;
     forwardedTimerLimitMillis = timerLimitMillis;
+    forwardedHeldLimitMillis = heldLimitMillis;
     isProgressPending = false;
     isOutputIdle = isIdle;
     operator.setOutputIdle(isIdle);
     output.writeProgress(
         new Progress(
             isIdle
-                ? new Watermark(watermarkMillis, true, inputWatermark.idleReadUpToNanos(), timerLimitMillis)
-                : new Watermark(watermarkMillis, !definition.eventTime().isDeclared()),
+                ? new Watermark(watermarkMillis, true, inputWatermark.idleReadUpToNanos(), timerLimitMillis, heldLimitMillis)
+                : new Watermark(watermarkMillis, !definition.eventTime().isDeclared(), Watermark.NO_IDLE_SPLIT, timerLimitMillis, heldLimitMillis),
             hasRegained,
             heldEventDriver.limitReadUpToNanos(readUpToNanos)));
     if (hasRegained && !isCaughtUp) {

@@ -36,9 +36,10 @@ final class RegainTracker {
         Math.min(markerMillis, wallMillis) + times.getLostDurationMillis(), !isInputCaughtUp);
   }
 
-  boolean haveTimersFired(long wallMillis) {
+  /** A held event of an earlier stage can keep {@code watermarkMillis} below the lost one. */
+  boolean haveTimersFired(long watermarkMillis, long wallMillis) {
     long eventTimerMillis = operator.getNextEventTimerMillis();
-    return (eventTimerMillis == Long.MAX_VALUE || eventTimerMillis > times.getEventTimeMillis())
+    return (eventTimerMillis == Long.MAX_VALUE || eventTimerMillis > Math.min(times.getEventTimeMillis(), watermarkMillis))
         && operator.getNextProcessingTimerMillis()
             > Math.max(
                 Math.min(times.getProcessingTimeMillis(), wallMillis), getAwaitedTimerMillis());

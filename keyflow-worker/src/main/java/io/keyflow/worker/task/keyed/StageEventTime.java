@@ -22,13 +22,11 @@ import java.util.Set;
  *     idle. Empty unless a source with idle advance allows less disorder than another source
  * @param forwardsIdleness whether a later stage also has event time from other sources, which this
  *     stage must not hold back while its own are idle
- * @param followsStage whether an input is the output of another stage
  */
 public record StageEventTime(
     boolean isDeclared,
     OptionalLong idleDisorderMillis,
-    boolean forwardsIdleness,
-    boolean followsStage) {
+    boolean forwardsIdleness) {
   public static StageEventTime of(JobGraph graph, StageNode<?> stage) {
     Set<String> sourceNames = listEventTimeSources(stage);
     long maxDisorderMillis = 0;
@@ -48,13 +46,7 @@ public record StageEventTime(
         minAdvancingDisorderMillis < maxDisorderMillis
             ? OptionalLong.of(maxDisorderMillis)
             : OptionalLong.empty(),
-        meetsOtherSources(graph, stage, sourceNames),
-        graph.stages().stream()
-            .flatMap(other -> other.outputs().stream())
-            .anyMatch(
-                edge ->
-                    edge instanceof KeyedEdge<?, ?> keyed
-                        && graph.stages().get(keyed.stageIndex()).name().equals(stage.name())));
+        meetsOtherSources(graph, stage, sourceNames));
   }
 
   /** Applies {@link #idleDisorderMillis} to the watermark of the stage's input. */
@@ -70,7 +62,7 @@ public record StageEventTime(
             watermark.millis(), Math.max(0, idleUntilMillis) - idleDisorderMillis.getAsLong() - 1),
         true,
         watermark.idleReadUpToNanos(),
-        watermark.timerLimitMillis());
+        watermark.timerLimitMillis(), watermark.heldLimitMillis());
   }
 
   private static boolean meetsOtherSources(
