@@ -43,7 +43,7 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       restoredId = current.getReplicatedCheckpoint().getCheckpointId();
       next.setReplicatedCheckpoint(
               replicas.applyRestore(attempt.getAssignment(), attempt.getEpoch()))
-          .setAttempt(attempt.toBuilder().setReplicatedCheckpointId(restoredId).setDurableRestoreTimeMillis(getDurableRestoreTimeMillis()));
+          .setAttempt(attempt.toBuilder().setReplicatedCheckpointId(restoredId));
     } else if (current.hasReplicatedCheckpoint()) {
       next.clearReplicatedCheckpoint()
           .setInput(
@@ -86,6 +86,6 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
     Attempt attempt = current.getAttempt();
     return attempt.getReplicatedCheckpointId() == 0
         ? attempt.getStartTimeMillis()
-        : attempt.getDurableRestoreTimeMillis();
+        : 0;
   }
 }

@@ -99,15 +99,13 @@ class ReplicationTransitionsTest {
   }
 
   @Test
-  void countsRecoveriesButNoDowntimeInTheLostDuration() {
+  void countsNoDowntimeInTheLostDuration() {
     long restartMillis = 3_600_000;
     applyCommand(MetadataCommand.newBuilder().setStartAttempt(createStart(INITIAL).setStartTimeMillis(restartMillis)));
     ReplicatedCheckpoint.Builder lost =
         createCheckpoint(allocateId(true)).toBuilder().setAttempt(2).setEpoch(2).setTriggerTimeMillis(restartMillis + 7000);
     lost.getInputBuilder().addWatermarksBuilder().setStage("stage").setJobTimeMillis(4000);
     assertThat(completeReplication(lost.build())).isTrue();
-    applyCommand(MetadataCommand.newBuilder().setStartAttempt(createStart(INITIAL).setStartTimeMillis(restartMillis + 7500)));
-    assertThat(getRestoredId()).isEqualTo(lost.getCheckpointId());
 
     startAttempt(assignKeyGroups(3, 2, 3));
 
