@@ -6,7 +6,7 @@
 
 **Cause.** The floor of a fallback had only offsets, so a watermark's delays ran again.
 
-**Fix.** The log also keeps the lost checkpoint's event time and trigger time for each stage. At its catch-up marker, a task advances to that watermark, and passes the marker on once those timers have fired. A later stage advances no further than its input, so that the output of a held event cannot become late.
+**Fix.** The log also keeps the lost checkpoint's event time and trigger time for each stage. At its catch-up marker, a task advances to that watermark, and passes the marker on once those timers have fired. [Held events](bug-new-fallback-behind-held-key.md) limit how far a later stage advances.
 
 **Cost.** A fallback also waits for those timers. Manifests have one more optional field.
 

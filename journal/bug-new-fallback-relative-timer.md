@@ -1,11 +1,13 @@
-# Bug: a fallback answers before a relative processing-time timer has fired again (open)
+# Bug new: a fallback answered before a relative processing-time timer had fired again
 
 **Found by** an independent tester (a model), on real processes.
 
 **Symptom.** An event after the durable checkpoint registered a timer at `getProcessingTime()` plus 5 s, which fired before a replicated checkpoint. After the loss of an owner and its backup, the answer had the state from before the timer.
 
-**Cause.** The replayed event registers its timer from the present, which is later than the lost checkpoint's time, so `KeyedEpoch.checkRegained` does not wait for it.
+**Cause.** The replayed event registers its timer from the present, which is later than the lost checkpoint's time, so `KeyedEpoch.checkRegained` did not wait for it.
 
-**Not fixed.** No fix was tried. Waiting for such timers would refuse all keys for up to the time between the two checkpoints, beyond the limit of 5 s. The tester's control with absolute deadlines passed.
+**Fix.** The log keeps for how long the job had run between the two checkpoints. `RegainTracker` waits for each timer that the replay registers within that duration, and for the timers that those register. Checkpoints carry the wait. Replaying with an earlier processing time was rejected: the original time of an event is unknown, so timers would fire early.
 
-**Test.** `DataflowFallbackTimerTest`, expected to fail.
+**Cost.** A fallback refuses queries for the longest such delay. With a periodic timer that is the whole lost duration plus 1 s, normally up to 11 s for each stage, which exceeds the limit of 5 s. Recoveries from backups, and jobs without such timers, wait no longer than before.
+
+**Test.** `DataflowFallbackTimerTest` and `ReplicationTransitionsTest`.

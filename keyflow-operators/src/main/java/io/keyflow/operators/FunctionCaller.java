@@ -38,7 +38,8 @@ final class FunctionCaller<O> {
     this.output = output;
     this.guard = guard;
     transaction = store.replaceTransaction(guard::checkActive);
-    context = new FunctionContext<>(stage, transaction, output, guard, event, metadata, timerTracker);
+    context =
+        new FunctionContext<>(stage, transaction, output, guard, event, metadata, timerTracker);
   }
 
   OperatorOutput<O> getOutput() {

@@ -72,7 +72,16 @@ sealed interface HeldItem {
     }
 
     Event withWatermark(long watermark) {
-      return new Event(new Clocks(watermark, clocks.sourceTime, clocks.processingTime), inputIndex, inputNames, timestamp, sourceTimestamp, origin, sourceOffset, schema, payload);
+      return new Event(
+          new Clocks(watermark, clocks.sourceTime, clocks.processingTime),
+          inputIndex,
+          inputNames,
+          timestamp,
+          sourceTimestamp,
+          origin,
+          sourceOffset,
+          schema,
+          payload);
     }
 
     byte[] toBytes() {

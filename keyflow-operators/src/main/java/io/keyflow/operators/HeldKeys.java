@@ -194,7 +194,9 @@ final class HeldKeys<O> implements HeldEvents {
     long limit =
         Stream.concat(
                 events.stream().map(HeldItem.Event::timestamp),
-                getEntries().getTimers(key, FunctionContext.getDomainId(TimeDomain.EVENT_TIME)).stream())
+                getEntries()
+                    .getTimers(key, FunctionContext.getDomainId(TimeDomain.EVENT_TIME))
+                    .stream())
             .mapToLong(timestamp -> Math.max(timestamp, Long.MIN_VALUE + 1) - 1)
             .reduce(operator.getClocks().watermark(), Math::min);
     if (limit <= header.watermarkLimit) {
@@ -203,7 +205,8 @@ final class HeldKeys<O> implements HeldEvents {
     for (int index = 0; index < events.size(); index++) {
       HeldItem.Event event = events.get(index);
       if (event.clocks().watermark() < limit) {
-        getEntries().writeEvent(key, header.firstSequence + index, event.withWatermark(limit).toBytes());
+        getEntries()
+            .writeEvent(key, header.firstSequence + index, event.withWatermark(limit).toBytes());
       }
     }
     decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);

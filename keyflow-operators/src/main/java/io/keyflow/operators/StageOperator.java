@@ -441,7 +441,8 @@ final class StageOperator<O> implements KeyedOperator {
         || failure instanceof StateLimitException
         || failure instanceof CallTimeoutException) {
       caller =
-          new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard(), timerLoops, timerTracker);
+          new FunctionCaller<>(
+              stage, store, caller.getOutput(), caller.getGuard(), timerLoops, timerTracker);
     }
     caller.setOutputIdle(isOutputIdle);
     caller.getContext().setWatermark(watermark);

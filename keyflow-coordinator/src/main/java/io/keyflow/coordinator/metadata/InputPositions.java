@@ -104,7 +104,10 @@ public final class InputPositions {
 
   /** Makes the {@code restored} stages remember the times of a later checkpoint (R2). */
   static InputPosition addRegainTimes(
-      InputPosition restored, InputPosition replaced, long triggerTimeMillis, long lostDurationMillis) {
+      InputPosition restored,
+      InputPosition replaced,
+      long triggerTimeMillis,
+      long lostDurationMillis) {
     Map<String, StageWatermark> stages = new TreeMap<>();
     restored.getWatermarksList().forEach(stage -> stages.put(stage.getStage(), stage));
     for (StageWatermark later : replaced.getWatermarksList()) {

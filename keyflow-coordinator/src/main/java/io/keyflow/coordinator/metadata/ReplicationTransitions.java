@@ -53,7 +53,10 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       if (lost.getCheckpointId() > MetadataQueries.getDurableCheckpointId(current).value()) {
         next.setInput(
             InputPositions.addRegainTimes(
-                next.getInput(), lost.getInput(), lost.getTriggerTimeMillis(), computeLostDurationMillis(lost)));
+                next.getInput(),
+                lost.getInput(),
+                lost.getTriggerTimeMillis(),
+                computeLostDurationMillis(lost)));
       }
     }
     if (command.hasJob()) {
@@ -84,8 +87,6 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
 
   private long getDurableRestoreTimeMillis() {
     Attempt attempt = current.getAttempt();
-    return attempt.getReplicatedCheckpointId() == 0
-        ? attempt.getStartTimeMillis()
-        : 0;
+    return attempt.getReplicatedCheckpointId() == 0 ? attempt.getStartTimeMillis() : 0;
   }
 }

@@ -11,7 +11,8 @@ class RegainTimesTest {
   @Test
   void keepsTheGreatestEventTimeOfSeveralFallbacksUntilARestore() {
     InputPosition first =
-        InputPositions.addRegainTimes(InputPosition.getDefaultInstance(), createInput(900), 1, 7000);
+        InputPositions.addRegainTimes(
+            InputPosition.getDefaultInstance(), createInput(900), 1, 7000);
     InputPosition second = InputPositions.addRegainTimes(first, createInput(500), 2, 3000);
 
     assertThat(second.getWatermarks(0).getEventTimeMillis()).isEqualTo(Long.MIN_VALUE);

@@ -101,15 +101,21 @@ class ReplicationTransitionsTest {
   @Test
   void countsNoDowntimeInTheLostDuration() {
     long restartMillis = 3_600_000;
-    applyCommand(MetadataCommand.newBuilder().setStartAttempt(createStart(INITIAL).setStartTimeMillis(restartMillis)));
+    applyCommand(
+        MetadataCommand.newBuilder()
+            .setStartAttempt(createStart(INITIAL).setStartTimeMillis(restartMillis)));
     ReplicatedCheckpoint.Builder lost =
-        createCheckpoint(allocateId(true)).toBuilder().setAttempt(2).setEpoch(2).setTriggerTimeMillis(restartMillis + 7000);
+        createCheckpoint(allocateId(true)).toBuilder()
+            .setAttempt(2)
+            .setEpoch(2)
+            .setTriggerTimeMillis(restartMillis + 7000);
     lost.getInputBuilder().addWatermarksBuilder().setStage("stage").setJobTimeMillis(4000);
     assertThat(completeReplication(lost.build())).isTrue();
 
     startAttempt(assignKeyGroups(3, 2, 3));
 
-    assertThat(metadata.getInput().getWatermarks(0).getRegainTimes().getLostDurationMillis()).isEqualTo(8000);
+    assertThat(metadata.getInput().getWatermarks(0).getRegainTimes().getLostDurationMillis())
+        .isEqualTo(8000);
   }
 
   @Test

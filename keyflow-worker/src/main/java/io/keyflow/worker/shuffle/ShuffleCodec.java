@@ -197,10 +197,16 @@ final class ShuffleCodec {
         .writeLong(watermark.millis())
         .writeBoolean(watermark.isIdle())
         .writeLong(watermark.idleReadUpToNanos())
-        .writeLong(watermark.timerLimitMillis()).writeLong(watermark.heldLimitMillis());
+        .writeLong(watermark.timerLimitMillis())
+        .writeLong(watermark.heldLimitMillis());
   }
 
   private static Watermark decodeWatermark(ByteBuf frame) {
-    return new Watermark(frame.readLong(), frame.readBoolean(), frame.readLong(), frame.readLong(), frame.readLong());
+    return new Watermark(
+        frame.readLong(),
+        frame.readBoolean(),
+        frame.readLong(),
+        frame.readLong(),
+        frame.readLong());
   }
 }

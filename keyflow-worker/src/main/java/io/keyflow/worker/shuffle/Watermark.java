@@ -12,7 +12,11 @@ package io.keyflow.worker.shuffle;
  *     late, or {@code Long.MAX_VALUE}. Only a fallback advances beyond {@code millis} (R2)
  */
 public record Watermark(
-    long millis, boolean isIdle, long idleReadUpToNanos, long timerLimitMillis, long heldLimitMillis) {
+    long millis,
+    boolean isIdle,
+    long idleReadUpToNanos,
+    long timerLimitMillis,
+    long heldLimitMillis) {
   public static final long NO_TIMER_LIMIT = Long.MAX_VALUE;
   public static final long NO_IDLE_SPLIT = Long.MAX_VALUE;
 
@@ -31,7 +35,8 @@ public record Watermark(
   public Watermark applyTimerLimit() {
     return millis <= timerLimitMillis
         ? this
-        : new Watermark(timerLimitMillis, isIdle, idleReadUpToNanos, timerLimitMillis, heldLimitMillis);
+        : new Watermark(
+            timerLimitMillis, isIdle, idleReadUpToNanos, timerLimitMillis, heldLimitMillis);
   }
 
   /**
@@ -44,13 +49,15 @@ public record Watermark(
         selectsOther ? other.millis : millis,
         isIdle && other.isIdle,
         Math.min(idleReadUpToNanos, other.idleReadUpToNanos),
-        Math.min(timerLimitMillis, other.timerLimitMillis), Math.min(heldLimitMillis, other.heldLimitMillis));
+        Math.min(timerLimitMillis, other.timerLimitMillis),
+        Math.min(heldLimitMillis, other.heldLimitMillis));
   }
 
   /** Returns this watermark for a monotonic clock that is {@code offsetNanos} ahead. */
   Watermark shiftClock(long offsetNanos) {
     return idleReadUpToNanos == NO_IDLE_SPLIT
         ? this
-        : new Watermark(millis, isIdle, idleReadUpToNanos + offsetNanos, timerLimitMillis, heldLimitMillis);
+        : new Watermark(
+            millis, isIdle, idleReadUpToNanos + offsetNanos, timerLimitMillis, heldLimitMillis);
   }
 }

@@ -129,6 +129,9 @@ class DataflowFallbackTimerTest {
   }
 
   private String formatWaitConditions() {
-    return cluster.workers.stream().map(worker -> worker.dataflow.getWaitConditions(true)).toList().toString();
+    return cluster.workers.stream()
+        .map(worker -> worker.dataflow.getWaitConditions(true))
+        .toList()
+        .toString();
   }
 }

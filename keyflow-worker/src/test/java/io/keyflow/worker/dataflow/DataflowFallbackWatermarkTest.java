@@ -48,7 +48,8 @@ class DataflowFallbackWatermarkTest {
   /** An event before the lost watermark can only be held if it had not failed the first time. */
   @ParameterizedTest
   @CsvSource({"5000, 2", "2000, 1"})
-  void regainsTheWatermarkUpToAHeldEventWithoutMakingItLate(long heldMillis, long expectedFiredCount) {
+  void regainsTheWatermarkUpToAHeldEventWithoutMakingItLate(
+      long heldMillis, long expectedFiredCount) {
     var isFailing = new AtomicBoolean(true);
     cluster.startJob(
         job ->
@@ -117,7 +118,10 @@ class DataflowFallbackWatermarkTest {
   private static void countFiredTimers(EventStream<Event> events) {
     countEvents(
         "fired",
-        events.keyBy(Event.class, Event::key).process("timers", new TimerFunction()).withLatePolicy(LatePolicy.DROP),
+        events
+            .keyBy(Event.class, Event::key)
+            .process("timers", new TimerFunction())
+            .withLatePolicy(LatePolicy.DROP),
         Event::key);
   }
 }

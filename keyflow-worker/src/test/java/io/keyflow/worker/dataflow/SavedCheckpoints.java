@@ -58,7 +58,11 @@ final class SavedCheckpoints {
   }
 
   void setRegainEventTime(String stage, long millis) {
-    clocks.put(stage, getClocks(stage).toBuilder().setRegainTimes(RegainTimes.newBuilder().setEventTimeMillis(millis)).build());
+    clocks.put(
+        stage,
+        getClocks(stage).toBuilder()
+            .setRegainTimes(RegainTimes.newBuilder().setEventTimeMillis(millis))
+            .build());
   }
 
   void setRegainTimes(RegainTimes times) {
@@ -83,7 +87,10 @@ final class SavedCheckpoints {
       replayPosition = snapshot.input().getReplay();
     }
     snapshot.input().getSplitsList().forEach(split -> positions.put(split.getId(), split));
-    snapshot.input().getWatermarksList().forEach(stage -> clocks.merge(stage.getStage(), stage, JobTime::mergeClocks));
+    snapshot
+        .input()
+        .getWatermarksList()
+        .forEach(stage -> clocks.merge(stage.getStage(), stage, JobTime::mergeClocks));
     snapshot.outputs().forEach(output -> publishOutput(output.block()));
     for (int stageIndex = 0; stageIndex < snapshot.stages().size(); stageIndex++) {
       for (StateSnapshot state : snapshot.stages().get(stageIndex)) {

@@ -410,7 +410,9 @@ final class KeyedEpoch<O> {
             : Watermark.NO_TIMER_LIMIT;
     long heldLimitMillis =
         definition.eventTime().isDeclared()
-            ? Math.max(watermarkMillis, Math.min(inputWatermark.heldLimitMillis(), heldEvents.getWatermarkLimit()))
+            ? Math.max(
+                watermarkMillis,
+                Math.min(inputWatermark.heldLimitMillis(), heldEvents.getWatermarkLimit()))
             : Long.MAX_VALUE;
     if (!isProgressPending
         && heldLimitMillis == forwardedHeldLimitMillis
@@ -428,8 +430,18 @@ final class KeyedEpoch<O> {
     output.writeProgress(
         new Progress(
             isIdle
-                ? new Watermark(watermarkMillis, true, inputWatermark.idleReadUpToNanos(), timerLimitMillis, heldLimitMillis)
-                : new Watermark(watermarkMillis, !definition.eventTime().isDeclared(), Watermark.NO_IDLE_SPLIT, timerLimitMillis, heldLimitMillis),
+                ? new Watermark(
+                    watermarkMillis,
+                    true,
+                    inputWatermark.idleReadUpToNanos(),
+                    timerLimitMillis,
+                    heldLimitMillis)
+                : new Watermark(
+                    watermarkMillis,
+                    !definition.eventTime().isDeclared(),
+                    Watermark.NO_IDLE_SPLIT,
+                    timerLimitMillis,
+                    heldLimitMillis),
             hasRegained,
             heldEventDriver.limitReadUpToNanos(readUpToNanos)));
     if (hasRegained && !isCaughtUp) {
@@ -443,8 +455,7 @@ final class KeyedEpoch<O> {
    * therefore waits.
    */
   private long getOutputWatermarkMillis() {
-    long firedMillis =
-Math.min(clocks.getEventTimeMillis(), getTimerLimitMillis());
+    long firedMillis = Math.min(clocks.getEventTimeMillis(), getTimerLimitMillis());
     return Math.max(
         forwardedWatermarkMillis, Math.min(firedMillis, heldEvents.getWatermarkLimit()));
   }

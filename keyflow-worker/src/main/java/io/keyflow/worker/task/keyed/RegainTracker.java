@@ -39,7 +39,8 @@ final class RegainTracker {
   /** A held event of an earlier stage can keep {@code watermarkMillis} below the lost one. */
   boolean haveTimersFired(long watermarkMillis, long wallMillis) {
     long eventTimerMillis = operator.getNextEventTimerMillis();
-    return (eventTimerMillis == Long.MAX_VALUE || eventTimerMillis > Math.min(times.getEventTimeMillis(), watermarkMillis))
+    return (eventTimerMillis == Long.MAX_VALUE
+            || eventTimerMillis > Math.min(times.getEventTimeMillis(), watermarkMillis))
         && operator.getNextProcessingTimerMillis()
             > Math.max(
                 Math.min(times.getProcessingTimeMillis(), wallMillis), getAwaitedTimerMillis());

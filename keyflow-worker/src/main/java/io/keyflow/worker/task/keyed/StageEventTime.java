@@ -24,9 +24,7 @@ import java.util.Set;
  *     stage must not hold back while its own are idle
  */
 public record StageEventTime(
-    boolean isDeclared,
-    OptionalLong idleDisorderMillis,
-    boolean forwardsIdleness) {
+    boolean isDeclared, OptionalLong idleDisorderMillis, boolean forwardsIdleness) {
   public static StageEventTime of(JobGraph graph, StageNode<?> stage) {
     Set<String> sourceNames = listEventTimeSources(stage);
     long maxDisorderMillis = 0;
@@ -62,7 +60,8 @@ public record StageEventTime(
             watermark.millis(), Math.max(0, idleUntilMillis) - idleDisorderMillis.getAsLong() - 1),
         true,
         watermark.idleReadUpToNanos(),
-        watermark.timerLimitMillis(), watermark.heldLimitMillis());
+        watermark.timerLimitMillis(),
+        watermark.heldLimitMillis());
   }
 
   private static boolean meetsOtherSources(

@@ -1,0 +1,11 @@
+# Bug new: after a fallback, one held key made all keys refuse queries
+
+**Found by** an independent tester (a model), on real processes. It was a regression of [the wait for a lost checkpoint's timers](bug-new-fallback-before-watermark.md).
+
+**Cause.** A replay outruns its watermarks, so it held the event under a lower watermark than the first run. That kept the next stage below the lost watermark, whose timers it awaited.
+
+**Fix.** Once a stage has regained its watermark, it treats held events as if they had arrived at the greatest watermark at which none is late and no timer of their key is due. The resulting limit travels beside the watermark. A later stage regains its own watermark up to that limit, and waits only for the timers that it has reached.
+
+**Cost.** A progress element has 8 more bytes, and a fallback rewrites held events once. If a held key has an event or timer before the lost watermark, as when it fails only in the replay, the next stage answers without its timers after that time, with the held event's `lag_ms`. Firing them would make the held output late, and waiting would refuse all keys.
+
+**Test.** `DataflowFallbackWatermarkTest.regainsTheWatermarkUpToAHeldEventWithoutMakingItLate`.
