@@ -8,14 +8,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 
 /** Compares a file with what was read from it, and finds where reading continues after an edit. */
 final class FilePositionVerifier implements PositionVerifier {
-  private static final List<String> BACKUP_SUFFIXES = List.of("~", ".bak", ".orig");
+  /** Those of editors, {@code cp --backup} and BSD's {@code sed -i -e}, but not of rotations. */
+  private static final Pattern BACKUP_SUFFIX =
+      Pattern.compile("(?i)~|\\.~\\d+~|-e|[._-]?(bak|bk|bkp|back|backup|orig|original|save)");
 
   private final Path sourcePath;
 
@@ -133,7 +135,7 @@ final class FilePositionVerifier implements PositionVerifier {
 
   private static boolean isBackupName(String name, String originalName) {
     return name.startsWith(originalName)
-        && BACKUP_SUFFIXES.contains(name.substring(originalName.length()));
+        && BACKUP_SUFFIX.matcher(name.substring(originalName.length())).matches();
   }
 
   private LineSample getSample(String splitId) throws IOException {

@@ -5,33 +5,44 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * The lines at the start of a file, without blank ones and the first, which may be a header.
  *
- * @param uniqueLines those that occur once. A repeated line is likely in unrelated files too
+ * @param uniqueLines the index of each that occurs once. A repeated line is likely in unrelated
+ *     files too
  */
-record LineSample(long leadingBlankLineCount, int lineCount, Set<String> uniqueLines) {
+record LineSample(long leadingBlankLineCount, String firstLine, int lineCount, Map<String, Integer> uniqueLines) {
   /** Unrelated files may share this many lines after the first, as a header. */
   private static final int MAX_HEADER_LINE_COUNT = 4;
 
   static LineSample parseLines(byte[] firstBytes) {
     String text = new String(firstBytes, ISO_8859_1);
     List<String> lines = text.lines().filter(line -> !line.isBlank()).skip(1).toList();
-    Map<String, Integer> countsByLine = new HashMap<>();
-    lines.forEach(line -> countsByLine.merge(line, 1, Integer::sum));
-    countsByLine.values().removeIf(count -> count > 1);
+    Map<String, Integer> indexesByLine = new HashMap<>();
+    for (int index = 0; index < lines.size(); index++) {
+      indexesByLine.merge(lines.get(index), index, (_, _) -> -1);
+    }
+    indexesByLine.values().removeIf(index -> index < 0);
     return new LineSample(
-        text.lines().takeWhile(String::isBlank).count(), lines.size(), countsByLine.keySet());
+        text.lines().takeWhile(String::isBlank).count(), text.lines().dropWhile(String::isBlank).findFirst().orElse(""), lines.size(), indexesByLine);
   }
 
   /**
    * Returns whether over half of the lines of the shorter sample are unique lines of both, because
    * the other file can have grown. Lines that can be a header must be over half of each sample.
+   * If the first lines differ, a line counts only near its own index, because events without an ID
+   * recur in unrelated files.
    */
   boolean sharesMostLines(LineSample other) {
-    long sharedCount = uniqueLines.stream().filter(other.uniqueLines::contains).count();
+    int maxShift = firstLine.equals(other.firstLine) ? Integer.MAX_VALUE : MAX_HEADER_LINE_COUNT;
+    int sharedCount = 0;
+    for (var line : uniqueLines.entrySet()) {
+      Integer otherIndex = other.uniqueLines.get(line.getKey());
+      if (otherIndex != null && Math.abs(otherIndex - line.getValue()) <= maxShift) {
+        sharedCount++;
+      }
+    }
     int comparedCount =
         sharedCount > MAX_HEADER_LINE_COUNT
             ? Math.min(lineCount, other.lineCount)

@@ -40,7 +40,7 @@ final class InputMigration {
     }
     List<SplitPosition> identified =
         contentMatches.stream()
-            .flatMap(content -> content.listIdentifiedSplits().stream())
+            .flatMap(content -> content.listRestorableSplits().stream())
             .toList();
     var match = new SplitMatch(stored, sources, identified, contentMatches);
     Set<SplitId> conflictingIds = match.getConflictingIds();
@@ -66,6 +66,7 @@ final class InputMigration {
     List<SplitPosition> positions = new ArrayList<>(repair.manifest().getInput().getSplitsList());
 
     List<String> descriptions = new ArrayList<>(match.getConflicts());
+    contentMatches.forEach(content -> descriptions.addAll(content.describeBackups()));
     List<SplitPosition> droppedSplits = new ArrayList<>(repair.droppedSplits());
     stored.stream()
         .filter(position -> conflictingIds.contains(position.getId()))

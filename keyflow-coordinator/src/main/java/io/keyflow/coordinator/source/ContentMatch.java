@@ -26,9 +26,13 @@ import java.util.stream.Stream;
 
 /**
  * Tells apart the splits of one source for which {@link Source#identifyData} returns the same name,
- * such as files with the same first line, by their records. Immutable once it is returned.
+ * such as files with the same first line, by their records. It also tells a rotation from an edit
+ * that leaves a backup. Immutable once it is returned.
  */
 public final class ContentMatch {
+  /** {@code takesPosition} is whether the position of {@code split} matches {@code backup}. */
+  private record EditCandidate(SplitId split, SplitId backup, boolean takesPosition) {}
+
   private final String sourceName;
   private final List<SplitPosition> discovered;
 
@@ -39,6 +43,9 @@ public final class ContentMatch {
   private final Set<SplitId> comparedSplitIds = new HashSet<>();
 
   private final Set<SplitId> prefixMatchIds = new HashSet<>();
+
+  /** For each backup of an edited split, that split. Its position does not move to the backup. */
+  private final Map<SplitId, SplitId> editedSplitsByBackup = new LinkedHashMap<>();
 
   private ContentMatch(String sourceName, List<SplitPosition> discovered) {
     this.sourceName = sourceName;
@@ -84,13 +91,35 @@ public final class ContentMatch {
         }
       }
     }
+    match.findEditedSplits(
+        source, positionsByDataId.values().stream().flatMap(List::stream).toList());
     return match;
   }
 
   /** Returns the discovered splits, except those that may or may not be new input. */
   public List<SplitPosition> listIdentifiedSplits() {
+    return listRestorableSplits().stream()
+        .filter(split -> !editedSplitsByBackup.containsKey(split.getId()))
+        .toList();
+  }
+
+  /**
+   * Adds the backups of edited splits to {@link #listIdentifiedSplits}. A restore gives up the
+   * position of an edited split, so its backup would otherwise become new input.
+   */
+  public List<SplitPosition> listRestorableSplits() {
     return discovered.stream()
         .filter(split -> !ambiguitiesBySplit.containsKey(split.getId()))
+        .toList();
+  }
+
+  /** Describes each backup that only {@link #listRestorableSplits} returns. */
+  public List<String> describeBackups() {
+    return editedSplitsByBackup.entrySet().stream()
+        .map(
+            edit ->
+                "source %s, split %s: its position moves to split %s, of which it may be an edited copy; once it is read, that is from its start, even records that both have"
+                    .formatted(sourceName, edit.getValue().getSplit(), edit.getKey().getSplit()))
         .toList();
   }
 
@@ -168,6 +197,64 @@ public final class ContentMatch {
         }
       }
     }
+  }
+
+  /** Finds edits that have changed a split's data ID, which {@link #compareGroup} cannot see. */
+  private void findEditedSplits(Source source, List<SplitPosition> positions) throws IOException {
+    List<EditCandidate> candidates = listEditCandidates(positions);
+    try (PositionVerifier verifier =
+        candidates.isEmpty() ? null : source.createPositionVerifier()) {
+      for (EditCandidate candidate : candidates) {
+        String splitName = candidate.split().getSplit();
+        String backupName = candidate.backup().getSplit();
+        if (verifier != null && verifier.mayBeEditedCopy(splitName, backupName)) {
+          ambiguitiesBySplit.put(
+              candidate.split(),
+              "Split %1$s of source %2$s is not read, because it may be an edited copy of split %3$s. If it is, move %3$s back to %1$s. If it is new input, rename it."
+                  .formatted(splitName, sourceName, backupName));
+          if (candidate.takesPosition()) {
+            editedSplitsByBackup.put(candidate.backup(), candidate.split());
+          }
+        }
+      }
+    }
+  }
+
+  /**
+   * Pairs each unread split with the one that takes the position of its name, and with each read
+   * one whose name starts with its own.
+   */
+  private List<EditCandidate> listEditCandidates(List<SplitPosition> positions) {
+    Map<SplitId, String> identitiesBySplit = new LinkedHashMap<>();
+    discovered.forEach(split -> identitiesBySplit.put(split.getId(), split.getIdentity()));
+    Map<SplitId, SplitId> targetsByFormerId = new HashMap<>();
+    NavigableMap<String, SplitId> readIdsByName = new TreeMap<>();
+    for (SplitPosition position : positions) {
+      targetsByPosition
+          .getOrDefault(position.getId(), Optional.of(getNamesake(position)))
+          .filter(target -> position.getIdentity().equals(identitiesBySplit.get(target)))
+          .ifPresent(
+              target -> {
+                targetsByFormerId.put(getNamesake(position), target);
+                readIdsByName.put(target.getSplit(), target);
+              });
+    }
+    List<EditCandidate> candidates = new ArrayList<>();
+    identitiesBySplit.forEach(
+        (split, identity) -> {
+          String name = split.getSplit();
+          if (!readIdsByName.containsKey(name)) {
+            SplitId target = targetsByFormerId.get(split);
+            Stream.concat(
+                    readIdsByName.subMap(name, name + Character.MAX_VALUE).values().stream(),
+                    Stream.ofNullable(target))
+                .filter(backup -> !identity.equals(identitiesBySplit.get(backup)))
+                .forEach(
+                    backup ->
+                        candidates.add(new EditCandidate(split, backup, backup.equals(target))));
+          }
+        });
+    return candidates;
   }
 
   /**

@@ -15,7 +15,6 @@ import io.keyflow.coordinator.source.SourceEnumerator;
 import io.keyflow.coordinator.source.SplitMatch;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -170,14 +169,63 @@ class FileRotationTest implements RecordHandler {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "log.bak, 20, 10000, 0",
+    "log.bak, 1, 10000, 0",
+    "log.bak, 20, event_id, id",
+    "log.~1~, 20, event_id, id",
+    "log.BACKUP, 20, event_id, id",
+    "log.1, 20, 10000, 0",
+    "copy, 2000, 10000, 0",
+    "copy, 2000, '.*10000.*\\n', ''",
+    "copy, 20, '(.*10000.*(\\n))', '[]$2$1'"
+  })
+  void doesNotReadAFileAgainAfterAnEditOfItsFirstLineThatLeavesABackup(
+      String backupName, int eventCount, String regex, String replacement) throws IOException {
+    writeFile("log", "", eventCount);
+    readDirectory();
+    editFile("log", backupName, regex, replacement);
+    assertEventsAreReadOnce("may be an edited copy of split " + backupName, "Cannot read file 'log'");
+    renameFile(backupName, "log");
+    appendEvents("log", 3);
+    assertEventsAreReadOnce();
+  }
+
   @Test
-  @ExpectedFailure(bug = "edited-first-line-with-backup", message = "events after the edit")
-  void doesNotReadAFileAgainAfterAnEditOfItsFirstLineThatLeavesABackup() throws IOException {
+  void doesNotReadAnEditedFileThatAppearsAfterThePositionHasMovedToItsBackup() throws IOException {
     writeFile("log", "", 20);
     readDirectory();
-    editFile("log", "log.bak", "10000", "0");
+    String content = Files.readString(directory.resolve("log"));
+    renameFile("log", "log.old");
+    assertEventsAreReadOnce();
+    Files.writeString(directory.resolve("log"), content.replace("10000", "0"));
+    assertEventsAreReadOnce("may be an edited copy of split log.old");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "log.bak"})
+  void continuesARotationToABackupNameOnceEitherFileIsRenamed(String name) throws IOException {
+    writeFile("log", "", 20);
     readDirectory();
-    assertThat(readEvents).as("events after the edit").hasSameSizeAs(writtenEvents);
+    appendEvents("log", 3);
+    renameFile("log", "log.bak");
+    writeFile("log", "", 20);
+    readDirectory();
+    renameFile(name, "log.1");
+    assertEventsAreReadOnce();
+  }
+
+  @Test
+  void readsRotatedFilesThatHaveTheSameEventsInAnotherOrder() throws IOException {
+    for (int step : List.of(1, 3, 7)) {
+      List<String> events =
+          IntStream.range(1, 20).mapToObj(index -> "[%d]".formatted(index * step % 20)).toList();
+      Files.write(directory.resolve("log"), events);
+      writtenEvents.addAll(events);
+      assertEventsAreReadOnce();
+      renameFile("log", "log." + step);
+    }
   }
 
   @Override
