@@ -98,8 +98,8 @@ public final class AvroFormats {
     BinaryDecoder input = DecoderFactory.get().binaryDecoder(new byte[0], null);
     return (array, offset, length) -> {
       try {
-        T datum =
-            reader.read(null, DecoderFactory.get().binaryDecoder(array, offset, length, input));
+        DecoderFactory.get().binaryDecoder(array, offset, length, input);
+        T datum = reader.read(null, new BoundedDecoder(input, length));
         AvroReader.checkEnd(input);
         return datum;
       } catch (IOException | RuntimeException e) {

@@ -9,7 +9,6 @@ import com.sun.management.ThreadMXBean;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.format.SourceFormat;
 import io.keyflow.registry.SchemaRegistry;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.connector.FakeSchemaRegistry;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -25,7 +24,6 @@ class DatumAllocationTest {
   DatumAllocationTest() throws IOException {}
 
   @Test
-  @ExpectedFailure(bug = "avro-datum-null-array", message = "bytes allocated for a corrupt count")
   void rejectsACorruptCountOfNullsWithoutAllocatingIt() {
     int schemaId =
         server.addSchema("scans-value", "AVRO", "{\"type\":\"array\",\"items\":\"null\"}");
