@@ -11,6 +11,7 @@ import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.format.WholeRecordDecoder;
 import io.keyflow.api.graph.TableNode;
 import java.nio.ByteBuffer;
+import java.time.DateTimeException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,6 +45,16 @@ public final class TableRows<V> implements ReferenceTable<V> {
 
   private static final Comparator<Row<?>> ORDER_BETWEEN_SPLITS =
       Comparator.<Row<?>>comparingLong(Row::timestamp).thenComparing(Row::splitId);
+
+  /** Identifies the key or the value of a record. */
+  public record DecoderInput(String splitId, long offset, long timestamp, boolean isKey) {}
+
+  /** Runs each call of the job's decoders, at a point where the rows are consistent. */
+  public interface DecoderCaller {
+    default <T> T callDecoder(DecoderInput input, Supplier<T> decoder) {
+      return decoder.get();
+    }
+  }
 
   /** A value whose decoder has failed, but may succeed later. */
   private record DeferredValue(ByteBuffer bytes, Throwable failure) {}
@@ -79,8 +90,8 @@ public final class TableRows<V> implements ReferenceTable<V> {
   }
 
   private final String name;
-  private final RecordDecoder<V> valueDecoder;
-  private final WholeRecordDecoder<TopicRecord<String, byte[]>> keyDecoder;
+  private final TableNode<V> table;
+  private final DecoderCaller caller;
   private final Map<String, Row<V>> rows = new ConcurrentHashMap<>();
   private final AtomicLong sizeBytes = new AtomicLong();
   private final AtomicLong invalidRecordCount = new AtomicLong();
@@ -93,13 +104,31 @@ public final class TableRows<V> implements ReferenceTable<V> {
   /** Rows share these, because a stack trace is larger than a row. */
   private final Map<Class<?>, Throwable> failuresByClass = new HashMap<>();
 
+  private RecordDecoder<V> valueDecoder;
+  private WholeRecordDecoder<TopicRecord<String, byte[]>> keyDecoder;
   private long tombstoneBytes;
   private boolean defersFailures;
 
   public TableRows(TableNode<V> table) {
+    this(table, new DecoderCaller() {});
+  }
+
+  public TableRows(TableNode<V> table, DecoderCaller caller) {
+    this.table = table;
+    this.caller = caller;
     name = table.getName();
     valueDecoder = table.getValueFormat().createDecoder();
-    keyDecoder =
+    keyDecoder = createKeyDecoder(table);
+  }
+
+  /** Call it after taking over from a thread that is still within a decoder. */
+  public void replaceDecoders() {
+    valueDecoder = table.getValueFormat().createDecoder();
+    keyDecoder = createKeyDecoder(table);
+  }
+
+  private static WholeRecordDecoder<TopicRecord<String, byte[]>> createKeyDecoder(TableNode<?> table) {
+    return
         (WholeRecordDecoder<TopicRecord<String, byte[]>>)
             Formats.sourceRecords(table.getKeyFormat(), Formats.bytes()).createDecoder();
   }
@@ -164,9 +193,14 @@ public final class TableRows<V> implements ReferenceTable<V> {
       Runnable beforeChange) {
     String key;
     try {
-      key = decodeKey(timestamp, attributes);
+      key = decodeKey(splitId, offset, timestamp, attributes);
     } catch (DecodeException e) {
       return countInvalidRecord(splitId, offset, String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      throw new IllegalStateException(
+          "The key in partition '%s' at offset %d cannot be decoded yet, so any row may be outdated: %s. If the key is invalid, make its format throw a DecodeException"
+              .formatted(splitId, offset, e),
+          e);
     }
     Row<V> row = decodeRow(key, splitId, offset, timestamp, value, readFailure);
 
@@ -181,7 +215,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
   public void reapplyTombstone(
       String splitId, long offset, long timestamp, RecordAttributes attributes) {
     try {
-      String key = decodeKey(timestamp, attributes);
+      String key = decodeKey(splitId, offset, timestamp, attributes);
       if (rows.containsKey(key)) {
         putRow(key, decodeRow(key, splitId, offset, timestamp, null, null));
       }
@@ -236,9 +270,11 @@ public final class TableRows<V> implements ReferenceTable<V> {
         row.error(), row.deferred() == null ? null : row.deferred().failure());
   }
 
-  private String decodeKey(long timestamp, RecordAttributes attributes) {
-    String key =
-        callDecoder(
+  private String decodeKey(String splitId, long offset, long timestamp, RecordAttributes attributes) {
+    String key;
+    try {
+      key = callDecoder(
+                new DecoderInput(splitId, offset, timestamp, true),
                 () ->
                     keyDecoder.decodeRecord(
                         null,
@@ -247,6 +283,9 @@ public final class TableRows<V> implements ReferenceTable<V> {
                         timestamp,
                         visitor -> attributes.visitAttributes(new KeyFilter(visitor))))
             .key();
+    } catch (IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException | DateTimeException e) {
+      throw new DecodeException(e.toString(), e); // These describe the input, so no retry succeeds.
+    }
     if (key == null) {
       throw new DecodeException("The record has no key");
     }
@@ -267,7 +306,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
     if (value != null && error == null) {
       try {
         contentBytes = value.length;
-        decoded = callDecoder(() -> valueDecoder.decode(value, 0, value.length));
+        decoded = callDecoder(new DecoderInput(splitId, offset, timestamp, false), () -> valueDecoder.decode(value, 0, value.length));
       } catch (DecodeException e) {
         contentBytes = 0;
         error = countInvalidRecord(splitId, offset, String.valueOf(e.getMessage()));
@@ -292,6 +331,10 @@ public final class TableRows<V> implements ReferenceTable<V> {
         offset,
         timestamp,
         ROW_OVERHEAD_BYTES + key.length() + 2 * contentBytes);
+  }
+
+  private <T> T callDecoder(DecoderInput input, Supplier<T> call) {
+    return caller.callDecoder(input, () -> callDecoder(call));
   }
 
   /** A decoder runs the job's code, whose errors must not stop the process. */

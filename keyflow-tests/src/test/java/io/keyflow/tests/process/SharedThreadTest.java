@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.operators.CallGuard;
 import io.keyflow.operators.CallTimeoutException;
+import io.keyflow.runtime.config.Settings;
 import io.keyflow.runtime.process.ProcessEnvironment;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.keyflow.runtime.transport.Transport;
+import io.keyflow.worker.table.ReferenceTables;
 import io.keyflow.worker.task.CallSupervisor;
 import io.keyflow.worker.task.MailboxTask;
+import io.keyflow.worker.task.SourceConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,8 +59,9 @@ class SharedThreadTest {
     transport.setThreadShared(true);
     var task = new HangingTask();
     task.startThread(environment, "own");
+    var tables = new ReferenceTables(environment, List.of(), Map.of(), Settings.bind(SourceConfig.class, Map.of()));
     environment.startTasklet(
-        "supervisor", new CallSupervisor(List.of(task), environment, Duration.ofMillis(200)));
+        "supervisor", new CallSupervisor(List.of(task), tables, environment, Duration.ofMillis(200)));
     task.started.get();
 
     CompletableFuture.runAsync(() -> {}, transport.getScheduler()).get();

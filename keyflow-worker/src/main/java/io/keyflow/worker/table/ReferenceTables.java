@@ -15,6 +15,7 @@ import io.keyflow.worker.shuffle.RecordBatch;
 import io.keyflow.worker.shuffle.TableSynchronizer;
 import io.keyflow.worker.task.SourceConfig;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -192,6 +193,11 @@ public final class ReferenceTables implements TableSynchronizer {
 
   public boolean isEmpty() {
     return loaders.isEmpty();
+  }
+
+  /** Applies {@code callTimeout} to the decoders. Call it after each {@code interval}. */
+  public void superviseThreads(NodeEnvironment environment, Duration interval, Duration callTimeout) {
+    loaders.forEach(loader -> loader.superviseThread(environment, interval, callTimeout));
   }
 
   public void stopThreads() {

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -47,9 +48,10 @@ import org.slf4j.LoggerFactory;
  * <p>Tombstones are kept up to a limit, because they hide older records in other splits. A copy
  * that has removed some reads the tombstones a second time before it is published.
  *
- * <p>Thread ownership: its own thread, except for the volatile fields.
+ * <p>Thread ownership: its own thread, except for the volatile fields and {@link #superviseThread},
+ * which replaces a thread whose decoder does not return.
  */
-final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
+final class TableLoader<V> implements AttributedRecordHandler {
   private static final Logger LOG = LoggerFactory.getLogger(TableLoader.class);
   private static final long NEVER = Long.MIN_VALUE;
   private static final int REFRESHES_PER_MAX_LAG = 6;
@@ -65,6 +67,46 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   /** Far below Kafka's default {@code delete.retention.ms} of one day. */
   private static final long RELOAD_NANOS = Duration.ofMinutes(5).toNanos();
 
+  /** One thread of the loader. Once it is abandoned, it only closes the reader that it has used. */
+  private final class LoaderTasklet implements Tasklet {
+    private @Nullable SourceReader ownReader;
+    private boolean isAbandoned;
+
+    @Override
+    public long runStep() {
+      try {
+        return isAbandoned ? WAIT_FOR_WAKE_UP : TableLoader.this.runStep(this);
+      } catch (DecoderCalls.AbandonedError _) {
+        isAbandoned = true;
+        return WAIT_FOR_WAKE_UP;
+      }
+    }
+
+    @Override
+    public void onStop() {
+      try (SourceReader _ = ownReader;
+          SplitEnumerator _ = isAbandoned ? null : enumerator) {
+        if (!isAbandoned) {
+          reader = null;
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot close the reader of table '{}'", table.getName(), e);
+      }
+    }
+
+    private SourceReader openReader() throws IOException {
+      if (ownReader == null) {
+        if (rows != null) {
+          rows.replaceDecoders();
+          needsSeek = true;
+        }
+        ownReader = connector.createReader();
+        reader = ownReader;
+      }
+      return ownReader;
+    }
+  }
+
   private final TableNode<V> table;
   private final Source connector;
   private final SourceConfig config;
@@ -77,6 +119,9 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
 
   private final TableOffsets offsets = new TableOffsets();
   private final AtomicBoolean isRefreshRequested = new AtomicBoolean();
+  private final AtomicLong progressCount = new AtomicLong();
+  private final DecoderCalls decoderCalls = new DecoderCalls(progressCount);
+  private volatile @Nullable String blockedCause;
   private volatile Tasklet.@Nullable Handle handle;
   private volatile @Nullable SourceReader reader;
   private volatile @Nullable TableRows<V> rows;
@@ -100,6 +145,11 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   private boolean isPublished;
   private boolean needsSeek;
 
+  // Guarded by this.
+  private long supervisedProgressCount;
+  private long blockedNanos;
+  private boolean isStopped;
+
   TableLoader(TableNode<V> table, Source connector, SourceConfig config, Clock clock) {
     this.table = table;
     this.connector = connector;
@@ -120,11 +170,40 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
         "lag.seconds",
         "Time since the table was confirmed to be current",
         _ -> readUpToNanos == NEVER ? Double.NaN : (clock.getElapsedNanos() - readUpToNanos) / 1e9);
-    handle = environment.startTasklet("table-" + table.getName(), this);
+    startTasklet(environment);
   }
 
-  void stopThread() {
+  synchronized void stopThread() {
+    isStopped = true;
     requireNonNull(handle).stop();
+  }
+
+  /** Call it after each {@code interval}. Counting the calls excludes pauses of the process. */
+  synchronized void superviseThread(
+      NodeEnvironment environment, Duration interval, Duration callTimeout) {
+    long count = progressCount.get();
+    blockedNanos = count == supervisedProgressCount ? blockedNanos + interval.toNanos() : 0;
+    supervisedProgressCount = count;
+    if (isStopped || blockedNanos < Math.max(callTimeout.toNanos(), STALL_NANOS)) {
+      blockedCause = null;
+    } else if (decoderCalls.abandonCall()) {
+      blockedNanos = 0;
+      reader = null;
+      requireNonNull(handle).stop();
+      startTasklet(environment);
+    } else {
+      TableRows.DecoderInput input = decoderCalls.getRunningInput();
+      blockedCause =
+          describeFailure(
+              input == null
+                  ? "Its connector or its format has not returned within worker.function-timeout"
+                  : DecoderCalls.describeTimeout(input));
+      table.getFirstLoad().complete(false);
+    }
+  }
+
+  private void startTasklet(NodeEnvironment environment) {
+    handle = environment.startTasklet("table-" + table.getName(), new LoaderTasklet());
   }
 
   /** Returns a time from before which the published copy has all rows. */
@@ -141,7 +220,8 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
   }
 
   @Nullable String getFailure() {
-    return failure;
+    String cause = failure;
+    return cause == null ? blockedCause : cause;
   }
 
   /** Returns what a lookup of some row throws because its decoder has not succeeded yet. */
@@ -159,8 +239,8 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     }
   }
 
-  @Override
-  public long runStep() {
+  private long runStep(LoaderTasklet tasklet) {
+    progressCount.incrementAndGet();
     long nowNanos = clock.getElapsedNanos();
     if (nowNanos < nextLoadNanos) {
       return nextLoadNanos - nowNanos;
@@ -171,11 +251,7 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
       discardCopy();
     }
     try {
-      SourceReader openReader = reader;
-      if (openReader == null) {
-        openReader = connector.createReader();
-        reader = openReader;
-      }
+      SourceReader openReader = tasklet.openReader();
       if (rows == null
           || (endOffsets == null && (nowNanos >= nextRefreshNanos || isRefreshRequested.get()))) {
         startRefresh(openReader);
@@ -188,21 +264,11 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
         offsets.setLowerBounds(positions);
       }
       return recordCount > 0 || (endOffsets == null && isRefreshRequested.get())
-          ? RUN_AGAIN
+          ? Tasklet.RUN_AGAIN
           : Math.max(0, nowNanos + MIN_EMPTY_POLL_NANOS - clock.getElapsedNanos());
     } catch (IOException | RuntimeException e) {
       handleFailure(e);
       return RETRY_NANOS;
-    }
-  }
-
-  @Override
-  public void onStop() {
-    try (SourceReader _ = reader;
-        SplitEnumerator _ = enumerator) {
-      reader = null;
-    } catch (IOException e) {
-      LOG.warn("Cannot close the reader of table '{}'", table.getName(), e);
     }
   }
 
@@ -223,13 +289,13 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
       }
     }
     if (rows == null) {
-      rows = new TableRows<>(table);
+      rows = new TableRows<>(table, decoderCalls);
+    }
+    if (hasDeletedRecords) {
+      rows.removeRecordsBefore(startOffsetsBySplit);
     }
     seekIfNeeded(openReader);
     endOffsets = openReader.fetchWrittenEndOffsets();
-    if (hasDeletedRecords) {
-      requireNonNull(rows).removeRecordsBefore(startOffsetsBySplit);
-    }
     lastProgressNanos = clock.getElapsedNanos();
     nextRefreshNanos = refreshStartNanos + config.maxTableLag().toNanos() / REFRESHES_PER_MAX_LAG;
   }
@@ -365,6 +431,7 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
       rereadTombstones();
     } else {
       endOffsets = null;
+      decoderCalls.removeEndedCalls();
       decoderFailureNanos = NEVER;
       failure = null;
       if (!isPublished) {
@@ -389,8 +456,12 @@ final class TableLoader<V> implements Tasklet, AttributedRecordHandler {
     rereadEndOffsetsBySplit.clear();
   }
 
+  private String describeFailure(String cause) {
+    return "Cannot read table '%s': %s".formatted(table.getName(), cause);
+  }
+
   private void reportFailure(String cause) {
-    String message = "Cannot read table '%s': %s".formatted(table.getName(), cause);
+    String message = describeFailure(cause);
     logWarning(message);
     failure = message;
     table.getFirstLoad().complete(false);

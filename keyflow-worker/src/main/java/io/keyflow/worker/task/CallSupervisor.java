@@ -2,11 +2,12 @@ package io.keyflow.worker.task;
 
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Tasklet;
+import io.keyflow.worker.table.ReferenceTables;
 import java.time.Duration;
 import java.util.List;
 
 /**
- * Applies {@code worker.function-timeout} to the calls of a worker's tasks.
+ * Applies {@code worker.function-timeout} to the calls of a worker's tasks and tables.
  *
  * <p>Thread ownership: its own thread.
  */
@@ -14,12 +15,14 @@ public final class CallSupervisor implements Tasklet {
   public static final Duration INTERVAL = Duration.ofMillis(200);
 
   private final List<MailboxTask> tasks;
+  private final ReferenceTables tables;
   private final NodeEnvironment environment;
   private final Duration callTimeout;
 
   public CallSupervisor(
-      List<MailboxTask> tasks, NodeEnvironment environment, Duration callTimeout) {
+      List<MailboxTask> tasks, ReferenceTables tables, NodeEnvironment environment, Duration callTimeout) {
     this.tasks = List.copyOf(tasks);
+    this.tables = tables;
     this.environment = environment;
     this.callTimeout = callTimeout;
   }
@@ -32,6 +35,7 @@ public final class CallSupervisor implements Tasklet {
     environment.superviseSharedThread();
     long nowNanos = environment.getClock().getElapsedNanos();
     tasks.forEach(task -> task.superviseCalls(nowNanos, callTimeout));
+    tables.superviseThreads(environment, INTERVAL, callTimeout);
     return INTERVAL.toNanos();
   }
 }

@@ -11,7 +11,6 @@ import io.keyflow.api.format.Formats;
 import io.keyflow.api.metrics.JobCounter;
 import io.keyflow.operators.ViewReader;
 import io.keyflow.routing.KeyGroups;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.shuffle.TaskPartitioner;
 import java.io.IOException;
@@ -186,9 +185,8 @@ class DataflowTableTest {
     assertSumAfterEvent(1);
   }
 
-  /** The simulation has one thread, so a stall stands for a decoder that does not return. */
+  /** The simulation has one thread, so a stall stands for a connector that does not return. */
   @Test
-  @ExpectedFailure(bug = "table-decoder-hang", message = "wait conditions of a blocked loader")
   void namesATableWhoseLoaderThreadIsBlocked() {
     cluster.table.appendKeyedRecord(0, "row", "1");
     startJob(Map.of("source.max-table-lag", "6s", "worker.function-timeout", "1s"));
@@ -328,6 +326,37 @@ class DataflowTableTest {
     assertSumAfterEvent(1);
   }
 
+  @Test
+  void dropsARowThatRetentionHasDeletedWhileEndOffsetsWereUnavailable() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    cluster.table.setFailure(new IOException("no leader"));
+    cluster.table.setStartOffset(0, 1);
+    cluster.advanceMillis(2000);
+    cluster.table.setFailure(null);
+    cluster.advanceMillis(11_000);
+    assertSumAfterEvent(1);
+  }
+
+  @Test
+  void skipsARecordWhoseKeyCannotBeParsed() {
+    cluster.table.appendKeyedRecord(0, "invalid", "1");
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+  }
+
+  @Test
+  void waitsForAKeyThatMayBeValidAndNamesItsRecord() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    cluster.table.appendKeyedRecord(0, "undecodable", "1");
+    startJob(Map.of());
+    cluster.advanceMillis(10_000);
+    assertSumAfterEvent(0);
+    assertThat(describeWaitConditions()).contains("at offset 1", "no registry");
+  }
+
   private void appendDeletedRows(int split, String keyPrefix) {
     for (int index = 0; index < 200; index++) {
       cluster.table.appendKeyedRecord(split, keyPrefix + index, "1");
@@ -356,7 +385,7 @@ class DataflowTableTest {
     ReferenceTable<Long> weights =
         job.readTable(
             "table",
-            Formats.text(),
+            Formats.text().map(DataflowTableTest::decodeKey),
             Formats.json(Codecs.LONG)
                 .map(
                     weight -> {
@@ -392,6 +421,14 @@ class DataflowTableTest {
         .withView("weight", Codecs.LONG, _ -> weights.get("row"));
   }
 
+  private static String decodeKey(String text) {
+    return switch (text) {
+      case "invalid" -> throw new NumberFormatException(text);
+      case "undecodable" -> throw new IllegalStateException("no registry");
+      default -> text;
+    };
+  }
+
   private void updateRow(int split, String value) {
     cluster.table.appendKeyedRecord(split, "row", value);
     cluster.advanceMillis(100);
@@ -404,7 +441,7 @@ class DataflowTableTest {
   }
 
   private String describeWaitConditions() {
-    return cluster.workers.getFirst().dataflow.getWaitConditions(false).toString();
+    return cluster.workers.getFirst().dataflow.getWaitConditions(false).stream().map(condition -> condition.getMessage()).toList().toString();
   }
 
   private double sumMeters(String name) {
