@@ -127,10 +127,10 @@ public final class TableRows<V> implements ReferenceTable<V> {
     keyDecoder = createKeyDecoder(table);
   }
 
-  private static WholeRecordDecoder<TopicRecord<String, byte[]>> createKeyDecoder(TableNode<?> table) {
-    return
-        (WholeRecordDecoder<TopicRecord<String, byte[]>>)
-            Formats.sourceRecords(table.getKeyFormat(), Formats.bytes()).createDecoder();
+  private static WholeRecordDecoder<TopicRecord<String, byte[]>> createKeyDecoder(
+      TableNode<?> table) {
+    return (WholeRecordDecoder<TopicRecord<String, byte[]>>)
+        Formats.sourceRecords(table.getKeyFormat(), Formats.bytes()).createDecoder();
   }
 
   @Override
@@ -270,20 +270,25 @@ public final class TableRows<V> implements ReferenceTable<V> {
         row.error(), row.deferred() == null ? null : row.deferred().failure());
   }
 
-  private String decodeKey(String splitId, long offset, long timestamp, RecordAttributes attributes) {
+  private String decodeKey(
+      String splitId, long offset, long timestamp, RecordAttributes attributes) {
     String key;
     try {
-      key = callDecoder(
-                new DecoderInput(splitId, offset, timestamp, true),
-                () ->
-                    keyDecoder.decodeRecord(
-                        null,
-                        0,
-                        0,
-                        timestamp,
-                        visitor -> attributes.visitAttributes(new KeyFilter(visitor))))
-            .key();
-    } catch (IllegalArgumentException | IndexOutOfBoundsException | ArithmeticException | DateTimeException e) {
+      key =
+          callDecoder(
+                  new DecoderInput(splitId, offset, timestamp, true),
+                  () ->
+                      keyDecoder.decodeRecord(
+                          null,
+                          0,
+                          0,
+                          timestamp,
+                          visitor -> attributes.visitAttributes(new KeyFilter(visitor))))
+              .key();
+    } catch (IllegalArgumentException
+        | IndexOutOfBoundsException
+        | ArithmeticException
+        | DateTimeException e) {
       throw new DecodeException(e.toString(), e); // These describe the input, so no retry succeeds.
     }
     if (key == null) {
@@ -306,7 +311,10 @@ public final class TableRows<V> implements ReferenceTable<V> {
     if (value != null && error == null) {
       try {
         contentBytes = value.length;
-        decoded = callDecoder(new DecoderInput(splitId, offset, timestamp, false), () -> valueDecoder.decode(value, 0, value.length));
+        decoded =
+            callDecoder(
+                new DecoderInput(splitId, offset, timestamp, false),
+                () -> valueDecoder.decode(value, 0, value.length));
       } catch (DecodeException e) {
         contentBytes = 0;
         error = countInvalidRecord(splitId, offset, String.valueOf(e.getMessage()));

@@ -50,8 +50,8 @@ public interface PositionVerifier extends Closeable {
 
   /**
    * Returns whether either split can be an edited copy of the other. It is called if {@link
-   * Source#identifyData} returns the same name for both, if one was renamed from the other's ID,
-   * or if its ID starts with that ID. While that is so, no position moves from one to the other, and
+   * Source#identifyData} returns the same name for both, if one was renamed from the other's ID, or
+   * if its ID starts with that ID. While that is so, no position moves from one to the other, and
    * an unread one is not read beside the other.
    */
   default boolean mayBeEditedCopy(String splitId, String otherId) throws IOException {

@@ -30,6 +30,14 @@ public interface SplitEnumerator extends Closeable {
   }
 
   /**
+   * Returns a key that is equal in all discoveries of one split, also after a rename. Event time
+   * and expiry wait for an unassigned split from the last discovery that lacked its key.
+   */
+  default Object getSplitKey(SplitPosition discovered) {
+    return discovered.splitId();
+  }
+
+  /**
    * Describes the input that the latest {@link #discoverSplits} has omitted because it cannot be
    * read yet. Status shows the descriptions.
    */

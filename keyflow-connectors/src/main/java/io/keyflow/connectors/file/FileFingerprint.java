@@ -119,6 +119,13 @@ record FileFingerprint(
     return OptionalInt.empty();
   }
 
+  /** Returns how many of a file's first bytes {@link #findDifferentPrefix} compares. */
+  int getComparedPrefixBytes(long fileSize) {
+    long sizeBytes =
+        Math.min(Long.highestOneBit(fileSize), (MIN_PREFIX_BYTES << prefixChecksums.size()) / 2);
+    return sizeBytes < MIN_PREFIX_BYTES ? 0 : (int) sizeBytes;
+  }
+
   boolean hasAllPrefixes() {
     return (MIN_PREFIX_BYTES << prefixChecksums.size()) > MAX_PREFIX_BYTES;
   }

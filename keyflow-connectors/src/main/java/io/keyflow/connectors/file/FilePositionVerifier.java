@@ -92,12 +92,14 @@ final class FilePositionVerifier implements PositionVerifier {
         return expected.hasAllPrefixes() ? Match.AMBIGUOUS : Match.NONE;
       }
       // A rotation by copy and truncation loses the lines that are written between the two steps,
-      // which may have been read. The original's name exists throughout.
+      // which may have been read. The original's name exists throughout. The compared bytes must
+      // be more than a header, with which the original would start again.
+      int comparedBytes = expected.getComparedPrefixBytes(file.getSize());
       String originalId = read.position().splitId();
       return !splitId.equals(originalId)
-              && !expected.prefixChecksums().isEmpty()
-              && file.hasSeveralLines()
+              && file.findLineEnd(file.findSecondLineStart()) < comparedBytes
               && Files.exists(FileNames.resolveSplit(sourcePath, originalId))
+              && !startsWith(getFirstBytes(originalId), file.readRange(0, comparedBytes))
           ? Match.INCOMPLETE
           : Match.AMBIGUOUS;
     }
@@ -156,6 +158,10 @@ final class FilePositionVerifier implements PositionVerifier {
 
   private static byte[] readFirstBytes(JsonLinesFile file) throws IOException {
     return file.readRange(0, Math.min(file.getSize(), FileFingerprint.MAX_PREFIX_BYTES));
+  }
+
+  private static boolean startsWith(byte[] bytes, byte[] prefix) {
+    return bytes.length >= prefix.length && !hasDifferentByte(bytes, prefix);
   }
 
   private static boolean hasDifferentByte(byte[] left, byte[] right) {

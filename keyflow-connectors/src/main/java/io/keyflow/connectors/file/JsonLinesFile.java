@@ -89,7 +89,12 @@ final class JsonLinesFile implements Closeable {
 
   /** Returns whether any line that is not blank follows the first such line. */
   boolean hasSeveralLines() throws IOException {
-    return findNonBlank(findLineEnd(findNonBlank(findContentStart()))) < size;
+    return findSecondLineStart() < size;
+  }
+
+  /** Returns the offset of the second line that is not blank, or the file size. */
+  long findSecondLineStart() throws IOException {
+    return findNonBlank(findLineEnd(findNonBlank(findContentStart())));
   }
 
   /**

@@ -40,6 +40,8 @@ public final class JsonLinesSource implements Source {
     return new SplitEnumerator() {
       private final List<String> omissions = new ArrayList<>();
 
+      private final Map<String, Object> fileKeysBySplit = new HashMap<>();
+
       // A copy is compared again only after it has changed.
       private final Map<List<SplitPosition>, JsonLinesFile.Version> prefixVersions =
           new HashMap<>();
@@ -47,9 +49,16 @@ public final class JsonLinesSource implements Source {
       @Override
       public List<SplitPosition> discoverSplits() throws IOException {
         omissions.clear();
-        List<SplitPosition> splits = JsonLinesSource.this.discoverSplits(omissions);
+        fileKeysBySplit.clear();
+        List<SplitPosition> splits =
+            JsonLinesSource.this.discoverSplits(omissions, fileKeysBySplit);
         prefixVersions.keySet().removeIf(pair -> !splits.containsAll(pair));
         return splits;
+      }
+
+      @Override
+      public Object getSplitKey(SplitPosition discovered) {
+        return fileKeysBySplit.getOrDefault(discovered.splitId(), discovered.splitId());
       }
 
       @Override
@@ -94,17 +103,20 @@ public final class JsonLinesSource implements Source {
     return new FilePositionVerifier(path);
   }
 
-  private List<SplitPosition> discoverSplits(List<String> omissions) throws IOException {
+  private List<SplitPosition> discoverSplits(
+      List<String> omissions, Map<String, Object> fileKeysBySplit) throws IOException {
     List<SplitPosition> splits = new ArrayList<>();
     Set<Object> fileKeys = new HashSet<>();
     for (Path filePath : listFiles()) {
       try (var file = new JsonLinesFile(filePath)) {
-        if (!fileKeys.add(requireNonNullElse(file.getVersion().fileKey(), filePath))) {
+        Object fileKey = requireNonNullElse(file.getVersion().fileKey(), filePath);
+        if (!fileKeys.add(fileKey)) {
           continue; // A link to a file that is already listed.
         }
         Optional<String> identity = file.computeIdentity();
         if (identity.isPresent()) {
           splits.add(new SplitPosition(FileNames.getSplitId(filePath), identity.get(), 0));
+          fileKeysBySplit.put(splits.getLast().splitId(), fileKey);
         } else if (file.hasPartialLine(0)) {
           omissions.add(file.describePartialLine(file.findReadableEnd()));
         }

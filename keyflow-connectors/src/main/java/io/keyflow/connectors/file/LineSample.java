@@ -2,6 +2,7 @@ package io.keyflow.connectors.file;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,16 @@ import java.util.Map;
  * @param uniqueLines the index of each that occurs once. A repeated line is likely in unrelated
  *     files too
  */
-record LineSample(long leadingBlankLineCount, String firstLine, int lineCount, Map<String, Integer> uniqueLines) {
+record LineSample(
+    long leadingBlankLineCount,
+    String firstLine,
+    List<String> lines,
+    Map<String, Integer> uniqueLines) {
   /** Unrelated files may share this many lines after the first, as a header. */
   private static final int MAX_HEADER_LINE_COUNT = 4;
+
+  /** The same, if they share no later line. */
+  private static final int MAX_PREAMBLE_LINE_COUNT = 16;
 
   static LineSample parseLines(byte[] firstBytes) {
     String text = new String(firstBytes, ISO_8859_1);
@@ -25,13 +33,16 @@ record LineSample(long leadingBlankLineCount, String firstLine, int lineCount, M
     }
     indexesByLine.values().removeIf(index -> index < 0);
     return new LineSample(
-        text.lines().takeWhile(String::isBlank).count(), text.lines().dropWhile(String::isBlank).findFirst().orElse(""), lines.size(), indexesByLine);
+        text.lines().takeWhile(String::isBlank).count(),
+        text.lines().dropWhile(String::isBlank).findFirst().orElse(""),
+        lines,
+        indexesByLine);
   }
 
   /**
    * Returns whether over half of the lines of the shorter sample are unique lines of both, because
-   * the other file can have grown. Lines that can be a header must be over half of each sample.
-   * If the first lines differ, a line counts only near its own index, because events without an ID
+   * the other file can have grown. Lines that can be a header must be over half of each sample. If
+   * the first lines differ, a line counts only near its own index, because events without an ID
    * recur in unrelated files.
    */
   boolean sharesMostLines(LineSample other) {
@@ -45,8 +56,19 @@ record LineSample(long leadingBlankLineCount, String firstLine, int lineCount, M
     }
     int comparedCount =
         sharedCount > MAX_HEADER_LINE_COUNT
-            ? Math.min(lineCount, other.lineCount)
-            : Math.max(lineCount, other.lineCount);
-    return 2 * sharedCount > comparedCount;
+            ? Math.min(lines.size(), other.lines.size())
+            : Math.max(lines.size(), other.lines.size());
+    return 2 * sharedCount > comparedCount && !sharesOnlyPreamble(other);
+  }
+
+  /**
+   * Returns whether the samples start with a few equal lines, and then have only different ones.
+   */
+  private boolean sharesOnlyPreamble(LineSample other) {
+    int equalCount = Arrays.mismatch(lines.toArray(), other.lines.toArray());
+    return equalCount >= 0
+        && equalCount <= MAX_PREAMBLE_LINE_COUNT
+        && equalCount < Math.min(lines.size(), other.lines.size())
+        && lines.stream().skip(equalCount).noneMatch(other.uniqueLines::containsKey);
   }
 }

@@ -92,6 +92,31 @@ class FileRotationTest implements RecordHandler {
     assertEventsAreReadOnce("'log.1 (replaced 1)'");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 4})
+  void doesNotGiveThePositionOfAnOverwrittenFileToAShortNewOne(int headerLineCount)
+      throws IOException {
+    String header = HEADER.repeat(headerLineCount);
+    writeFile("log.1", header, 20);
+    writeFile("log", header, 20);
+    readDirectory();
+    renameFile("log", "log.1");
+    writeFile("log", header, 1);
+    readDirectory();
+    appendEvents("log", 30);
+    assertEventsAreReadOnce("'log.1 (replaced 1)'");
+  }
+
+  @Test
+  void readsFilesThatShareOnlyAHeaderOfSeveralLines() throws IOException {
+    List<String> header = IntStream.range(0, 6).mapToObj(index -> "[" + index + "]").toList();
+    for (int eventCount : List.of(3, 1000, 1)) {
+      writeFile("batch" + eventCount, String.join("\n", header) + "\n", eventCount);
+      writtenEvents.addAll(header);
+      assertEventsAreReadOnce();
+    }
+  }
+
   @Test
   void tellsARenamedFileFromANewOneWithTheSameFirstLine() throws IOException {
     writeFile("b.open", HEADER, 20);
@@ -186,7 +211,8 @@ class FileRotationTest implements RecordHandler {
     writeFile("log", "", eventCount);
     readDirectory();
     editFile("log", backupName, regex, replacement);
-    assertEventsAreReadOnce("may be an edited copy of split " + backupName, "Cannot read file 'log'");
+    assertEventsAreReadOnce(
+        "may be an edited copy of split " + backupName, "Cannot read file 'log'");
     renameFile(backupName, "log");
     appendEvents("log", 3);
     assertEventsAreReadOnce();

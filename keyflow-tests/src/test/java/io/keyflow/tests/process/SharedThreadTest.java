@@ -59,9 +59,12 @@ class SharedThreadTest {
     transport.setThreadShared(true);
     var task = new HangingTask();
     task.startThread(environment, "own");
-    var tables = new ReferenceTables(environment, List.of(), Map.of(), Settings.bind(SourceConfig.class, Map.of()));
+    var tables =
+        new ReferenceTables(
+            environment, List.of(), Map.of(), Settings.bind(SourceConfig.class, Map.of()));
     environment.startTasklet(
-        "supervisor", new CallSupervisor(List.of(task), tables, environment, Duration.ofMillis(200)));
+        "supervisor",
+        new CallSupervisor(List.of(task), tables, environment, Duration.ofMillis(200)));
     task.started.get();
 
     CompletableFuture.runAsync(() -> {}, transport.getScheduler()).get();

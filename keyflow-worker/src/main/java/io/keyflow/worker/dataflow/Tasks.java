@@ -108,7 +108,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
     supervised.add(replayTask);
     environment.startTasklet(
         "call-supervisor",
-        new CallSupervisor(supervised, getTables(), environment, settings.failures().functionTimeout()));
+        new CallSupervisor(
+            supervised, getTables(), environment, settings.failures().functionTimeout()));
     return replayTask;
   }
 

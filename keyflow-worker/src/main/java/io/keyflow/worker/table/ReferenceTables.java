@@ -196,7 +196,8 @@ public final class ReferenceTables implements TableSynchronizer {
   }
 
   /** Applies {@code callTimeout} to the decoders. Call it after each {@code interval}. */
-  public void superviseThreads(NodeEnvironment environment, Duration interval, Duration callTimeout) {
+  public void superviseThreads(
+      NodeEnvironment environment, Duration interval, Duration callTimeout) {
     loaders.forEach(loader -> loader.superviseThread(environment, interval, callTimeout));
   }
 

@@ -20,7 +20,10 @@ public final class CallSupervisor implements Tasklet {
   private final Duration callTimeout;
 
   public CallSupervisor(
-      List<MailboxTask> tasks, ReferenceTables tables, NodeEnvironment environment, Duration callTimeout) {
+      List<MailboxTask> tasks,
+      ReferenceTables tables,
+      NodeEnvironment environment,
+      Duration callTimeout) {
     this.tasks = List.copyOf(tasks);
     this.tables = tables;
     this.environment = environment;

@@ -441,7 +441,10 @@ class DataflowTableTest {
   }
 
   private String describeWaitConditions() {
-    return cluster.workers.getFirst().dataflow.getWaitConditions(false).stream().map(condition -> condition.getMessage()).toList().toString();
+    return cluster.workers.getFirst().dataflow.getWaitConditions(false).stream()
+        .map(condition -> condition.getMessage())
+        .toList()
+        .toString();
   }
 
   private double sumMeters(String name) {

@@ -9,7 +9,9 @@ import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.SplitCatalog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,11 @@ final class UnassignedSplits {
   private final boolean hasEventTime;
   private final long intervalNanos;
   private @Nullable SplitEnumerator enumerator;
+
+  /** For each split of the previous listing, the start of the last listing without it. */
+  private Map<Object, Long> absenceNanosByKey = Map.of();
+
+  private long previousListingNanos = SplitWatermark.NEVER_CONFIRMED_NANOS;
   private long previousDurationNanos;
   private CompletableFuture<@Nullable Void> listing = CompletableFuture.completedFuture(null);
   private volatile long nextListingNanos = Long.MIN_VALUE;
@@ -103,15 +110,12 @@ final class UnassignedSplits {
         enumerator = definition.connector().createEnumerator();
       }
       waitCause =
-          findUnassignedSplit(enumerator, assignedSplits)
+          findUnassignedSplit(enumerator, assignedSplits, startNanos)
               .map(
                   split ->
                       "Event time and expiry wait for partition '%s', which is not assigned yet"
                           .formatted(split.splitId()))
               .orElse(null);
-      if (waitCause == null) {
-        emptyNanos = startNanos;
-      }
     } catch (IOException | RuntimeException e) {
       waitCause = "Event time and expiry wait for a list of the partitions: " + e;
       closeEnumerator();
@@ -128,26 +132,46 @@ final class UnassignedSplits {
                 enumerator == null ? 0 : durationNanos + IDLE_TIME_PER_LISTING_TIME * costNanos);
   }
 
-  /** Ignores a split that may stay unassigned as the copy of an assigned one. */
+  /**
+   * Returns the oldest one, and advances {@link #emptyNanos} to the last listing without it.
+   * Ignores a split that may stay unassigned as the copy of an assigned one.
+   */
   private Optional<SplitPosition> findUnassignedSplit(
-      SplitEnumerator source, SplitCatalog assignedSplits) throws IOException {
+      SplitEnumerator source, SplitCatalog assignedSplits, long startNanos) throws IOException {
     SplitId.Builder id = SplitId.newBuilder().setSource(definition.node().name());
     List<SplitPosition> assigned = new ArrayList<>();
     List<SplitPosition> unassigned = new ArrayList<>();
+    Map<Object, Long> nextAbsenceNanosByKey = new HashMap<>();
     for (SplitPosition split : source.discoverSplits()) {
       (assignedSplits.getNumber(id.setSplit(split.splitId()).build()) < 0 ? unassigned : assigned)
           .add(split);
+      nextAbsenceNanosByKey.put(source.getSplitKey(split), getAbsenceNanos(source, split));
     }
+    Optional<SplitPosition> oldest = Optional.empty();
+    long oldestNanos = startNanos;
     for (SplitPosition split : unassigned) {
       boolean isCopy = false;
       for (int index = 0; index < assigned.size() && !isCopy; index++) {
         isCopy = source.isPrefixOf(split, assigned.get(index));
       }
-      if (!isCopy) {
-        return Optional.of(split);
+      if (isCopy) {
+        nextAbsenceNanosByKey.remove(source.getSplitKey(split));
+      } else if (getAbsenceNanos(source, split) < oldestNanos) {
+        oldest = Optional.of(split);
+        oldestNanos = getAbsenceNanos(source, split);
       }
     }
-    return Optional.empty();
+    absenceNanosByKey = nextAbsenceNanosByKey;
+    previousListingNanos = startNanos;
+    if (oldestNanos > emptyNanos) {
+      emptyNanos = oldestNanos;
+      waitStartNanos = oldestNanos;
+    }
+    return oldest;
+  }
+
+  private long getAbsenceNanos(SplitEnumerator source, SplitPosition split) {
+    return absenceNanosByKey.getOrDefault(source.getSplitKey(split), previousListingNanos);
   }
 
   private void closeEnumerator() {

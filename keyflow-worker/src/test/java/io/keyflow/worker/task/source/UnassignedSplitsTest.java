@@ -6,10 +6,13 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.runtime.Clock;
+import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.SplitCatalog;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,6 +21,8 @@ import org.junit.jupiter.api.Test;
 class UnassignedSplitsTest implements Clock, Source {
   private long nowNanos;
   private int listingCount;
+  private final List<SplitPosition> listedSplits = new ArrayList<>();
+  private boolean isPrefix;
 
   @Test
   void listsAgainAtOnceAfterOneListingWasDelayed() {
@@ -29,13 +34,62 @@ class UnassignedSplitsTest implements Clock, Source {
     assertThat(listingCount).isEqualTo(2);
   }
 
+  @Test
+  void advancesToTheOldestUnassignedSplitAlthoughOneIsAlwaysUnassigned() {
+    var splits = new UnassignedSplits(createDefinition());
+    long beforeFirstMillis = pollSourceTime(splits, 0);
+    addSplit();
+    assertThat(pollSourceTime(splits, 0)).isEqualTo(beforeFirstMillis);
+    addSplit();
+    assertThat(pollSourceTime(splits, 0)).isEqualTo(beforeFirstMillis);
+    assertThat(pollSourceTime(splits, 1)).isEqualTo(beforeFirstMillis + 10_000);
+  }
+
+  @Test
+  void waitsForAPrefixFromTheLastListingBeforeItGrew() {
+    var splits = new UnassignedSplits(createDefinition());
+    addSplit();
+    addSplit();
+    isPrefix = true;
+    long firstMillis = pollSourceTime(splits, 1);
+    assertThat(pollSourceTime(splits, 1)).isEqualTo(firstMillis + 10_000);
+    isPrefix = false;
+    assertThat(pollSourceTime(splits, 1)).isEqualTo(firstMillis + 10_000);
+  }
+
+  private void addSplit() {
+    listedSplits.add(new SplitPosition(Integer.toString(listedSplits.size()), "header", 0));
+  }
+
+  /** Runs a listing 10 s after the start of the previous one. */
+  private long pollSourceTime(UnassignedSplits splits, int assignedCount) {
+    Assignment.Builder assignment = Assignment.newBuilder();
+    var worker = assignment.addWorkersBuilder();
+    for (SplitPosition split : listedSplits.subList(0, assignedCount)) {
+      worker.addSplitsBuilder().setSource("input").setSplit(split.splitId());
+    }
+    nowNanos += 5_000_000_000L;
+    splits.pollWatermark(new SplitCatalog(assignment.build()));
+    var jobClock = new JobClock();
+    jobClock.startOnce(0, 0);
+    return splits.getSourceTimeMillis(jobClock);
+  }
+
   /** Each listing takes 5 s. */
   @Override
   public SplitEnumerator createEnumerator() {
-    return () -> {
-      listingCount++;
-      nowNanos += 5_000_000_000L;
-      return List.of();
+    return new SplitEnumerator() {
+      @Override
+      public List<SplitPosition> discoverSplits() {
+        listingCount++;
+        nowNanos += 5_000_000_000L;
+        return List.copyOf(listedSplits);
+      }
+
+      @Override
+      public boolean isPrefixOf(SplitPosition split, SplitPosition other) {
+        return isPrefix;
+      }
     };
   }
 
