@@ -23,6 +23,11 @@
       <groupId>io.keyflow</groupId>
       <artifactId>keyflow-routing</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.keyflow</groupId>
+      <artifactId>keyflow-test-support</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

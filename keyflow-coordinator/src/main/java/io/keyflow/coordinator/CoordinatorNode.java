@@ -1,6 +1,7 @@
 package io.keyflow.coordinator;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.coordinator.admin.AdminApi;
 import io.keyflow.coordinator.admin.BackgroundOperations;
 import io.keyflow.coordinator.admin.ClusterMetrics;
@@ -18,6 +19,7 @@ import io.keyflow.coordinator.operation.LeaderService;
 import io.keyflow.coordinator.output.OutputPublisher;
 import io.keyflow.coordinator.output.RefusedOutput;
 import io.keyflow.coordinator.raft.RatisLog;
+import io.keyflow.coordinator.rejected.HeldEventReader;
 import io.keyflow.coordinator.rejected.HeldRecords;
 import io.keyflow.coordinator.rejected.LatestRecordReader;
 import io.keyflow.coordinator.rejected.RejectedRecordService;
@@ -83,13 +85,19 @@ public final class CoordinatorNode implements Closeable {
       CoordinatorNodeConfig config,
       NodeEnvironment environment,
       JobDeployment deployment,
-      Function<String, CheckpointStore> storeFactory)
+      Function<String, CheckpointStore> storeFactory,
+      Function<CheckpointReader, HeldEventReader> heldEventReaderFactory)
       throws IOException {
     CoordinatorConfig coordinatorConfig = config.createCoordinatorConfig();
     Function<CoordinatorOperations, RestoreProcedure> restoreFactory =
         operations ->
             new RestoreProcedure(
-                operations, deployment, config.checkpoint().interval(), storeFactory, environment);
+                operations,
+                deployment,
+                config.checkpoint().interval(),
+                storeFactory,
+                heldEventReaderFactory,
+                environment);
     var node = new CoordinatorNode(config, environment);
     try {
       var coordinator =

@@ -15,18 +15,28 @@ import org.jspecify.annotations.Nullable;
  * upgrade can reorder, add and remove inputs, so their indexes do not identify them. Immutable.
  */
 public final class InputMatcher {
+  /** Follows the names of two inputs that differ only in their functions. */
+  private static final String EQUAL_INPUTS_MARKER = "=";
+
   private final List<? extends StageInput<?, ?>> inputs;
   private final List<String> inputNames;
 
   public InputMatcher(StageNode<?> stage) {
     inputs = stage.inputs();
-    inputNames =
+    List<String> names =
         inputs.stream()
             .map(input -> String.join(",", new TreeSet<>(input.origins().nodeNames())))
             .toList();
+    inputNames =
+        hasRepeatedName(names) && getSchema(0).equals(getSchema(1))
+            ? List.of(names.get(0), names.get(1), EQUAL_INPUTS_MARKER)
+            : names;
   }
 
-  /** Returns, by input, the names of the sources and stages that are directly before it. */
+  /**
+   * Returns, by input, the names of the sources and stages that are directly before it. If two
+   * inputs agree in those and in their type, {@value #EQUAL_INPUTS_MARKER} follows.
+   */
   public List<String> getInputNames() {
     return inputNames;
   }
@@ -74,18 +84,36 @@ public final class InputMatcher {
         hasMatched = true;
       }
     }
-    if (candidates.size() == 1 && (hasMatched || storedNames.size() == 1)) {
+    boolean wereInputsEqual = storedNames.indexOf(EQUAL_INPUTS_MARKER) == 2;
+    // Of two inputs with one origin, only the type tells whether the event's input is the one left.
+    boolean mayBeOtherInput =
+        hasRepeatedName(storedNames)
+            && !hasRepeatedName(inputNames)
+            && candidates.stream().noneMatch(index -> getSchema(index).equals(schema));
+    if (candidates.size() == 1
+        && (hasMatched || storedNames.size() == 1)
+        && !wereInputsEqual
+        && !mayBeOtherInput) {
       return candidates.getFirst();
     }
     // Two inputs with one origin and one type differ only in their functions, which may change.
-    if (candidates.size() == 2
-        && inputNames.get(0).equals(inputNames.get(1))
-        && (schema == null || getSchema(0).equals(getSchema(1)))) {
+    boolean areCandidatesEqual =
+        candidates.size() == 2 && (schema == null || getSchema(0).equals(getSchema(1)));
+    if (hasRepeatedName(inputNames)
+        && (storedNames.isEmpty() || hasRepeatedName(storedNames))
+        && (areCandidatesEqual || wereInputsEqual)) {
       return storedIndex;
     }
     throw new IllegalStateException(
-        "The event belongs to input %d%s of an earlier job, which matches no single one of the stage's inputs %s"
-            .formatted(storedIndex, storedName == null ? "" : " (" + storedName + ")", inputNames));
+        "The event belongs to input %d%s of an earlier job, which matches no single one of the stage's inputs %s. Apply it with a job that has the earlier inputs"
+            .formatted(
+                storedIndex,
+                storedName == null ? "" : " (" + storedName + ")",
+                inputNames.subList(0, inputs.size())));
+  }
+
+  private static boolean hasRepeatedName(List<String> names) {
+    return names.size() > 1 && names.get(0).equals(names.get(1));
   }
 
   private Schema getSchema(int inputIndex) {

@@ -16,6 +16,9 @@ import io.keyflow.state.store.StoredHeldEntry;
 import io.keyflow.state.store.StoredKey;
 import io.keyflow.state.store.StoredTimer;
 import io.keyflow.state.table.HeldIndex;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -59,6 +62,21 @@ public final class StateExporter {
         });
   }
 
+  /** Returns the held events of {@code keyGroup}, each key's in order. */
+  public List<StoredHeldEvent> listHeldEvents(DetachedKeyGroup keyGroup) {
+    List<StoredHeldEntry> entries = new ArrayList<>();
+    stores.visitHeldEntries(keyGroup, entries::add);
+    return entries.stream()
+        .filter(held -> held.namespace() == HeldIndex.EVENT_NAMESPACE)
+        .sorted(Comparator.comparing(StoredHeldEntry::key).thenComparingLong(StoredHeldEntry::id))
+        .map(held -> StoredHeldEvent.fromItem(held.key(), decodeEvent(held)))
+        .toList();
+  }
+
+  private static HeldItem.Event decodeEvent(StoredHeldEntry held) {
+    return HeldItem.Event.fromBytes(Elements.readElement(new ByteReader(held.element())));
+  }
+
   private byte[] renderKey(StoredKey key) {
     JsonWriter json = beginLine(key.key());
     json.writeName("version");
@@ -91,7 +109,7 @@ public final class StateExporter {
   }
 
   private byte[] renderHeldEvent(StoredHeldEntry held) {
-    var event = HeldItem.Event.fromBytes(Elements.readElement(new ByteReader(held.element())));
+    HeldItem.Event event = decodeEvent(held);
     JsonWriter json = beginLine(held.key());
     json.writeName("held_event");
     json.beginObject();

@@ -52,7 +52,8 @@ public final class CoordinatorServer {
                 context.createSinks(),
                 store,
                 location),
-            context::createStore);
+            context::createStore,
+            HeldEventScanner::new);
     try {
       startQueryServer(context, node);
     } catch (IOException | RuntimeException e) {

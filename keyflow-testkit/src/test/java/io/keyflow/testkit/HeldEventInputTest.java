@@ -8,6 +8,7 @@ import io.keyflow.api.JobBuilder;
 import io.keyflow.api.KeyedStream;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.TwoInputKeyedFunction;
+import io.keyflow.testsupport.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 
 /** A held event keeps its input across an upgrade that changes the inputs of its stage. */
@@ -59,8 +60,69 @@ class HeldEventInputTest {
     }
   }
 
+  @Test
+  void staysHeldWhenOneOfTwoEqualInputsIsRemoved() {
+    Job job = builder -> readMovements(builder, "arrivals").process("stock", (_, _) -> {});
+    try (var harness = new JobHarness(job)) {
+      harness.restoreCheckpoint(holdArrival(splitSource(true, false)));
+      assertThat(harness.getHeldEvents()).hasSize(1);
+    }
+  }
+
+  @Test
+  void staysHeldWhenItsInputBecomesTwoEqualOnes() {
+    try (var harness = new JobHarness(splitSource(false, true))) {
+      harness.restoreCheckpoint(holdArrival());
+      assertThat(harness.getHeldEvents()).hasSize(1);
+    }
+  }
+
+  @Test
+  void keepsItsIndexAmongTwoEqualInputs() {
+    assertRoutedToPositiveInput(splitSource(true, true));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "swapped-equal-inputs", message = "the receiving input")
+  void followsItsInputWhenTwoEqualInputsAreSwapped() {
+    assertRoutedToPositiveInput(splitSource(false, true));
+  }
+
+  private static void assertRoutedToPositiveInput(Job upgradedJob) {
+    try (var harness = new JobHarness(upgradedJob)) {
+      harness.restoreCheckpoint(holdArrival(splitSource(true, false)));
+      assertThat(harness.getOutput("output"))
+          .map(OutputRecord::key)
+          .as("the receiving input")
+          .containsExactly("positive");
+    }
+  }
+
+  /** Returns a job with one input for the positive quantities of a source, and one for the rest. */
+  private static Job splitSource(boolean isFirstPositive, boolean isFixed) {
+    return job -> {
+      var movements = job.readJson("arrivals", Movement.class);
+      movements
+          .filter(movement -> (movement.quantity() > 0) == isFirstPositive)
+          .keyBy(Movement.class, Movement::item)
+          .processWith(
+              "stock",
+              movements
+                  .filter(movement -> (movement.quantity() > 0) != isFirstPositive)
+                  .keyBy(Movement.class, Movement::item),
+              isFirstPositive
+                  ? new InputLabeler("positive", "other", isFixed)
+                  : new InputLabeler("other", "positive", isFixed))
+          .writeJson("output", String.class, label -> label);
+    };
+  }
+
   private static HarnessCheckpoint holdArrival() {
-    try (var harness = new JobHarness(defineJob("arrivals", "departures", false))) {
+    return holdArrival(defineJob("arrivals", "departures", false));
+  }
+
+  private static HarnessCheckpoint holdArrival(Job job) {
+    try (var harness = new JobHarness(job)) {
       assertThatThrownBy(() -> harness.sendRecord("arrivals", "{\"item\":\"a\",\"quantity\":1}"))
           .hasMessageContaining("not fixed");
       return harness.takeCheckpoint();

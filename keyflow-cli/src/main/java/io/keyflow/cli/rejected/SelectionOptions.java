@@ -16,7 +16,8 @@ final class SelectionOptions {
   @Option(
       names = "--kind",
       paramLabel = "KIND",
-      description = "rejected, held, refused (blocks its sink) or output (set aside).")
+      description =
+          "rejected, held, refused (blocks its sink), output (set aside) or ambiguous (a restore may have repeated it).")
   private Optional<String> kind = Optional.empty();
 
   @Option(names = "--source", paramLabel = "NAME", description = "Records from this source.")

@@ -150,8 +150,9 @@ public final class CheckpointImport {
             .setInput(
                 imported.getInput().toBuilder()
                     .setReplay(
-                        OutputQueries.computeRestoredPosition(
-                            metadata, imported, header.getCheckpointId())))
+                        importer.amendReplayPosition(
+                            OutputQueries.computeRestoredPosition(
+                                metadata, imported, header.getCheckpointId()))))
             .setStateBytes(imported.getStateBytes())
             .setRejectedRecordCount(imported.getRejectedRecordCount())
             .build();

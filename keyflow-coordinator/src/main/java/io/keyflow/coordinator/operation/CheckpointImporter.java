@@ -3,6 +3,7 @@ package io.keyflow.coordinator.operation;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
+import io.keyflow.protocol.rejected.ReplayPosition;
 import java.io.IOException;
 
 /** Supplies the content of an operator's restore. Runs on the blocking executor. */
@@ -22,6 +23,11 @@ public interface CheckpointImporter {
    */
   default boolean isStillValid(long term, ClusterMetadata metadata) {
     return true;
+  }
+
+  /** Returns the replay position of the imported checkpoint, which is normally {@code position}. */
+  default ReplayPosition amendReplayPosition(ReplayPosition position) {
+    return position;
   }
 
   /** Adds the effects of {@link #importObjects} on the log, which commit with the checkpoint. */

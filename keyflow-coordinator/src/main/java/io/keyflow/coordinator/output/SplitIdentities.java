@@ -14,20 +14,20 @@ import java.util.Map;
  * Adds the identity of its split to a rejected record, because a rotated file or a recreated topic
  * reuses the split's name. Immutable.
  */
-final class SplitIdentities {
+public final class SplitIdentities {
   /** Cannot occur inside a JSON string, where quotes are escaped. */
   private static final byte[] OFFSET_FIELD = ",\"offset\":".getBytes(UTF_8);
 
   private final Map<ByteBuffer, ByteBuffer> replacementsByPrefix = new HashMap<>();
 
-  SplitIdentities(InputPosition input) {
+  public SplitIdentities(InputPosition input) {
     for (SplitPosition split : input.getSplitsList()) {
       replacementsByPrefix.put(formatPrefix(split, ""), formatPrefix(split, split.getIdentity()));
     }
   }
 
   /** Changes only a line that starts with its origin, which one that was stored before does not. */
-  byte[] addIdentity(byte[] line) {
+  public byte[] addIdentity(byte[] line) {
     ByteBuffer prefix = findPrefix(line);
     ByteBuffer replacement = replacementsByPrefix.get(prefix);
     if (replacement == null) {

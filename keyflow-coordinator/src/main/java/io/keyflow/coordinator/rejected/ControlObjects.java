@@ -17,6 +17,7 @@ import io.keyflow.protocol.rejected.RefusedRecords;
 import io.keyflow.protocol.rejected.RejectedCatalog;
 import io.keyflow.protocol.rejected.Replay;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -104,9 +105,14 @@ public final class ControlObjects {
 
   RejectedCatalog readCatalog(ClusterMetadata metadata) throws IOException {
     String name = metadata.getOutput().getCatalogName();
-    return name.isEmpty()
-        ? RejectedCatalog.getDefaultInstance()
-        : readMessage(name, RejectedCatalog.parser());
+    try {
+      return name.isEmpty()
+          ? RejectedCatalog.getDefaultInstance()
+          : readMessage(name, RejectedCatalog.parser());
+    } catch (NoSuchFileException _) {
+      throw new NoSuchFileException(
+          name, null, "put it back, or continue without it by `keyflow restore`");
+    }
   }
 
   /** Reads every catalog of a cluster whose log is lost, whether it was committed or not. */

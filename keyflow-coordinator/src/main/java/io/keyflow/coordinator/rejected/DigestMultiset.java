@@ -26,6 +26,10 @@ final class DigestMultiset {
     return (digest.getMostSignificantBits() ^ digest.getLeastSignificantBits()) | 1;
   }
 
+  boolean isEmpty() {
+    return digests.length == 0;
+  }
+
   /** Removes one occurrence of {@code digest}, and returns whether there was one. */
   boolean removeDigest(long digest) {
     // The search for an even number ends at the first of the equal digests that follow it.

@@ -26,10 +26,14 @@ final class KeptRecordWriter implements Closeable {
   }
 
   void writeRecord(ObjectNode record, List<Long> formerCheckpointIds) throws IOException {
+    writeLine(RecordJson.formatKeptRecord(record, formerCheckpointIds));
+  }
+
+  /** Copies a line that {@link #writeRecord} has written to another object. */
+  void writeLine(byte[] line) throws IOException {
     if (block.getPosition() >= FULL_BLOCK_BYTES) {
       endBlock();
     }
-    byte[] line = RecordJson.formatKeptRecord(record, formerCheckpointIds);
     OutputRecords.appendRecord(block, null, 0, line, line.length);
     blockRecordCount++;
   }

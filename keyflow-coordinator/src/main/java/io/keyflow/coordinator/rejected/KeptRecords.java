@@ -6,6 +6,7 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.coordinator.savepoint.SkippedInput;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -31,8 +31,9 @@ import tools.jackson.databind.node.ObjectNode;
  * <p>A restore supersedes every record that was rejected after the restored state, or all of them
  * if that state is empty or another cluster's. Of those, this class keeps the ones whose input is
  * not read again, and the ones that an earlier restore has moved out of the restored state's past.
- * It adds the records of another cluster's savepoint. A record that several of these have is kept
- * once.
+ * It adds what the replaced state holds of such input, and the records of another cluster's
+ * savepoint. A record that several of these have is kept once. One that the job may repeat is
+ * marked as {@linkplain RecordSelection#AMBIGUOUS ambiguous}.
  *
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
@@ -42,11 +43,18 @@ public final class KeptRecords {
    */
   private record Occurrence(long digest, long checkpointId) {}
 
+  @FunctionalInterface
+  private interface LineVisitor {
+    void visitLine(byte[] line) throws IOException;
+  }
+
   private final StoredRecords stored;
   private final boolean isOwn;
   private final Manifest ownCheckpoint;
   private final CheckpointReader savepointRecords;
-  private final Predicate<ReplayRecord> isInputSkipped;
+  private final ReplacedState replaced;
+  private final SkippedInput skipped;
+  private final boolean isStateEmpty;
   private final RepeatedRejections repetitions;
   private final Map<Occurrence, Integer> occurrenceCounts = new HashMap<>();
   private final Map<Long, Integer> keptCountsByDigest = new HashMap<>();
@@ -63,14 +71,17 @@ public final class KeptRecords {
       CheckpointStore source,
       Manifest restored,
       boolean isOwn,
-      Predicate<ReplayRecord> isInputSkipped,
+      ReplacedState replaced,
+      SkippedInput skipped,
       RepeatedRejections repetitions) {
     this.repetitions = repetitions;
     this.stored = stored;
     this.ownCheckpoint = isOwn ? restored : Manifest.getDefaultInstance();
     this.savepointRecords = Savepoints.openRejectedRecords(source, restored);
     this.isOwn = isOwn;
-    this.isInputSkipped = isInputSkipped;
+    this.replaced = replaced;
+    this.skipped = skipped;
+    this.isStateEmpty = restored.getObjectsCount() == 0;
   }
 
   /** Returns the object with the records, or the default instance if there is no record. */
@@ -82,31 +93,34 @@ public final class KeptRecords {
     StoredRecords.Visitor indexer =
         (json, record) -> {
           digests.add(computeDigest(record));
-          if (isInputSkipped.test(record)) {
+          if (skipped.mayIncludeOrigin(record)) {
             repetitions.addOrigin(record, !json.has("id"));
           }
         };
     stored.visitFiles(isSuperseded, indexer);
     stored.visitReplays(firstReplay, isSuperseded, indexer);
     if (!repetitions.isEmpty()) {
-      stored.visitFiles(
-          isSuperseded,
+      StoredRecords.Visitor collector =
           (_, record) -> {
-            if (isInputSkipped.test(record)) {
+            if (skipped.mayIncludeOrigin(record)) {
               repetitions.addListedRecord(record);
             }
-          });
+          };
+      stored.visitFiles(isSuperseded, collector);
+      replaced.visitHeldRecords(checkpointId, skipped, collector);
     }
     // A savepoint's record takes heap space only if it equals a superseded one.
     var supersededDigests = new DigestMultiset(digests.build());
-    visitSavepoint(
-        (_, record) -> {
-          long digest = computeDigest(record);
-          if (savepointCountsByDigest.containsKey(digest)
-              || supersededDigests.removeDigest(digest)) {
-            savepointCountsByDigest.merge(digest, 1, Integer::sum);
-          }
-        });
+    if (!supersededDigests.isEmpty()) {
+      visitSavepoint(
+          line -> {
+            long digest = computeDigest(line);
+            if (savepointCountsByDigest.containsKey(digest)
+                || supersededDigests.removeDigest(digest)) {
+              savepointCountsByDigest.merge(digest, 1, Integer::sum);
+            }
+          });
+    }
     if (isOwn && !savepointCountsByDigest.isEmpty()) {
       // A superseded record is needed only in place of an original that was deleted since.
       StoredRecords.Visitor counter =
@@ -120,7 +134,7 @@ public final class KeptRecords {
     try (var writer = new KeptRecordWriter(store, objectName, checkpointId)) {
       StoredRecords.Visitor selector =
           (json, record) -> {
-            if (isNeeded(record) && addOccurrence(record)) {
+            if (selectRecord(json, record, checkpointId) && addOccurrence(record)) {
               List<Long> formerIds = new ArrayList<>();
               // A replay is immutable, so its record remains available under its former IDs.
               if (json.has("id")) {
@@ -133,12 +147,15 @@ public final class KeptRecords {
           };
       stored.visitFiles(isSuperseded, selector);
       stored.visitReplays(firstReplay, isSuperseded, selector);
-      visitSavepoint(
-          (json, record) -> {
-            if (!isOwn && !removeKeptOccurrence(record)) {
-              writer.writeRecord(json, List.of());
-            }
-          });
+      replaced.visitHeldRecords(checkpointId, skipped, selector);
+      if (!isOwn) {
+        visitSavepoint(
+            line -> {
+              if (keptCountsByDigest.isEmpty() || !removeKeptOccurrence(line)) {
+                writer.writeLine(line);
+              }
+            });
+      }
       return writer.commitObject();
     }
   }
@@ -155,23 +172,42 @@ public final class KeptRecords {
             file -> file.checkpointId() > ownCheckpoint.getCheckpointId(),
             record -> movedIds.contains(record.path("id").asString()),
             false,
+            false,
             _ -> {})
         .command();
   }
 
-  private boolean isNeeded(ReplayRecord record) {
+  /** Returns whether {@code record} is needed, and updates its ambiguity in {@code json}. */
+  private boolean selectRecord(ObjectNode json, ReplayRecord record, long checkpointId) {
+    for (long formerId : record.getFormerCheckpointIdsList()) {
+      if (StoredRecords.precedesCheckpoint(formerId, ownCheckpoint)) {
+        RecordJson.clearLaterAmbiguity(json, formerId);
+        return true;
+      }
+    }
     long digest = computeDigest(record);
-    return keptCountsByDigest.getOrDefault(digest, 0)
-            < savepointCountsByDigest.getOrDefault(digest, 0)
-        || record.getFormerCheckpointIdsList().stream()
-            .anyMatch(id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint))
-        || (isInputSkipped.test(record) && !repetitions.isRepetition(record));
+    if (keptCountsByDigest.getOrDefault(digest, 0)
+        < savepointCountsByDigest.getOrDefault(digest, 0)) {
+      return true;
+    }
+    boolean mayDeriveFromTimer = record.getPartition().isEmpty() && !record.getStage().isEmpty();
+    if (!skipped.mayIncludeOrigin(record)
+        || repetitions.isRepetition(record)
+        || (mayDeriveFromTimer && !RecordJson.isComplete(json))) {
+      return false;
+    }
+    if (skipped.isOriginAmbiguous(record)
+        || repetitions.mayBeRepetition(record)
+        || (mayDeriveFromTimer && !isStateEmpty)) {
+      RecordJson.markAmbiguous(json, checkpointId);
+    }
+    return true;
   }
 
-  /** Returns whether a kept record stands for the savepoint's {@code record}. Each does so once. */
-  private boolean removeKeptOccurrence(ReplayRecord record) {
+  /** Returns whether a kept record stands for the savepoint's {@code line}. Each does so once. */
+  private boolean removeKeptOccurrence(byte[] line) {
     Integer remainingCount =
-        keptCountsByDigest.computeIfPresent(computeDigest(record), (_, count) -> count - 1);
+        keptCountsByDigest.computeIfPresent(computeDigest(line), (_, count) -> count - 1);
     return remainingCount != null && remainingCount >= 0;
   }
 
@@ -193,19 +229,19 @@ public final class KeptRecords {
     return true;
   }
 
-  private void visitSavepoint(StoredRecords.Visitor visitor) throws IOException {
+  private void visitSavepoint(LineVisitor visitor) throws IOException {
     savepointRecords.readOutput(
-        OutputRecords.REJECTED_SINK,
-        (_, line) -> {
-          ObjectNode json = RecordJson.parseRecord(requireNonNull(line), line.length);
-          visitor.visitRecord(json, RecordJson.createReplayRecord(json, 0));
-        });
+        OutputRecords.REJECTED_SINK, (_, line) -> visitor.visitLine(requireNonNull(line)));
+  }
+
+  private long computeDigest(byte[] line) {
+    return computeDigest(RecordJson.parseLine(line));
   }
 
   /** Omits what can differ when the same input is rejected again. */
-  private static long computeDigest(ReplayRecord record) {
+  private long computeDigest(ReplayRecord record) {
     ReplayRecord.Builder identity =
-        record.toBuilder()
+        skipped.normalizeOrigin(record).toBuilder()
             .clearCheckpointId()
             .clearFormerCheckpointIds()
             .clearPartitionShared()
@@ -213,6 +249,9 @@ public final class KeptRecords {
             .clearLate();
     if (!record.getPartition().isEmpty()) {
       identity.clearTimestampMillis();
+    }
+    if (record.hasPayload()) {
+      identity.clearValue(); // The JSON depends on whether the job's codec has rendered it.
     }
     return DigestMultiset.computeDigest(identity.build());
   }

@@ -49,6 +49,9 @@ public final class RecordJson {
               .build());
 
   private static final String FORMER_CHECKPOINT_IDS = "former_checkpoint_ids";
+  private static final String AMBIGUOUS_SINCE = "ambiguous_since";
+  private static final String AMBIGUITY_CAUSE =
+      "A restore may have repeated this record. If not, replay it with --kind ambiguous. ";
   private static final byte[] KEPT_PREFIX = "{\"kept_by_restore\":".getBytes(UTF_8);
 
   private RecordJson() {}
@@ -113,6 +116,22 @@ public final class RecordJson {
     return JSON.writeValueAsBytes(kept);
   }
 
+  /** Notes that the restore of {@code checkpointId} may make the job repeat {@code record}. */
+  static void markAmbiguous(ObjectNode record, long checkpointId) {
+    if (!record.has(AMBIGUOUS_SINCE)) {
+      record.put(AMBIGUOUS_SINCE, checkpointId);
+      record.put("cause", AMBIGUITY_CAUSE + record.path("cause").asString(""));
+    }
+  }
+
+  /** Undoes {@link #markAmbiguous} if that has followed {@code checkpointId}. */
+  static void clearLaterAmbiguity(ObjectNode record, long checkpointId) {
+    if (record.path(AMBIGUOUS_SINCE).asLong(0) > checkpointId) {
+      record.remove(AMBIGUOUS_SINCE);
+      record.put("cause", record.path("cause").asString("").replace(AMBIGUITY_CAUSE, ""));
+    }
+  }
+
   /** Parses the reader's line, and adds the fields that a listing shows. */
   static ObjectNode describeRecord(RejectedFile file, LineReader lines, ReplayPosition position) {
     ObjectNode record =
@@ -123,8 +142,16 @@ public final class RecordJson {
     if (record.has("sink")) {
       record.put("kind", RecordSelection.OUTPUT);
     }
-    return record.put(
-        "replayable", isComplete(record) && !Replays.isSuperseded(position, file.checkpointId()));
+    boolean isUsable = isComplete(record) && !Replays.isSuperseded(position, file.checkpointId());
+    if (isUsable && record.has(AMBIGUOUS_SINCE)) {
+      record.put("kind", RecordSelection.AMBIGUOUS);
+    }
+    return record.put("replayable", isUsable && !record.has(AMBIGUOUS_SINCE));
+  }
+
+  /** Returns a record without a checkpoint ID. */
+  static ReplayRecord parseLine(byte[] line) {
+    return createReplayRecord(parseRecord(line, line.length), 0);
   }
 
   static ReplayRecord createReplayRecord(JsonNode record, long checkpointId) {
@@ -171,7 +198,7 @@ public final class RecordJson {
   }
 
   /** A result that a stage could not send has no key. */
-  private static boolean isComplete(JsonNode record) {
+  static boolean isComplete(JsonNode record) {
     if (record.has("timer")
         || record.has("truncated")
         || record.has("headers_truncated")

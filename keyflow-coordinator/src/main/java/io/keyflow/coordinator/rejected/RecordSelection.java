@@ -32,7 +32,10 @@ public record RecordSelection(
   /** A refused output record that an operator has set aside. */
   public static final String OUTPUT = "output";
 
-  public static final List<String> KINDS = List.of(REJECTED, HELD, REFUSED, OUTPUT);
+  /** A stored record of which a restore could not tell whether the job produces it again. */
+  public static final String AMBIGUOUS = "ambiguous";
+
+  public static final List<String> KINDS = List.of(REJECTED, HELD, REFUSED, OUTPUT, AMBIGUOUS);
   public static final RecordSelection ALL =
       new RecordSelection(Set.of(), null, null, null, null, null, null);
 

@@ -80,6 +80,7 @@ public record RejectedFile(String name, long checkpointId, String sink, long siz
     boolean mayMatchKind =
         sink.equals(OutputRecords.REJECTED_SINK)
             ? selection.includesKind(RecordSelection.REJECTED)
+                || selection.includesKind(RecordSelection.AMBIGUOUS)
                 || selection.includesKind(RecordSelection.OUTPUT)
             : selection.includesKind(RecordSelection.OUTPUT)
                 && (selection.sink() == null || selection.sink().equals(sink));

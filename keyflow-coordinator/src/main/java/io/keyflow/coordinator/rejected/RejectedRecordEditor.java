@@ -55,7 +55,12 @@ public final class RejectedRecordEditor {
       ClusterMetadata metadata, RecordSelection selection, boolean isReplay, LongConsumer progress)
       throws IOException {
     return prepareRemoval(
-        metadata, file -> file.mayMatch(selection), selection::matches, isReplay, progress);
+        metadata,
+        file -> file.mayMatch(selection),
+        selection::matches,
+        isReplay,
+        RecordSelection.AMBIGUOUS.equals(selection.kind()),
+        progress);
   }
 
   Removal prepareRemoval(
@@ -63,6 +68,7 @@ public final class RejectedRecordEditor {
       Predicate<RejectedFile> mayMatch,
       Predicate<JsonNode> selection,
       boolean isReplay,
+      boolean replaysAmbiguous,
       LongConsumer progress)
       throws IOException {
     long baseVersion = metadata.getOutput().getCatalogVersion();
@@ -74,7 +80,7 @@ public final class RejectedRecordEditor {
         isReplay
             ? new ReplayWriter(store, objects.createReplayName(clusterId, version), version)
             : null) {
-      var scan = new Scan(selection, metadata.getInput(), replay);
+      var scan = new Scan(selection, metadata.getInput(), replay, replaysAmbiguous);
       for (RejectedFile file : remaining.files()) {
         catalog.putCoveredCheckpointIds(
             file.sink(), RejectedFile.getLastCheckpointId(metadata, file.sink()));
@@ -146,11 +152,16 @@ public final class RejectedRecordEditor {
     private final ReplayPosition position;
     private final Map<String, Long> positionCountsBySplitName;
     private final @Nullable ReplayWriter replay;
+    private final boolean replaysAmbiguous;
     private long recordCount;
     private long skippedCount;
     private final Map<Long, Long> firstCheckpointIdsByDigest = new HashMap<>();
 
-    Scan(Predicate<JsonNode> selection, InputPosition input, @Nullable ReplayWriter replay) {
+    Scan(
+        Predicate<JsonNode> selection,
+        InputPosition input,
+        @Nullable ReplayWriter replay,
+        boolean replaysAmbiguous) {
       this.selection = selection;
       this.position = input.getReplay();
       this.positionCountsBySplitName =
@@ -158,6 +169,7 @@ public final class RejectedRecordEditor {
               .collect(
                   Collectors.groupingBy(split -> split.getId().getSplit(), Collectors.counting()));
       this.replay = replay;
+      this.replaysAmbiguous = replaysAmbiguous;
     }
 
     /** Returns the file's new catalog entry, or empty if none of its records remains. */
@@ -203,7 +215,7 @@ public final class RejectedRecordEditor {
         return false;
       }
       if (replay != null) {
-        if (!record.path("replayable").asBoolean()) {
+        if (!record.path("replayable").asBoolean() && !replaysAmbiguous) {
           skippedCount++;
           return false;
         }

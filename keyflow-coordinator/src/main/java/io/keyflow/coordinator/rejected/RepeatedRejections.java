@@ -2,6 +2,7 @@ package io.keyflow.coordinator.rejected;
 
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.Replays;
+import io.keyflow.coordinator.savepoint.SkippedInput;
 import io.keyflow.protocol.rejected.ReplayPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
 import java.util.HashMap;
@@ -41,19 +42,25 @@ public final class RepeatedRejections {
   }
 
   private final JobGraph graph;
+  private final SkippedInput skipped;
   private final ReplayPosition position;
   private final Map<Long, Set<Rejection>> rejectionsByOrigin = new HashMap<>();
 
+  private long firstOriginLossCheckpointId = Long.MAX_VALUE;
+
   /** {@code position} is that of the state that the restore replaces. */
-  public RepeatedRejections(JobGraph graph, ReplayPosition position) {
+  public RepeatedRejections(JobGraph graph, ReplayPosition position, SkippedInput skipped) {
     this.graph = graph;
+    this.skipped = skipped;
     this.position = position;
   }
 
   /** Tracks the origin of {@code record} if it can have been rejected again. */
   void addOrigin(ReplayRecord record, boolean isReplayed) {
-    if (!record.getPartition().isEmpty()
-        && (isReplayed || Replays.isSuperseded(position, record.getCheckpointId()))) {
+    if (isReplayed && !record.getPartition().isEmpty() && skipped.mayLoseOrigin(record)) {
+      firstOriginLossCheckpointId = Math.min(firstOriginLossCheckpointId, record.getCheckpointId());
+    }
+    if (isReplayed || Replays.isSuperseded(position, record.getCheckpointId())) {
       rejectionsByOrigin
           .computeIfAbsent(identifyOrigin(record), _ -> HashSet.newHashSet(1))
           .add(new Rejection(record, isReplayed));
@@ -72,7 +79,28 @@ public final class RepeatedRejections {
     return rejectionsByOrigin.isEmpty();
   }
 
+  /**
+   * Returns whether {@code record} has no origin, and another record can stand for the same event.
+   */
+  boolean mayBeRepetition(ReplayRecord record) {
+    if (!record.getPartition().isEmpty()) {
+      return false;
+    }
+    long checkpointId = record.getCheckpointId();
+    if (!record.getStage().isEmpty()
+        && (Replays.isSuperseded(position, checkpointId)
+            || checkpointId > firstOriginLossCheckpointId)) {
+      return true;
+    }
+    Set<Rejection> rejections = rejectionsByOrigin.getOrDefault(identifyOrigin(record), Set.of());
+    return rejections.contains(new Rejection(record, true))
+        && rejections.stream().anyMatch(other -> other.checkpointId() > checkpointId);
+  }
+
   boolean isRepetition(ReplayRecord record) {
+    if (record.getPartition().isEmpty()) {
+      return false;
+    }
     var rejection = new Rejection(record, false);
     return rejectionsByOrigin.getOrDefault(identifyOrigin(record), Set.of()).stream()
         .anyMatch(other -> isCoveredBy(rejection, other));
@@ -119,12 +147,20 @@ public final class RepeatedRejections {
     return names.contains(upstreamName);
   }
 
-  private static long identifyOrigin(ReplayRecord record) {
-    return DigestMultiset.computeDigest(
-        ReplayRecord.newBuilder()
-            .setSource(record.getSource())
-            .setPartition(record.getPartition())
-            .setOffset(record.getOffset())
-            .build());
+  /** Without an origin, uses what a replay preserves: output's content, or an event's timestamp. */
+  private long identifyOrigin(ReplayRecord record) {
+    ReplayRecord.Builder origin = ReplayRecord.newBuilder();
+    if (!record.getPartition().isEmpty()) {
+      ReplayRecord normalized = skipped.normalizeOrigin(record);
+      origin
+          .setSource(normalized.getSource())
+          .setPartition(normalized.getPartition())
+          .setOffset(record.getOffset());
+    } else if (record.getStage().isEmpty()) {
+      origin.setSink(record.getSink()).setKey(record.getKey()).setValue(record.getValue());
+    } else {
+      origin.setTimestampMillis(record.getTimestampMillis());
+    }
+    return DigestMultiset.computeDigest(origin.build());
   }
 }

@@ -79,6 +79,18 @@ public final class StoredRecords {
     return new StoredRecords(store, remaining, objects.listAllReplays(clusterId), false);
   }
 
+  /** Returns whether the catalog that {@code metadata} names is missing or corrupt. */
+  public static boolean isCatalogDamaged(
+      CheckpointStore store, RandomGenerator random, ClusterMetadata metadata) throws IOException {
+    try {
+      var _ = new ControlObjects(store, random).readCatalog(metadata);
+      return false;
+    } catch (IOException e) {
+      skipDamagedObject(metadata.getOutput().getCatalogName(), e);
+      return true;
+    }
+  }
+
   /** Writes the records that the state of {@code checkpoint} lacks to a savepoint. */
   public CheckpointObject copyToSavepoint(
       Manifest checkpoint, CheckpointStore target, String objectName) throws IOException {
@@ -96,6 +108,10 @@ public final class StoredRecords {
   static boolean precedesCheckpoint(long earlierId, Manifest checkpoint) {
     return earlierId <= checkpoint.getCheckpointId()
         && !Replays.isSuperseded(checkpoint.getInput().getReplay(), earlierId);
+  }
+
+  boolean hasReplays() {
+    return !replays.isEmpty();
   }
 
   boolean hasCatalog() {
@@ -161,7 +177,7 @@ public final class StoredRecords {
         List.of());
   }
 
-  private static void skipDamagedObject(String name, IOException failure) throws IOException {
+  public static void skipDamagedObject(String name, IOException failure) throws IOException {
     if (!CorruptCheckpointException.isDataFailure(failure)) {
       throw failure;
     }

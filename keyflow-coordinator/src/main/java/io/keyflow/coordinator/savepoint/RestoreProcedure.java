@@ -2,6 +2,7 @@ package io.keyflow.coordinator.savepoint;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
+import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
@@ -20,10 +21,13 @@ import io.keyflow.coordinator.operation.PinnedCheckpoint;
 import io.keyflow.coordinator.operation.Takeover;
 import io.keyflow.coordinator.output.PublishedIds;
 import io.keyflow.coordinator.output.RemainingOutput;
+import io.keyflow.coordinator.rejected.HeldEventReader;
+import io.keyflow.coordinator.rejected.InheritedReplay;
 import io.keyflow.coordinator.rejected.KeptRecords;
 import io.keyflow.coordinator.rejected.PredecessorRecords;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.RepeatedRejections;
+import io.keyflow.coordinator.rejected.ReplacedState;
 import io.keyflow.coordinator.rejected.StoredRecords;
 import io.keyflow.coordinator.store.TakeoverCheck;
 import io.keyflow.protocol.manifest.CheckpointObject;
@@ -33,6 +37,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.rejected.RemoveRecords;
+import io.keyflow.protocol.rejected.ReplayPosition;
 import io.keyflow.runtime.Failures;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.SafeText;
@@ -59,8 +64,9 @@ public final class RestoreProcedure {
    *
    * @param skippedInput every position that was moved, with the input that is lost
    * @param rereadInput the offsets that the replaced state reflected and the restored one does not
-   * @param keptRecordCount the held records of dropped splits, and the rejected records of a
-   *     savepoint, of skipped input and of a cluster whose log is lost, that the restore has stored
+   * @param keptRecordCount what was held of dropped splits and skipped input, and the rejected
+   *     records of a savepoint, of skipped input and of a cluster whose log is lost, that the
+   *     restore has stored
    */
   public record Result(
       long checkpointId,
@@ -103,6 +109,7 @@ public final class RestoreProcedure {
   private final JobDeployment deployment;
   private final TakeoverCheck takeoverCheck;
   private final Function<String, CheckpointStore> storeFactory;
+  private final Function<CheckpointReader, HeldEventReader> heldEventReaderFactory;
   private final NodeEnvironment environment;
   private final ManifestStore manifests;
 
@@ -111,12 +118,14 @@ public final class RestoreProcedure {
       JobDeployment deployment,
       Duration checkpointInterval,
       Function<String, CheckpointStore> storeFactory,
+      Function<CheckpointReader, HeldEventReader> heldEventReaderFactory,
       NodeEnvironment environment) {
     this(
         operations,
         deployment,
         checkpointInterval,
         storeFactory,
+        heldEventReaderFactory,
         environment,
         RestoreProcedure::sleep);
   }
@@ -126,6 +135,7 @@ public final class RestoreProcedure {
       JobDeployment deployment,
       Duration checkpointInterval,
       Function<String, CheckpointStore> storeFactory,
+      Function<CheckpointReader, HeldEventReader> heldEventReaderFactory,
       NodeEnvironment environment,
       TakeoverCheck.Sleeper sleeper) {
     this.operations = operations;
@@ -133,6 +143,7 @@ public final class RestoreProcedure {
     this.takeoverCheck =
         new TakeoverCheck(deployment.store(), deployment.location(), checkpointInterval, sleeper);
     this.storeFactory = storeFactory;
+    this.heldEventReaderFactory = heldEventReaderFactory;
     this.environment = environment;
     this.manifests = new ManifestStore(deployment.store());
   }
@@ -155,7 +166,7 @@ public final class RestoreProcedure {
     }
     InputPosition previous =
         metadata.getCheckpointsCount() == 0 && predecessorId.isPresent()
-            ? readLastInput(predecessorId.get())
+            ? readLastManifest(predecessorId.get()).getInput()
             : metadata.getInput();
     boolean isOlderState = request.uri() != null || request.checkpointId() != null;
     List<SplitPosition> discovered =
@@ -207,15 +218,29 @@ public final class RestoreProcedure {
         .build();
   }
 
-  /** Returns how far a cluster without a log had read, or no positions if the store cannot tell. */
-  private InputPosition readLastInput(String clusterId) {
+  /**
+   * Returns the highest manifest of a cluster without a log, as {@link #readReplacedManifest} does.
+   */
+  private Manifest readLastManifest(String clusterId) throws IOException {
+    String prefix = ObjectNames.getClusterPrefix(clusterId);
+    return hasManifest(prefix)
+        ? readReplacedManifest(manifests.findManifestName(prefix, null))
+        : Manifest.getDefaultInstance();
+  }
+
+  /** Returns the default instance if it is damaged: older state may be restored for that reason. */
+  private Manifest readReplacedManifest(String name) throws IOException {
     try {
-      return manifests
-          .readManifest(manifests.findManifestName(ObjectNames.getClusterPrefix(clusterId), null))
-          .getInput();
-    } catch (IOException _) {
-      return InputPosition.getDefaultInstance(); // Older state may be restored for that reason.
+      return manifests.readManifest(name);
+    } catch (IOException e) {
+      StoredRecords.skipDamagedObject(name, e);
+      return Manifest.getDefaultInstance();
     }
+  }
+
+  private boolean hasManifest(String prefix) throws IOException {
+    return deployment.store().listAllObjects(prefix).stream()
+        .anyMatch(object -> ObjectNames.parseManifestId(object.name()).isPresent());
   }
 
   /** Each kind of restore claims the store after its checks, so that a refusal changes nothing. */
@@ -443,12 +468,16 @@ public final class RestoreProcedure {
                       .formatted(droppingId, manifest.getCheckpointId())),
               repair.droppedSplits());
     }
-    if (manifest.getClusterId().equals(start.metadata().getClusterId())) {
+    boolean repeatsReplays =
+        manifest.getClusterId().equals(start.metadata().getClusterId())
+            && !SavepointMarkers.isMarkerMissing(deployment.store(), manifest);
+    if (repeatsReplays) {
       repair =
           DamagedReplays.skipReplays(
               repair, operations.getMetadata().getOutput().getReplaysList(), deployment.store());
     }
-    if (OutputQueries.hasExpiredReplays(operations.getMetadata(), manifest)
+    if (repeatsReplays
+        && OutputQueries.hasExpiredReplays(operations.getMetadata(), manifest)
         && !request.skipMissingInput()) {
       throw new IOException(
           "Rejected records were replayed after checkpoint %d, and their copies have expired. `keyflow restore --skip-missing-input` continues without them."
@@ -501,9 +530,7 @@ public final class RestoreProcedure {
    */
   private void publishAllOutput(Start start, OperationProgress progress) throws IOException {
     Optional<String> prefix = start.findLostCluster().map(ObjectNames::getClusterPrefix);
-    if (prefix.isPresent()
-        && deployment.store().listAllObjects(prefix.get()).stream()
-            .anyMatch(object -> ObjectNames.parseManifestId(object.name()).isPresent())) {
+    if (prefix.isPresent() && hasManifest(prefix.get())) {
       publishRemainingOutput(manifests.findManifestName(prefix.get(), null), start, progress);
     }
   }
@@ -553,6 +580,8 @@ public final class RestoreProcedure {
     private final CheckpointStore store = deployment.store();
     private final CompletableFuture<Result> result = new CompletableFuture<>();
     private Optional<RemoveRecords> removal = Optional.empty();
+    private Optional<ReplayPosition> replayPosition = Optional.empty();
+    private boolean isCatalogDropped;
     private boolean dropsReflectedInput;
 
     /**
@@ -571,6 +600,11 @@ public final class RestoreProcedure {
     public boolean isStillValid(long term, ClusterMetadata metadata) {
       return term == start.metadata().getTerm()
           && (metadata.getCheckpointsCount() == 0 || start.metadata().getCheckpointsCount() > 0);
+    }
+
+    @Override
+    public ReplayPosition amendReplayPosition(ReplayPosition position) {
+      return replayPosition.orElse(position);
     }
 
     @Override
@@ -596,10 +630,28 @@ public final class RestoreProcedure {
                     repair.droppedSplits(), store, nextName.get(), checkpointId))
             .setRejectedRecordCount(manifest.getRejectedRecordCount() + keptCount);
       }
-      boolean isOwn = manifest.getClusterId().equals(start.findLostCluster().orElse(clusterId));
+      boolean isOwn =
+          manifest.getClusterId().equals(start.findLostCluster().orElse(clusterId))
+              && !SavepointMarkers.isMarkerMissing(store, repair.manifest());
+      Manifest continued = isOwn ? repair.manifest() : Manifest.getDefaultInstance();
+      replayPosition =
+          Optional.of(
+              OutputQueries.computeRestoredPosition(
+                  operations.getMetadata(), continued, checkpointId));
+      if (StoredRecords.isCatalogDamaged(
+          store, environment.getRandom(), operations.getMetadata())) {
+        // Sweeps have blanked the lines that it removed, so the files suffice.
+        long version = operations.getMetadata().getOutput().getCatalogVersion();
+        removal =
+            Optional.of(
+                RemoveRecords.newBuilder()
+                    .setBaseVersion(version)
+                    .setCatalogVersion(version)
+                    .build());
+        isCatalogDropped = true;
+      }
       if (start.metadata().getCheckpointsCount() == 0
           && !manifest.getClusterId().equals(clusterId)) {
-        Manifest continued = isOwn ? repair.manifest() : Manifest.getDefaultInstance();
         keptCount +=
             new PredecessorRecords(store, environment.getRandom(), continued, clusterId)
                 .copyRecords();
@@ -613,12 +665,15 @@ public final class RestoreProcedure {
               && !repair.skippedInput().isEmpty()
               && repair.droppedSplits().stream().anyMatch(split -> split.getNextOffset() > 0);
       CheckpointObject kept =
-          keepsState
+          keepsState && isOwn
               ? CheckpointObject.getDefaultInstance()
               : keepRecords(repair, isOwn, nextName.get(), checkpointId);
       if (kept.getOutputsCount() > 0) {
         manifest.addObjects(kept);
         keptCount += kept.getOutputs(0).getRecordCount();
+      }
+      if (start.findLostCluster().isPresent()) {
+        inheritReplays(continued, clusterId, checkpointId);
       }
       result.complete(
           new Result(
@@ -628,6 +683,38 @@ public final class RestoreProcedure {
               List.of(),
               keptCount));
       return manifest.build();
+    }
+
+    private void inheritReplays(Manifest continued, String clusterId, long checkpointId)
+        throws IOException {
+      StoredRecords predecessor =
+          StoredRecords.openWithoutLog(
+              store, environment.getRandom(), start.findLostCluster().orElseThrow());
+      Optional<InheritedReplay> replay =
+          InheritedReplay.copyReplays(
+              predecessor, continued, store, environment, clusterId, checkpointId);
+      if (replay.isPresent()) {
+        removal = Optional.of(replay.get().command());
+        replayPosition = Optional.of(replay.get().position());
+      }
+    }
+
+    /** Checkpoints can have completed between the restore's start and the stop of the job. */
+    private ReplacedState openReplacedState(ClusterMetadata metadata, Manifest restored)
+        throws IOException {
+      Manifest replaced = Manifest.getDefaultInstance();
+      InputPosition input = metadata.getInput();
+      if (start.findLostCluster().isPresent()) {
+        replaced = readLastManifest(start.findLostCluster().get());
+        input = replaced.getInput();
+      } else if (metadata.getCheckpointsCount() > 0) {
+        replaced =
+            readReplacedManifest(MetadataQueries.getDurableCheckpoint(metadata).getManifestName());
+      }
+      return new ReplacedState(
+          input,
+          heldEventReaderFactory.apply(new CheckpointReader(store, replaced)),
+          heldEventReaderFactory.apply(new CheckpointReader(store, restored)));
     }
 
     private CheckpointObject keepRecords(
@@ -644,6 +731,13 @@ public final class RestoreProcedure {
                 .formatted(durableId));
       }
       ClusterMetadata metadata = operations.getMetadata();
+      if (isCatalogDropped) {
+        metadata =
+            metadata.toBuilder()
+                .setOutput(metadata.getOutput().toBuilder().clearCatalogName())
+                .build();
+      }
+      ReplacedState replaced = openReplacedState(metadata, restored);
       StoredRecords stored =
           start.findLostCluster().isPresent()
               ? StoredRecords.openWithoutLog(
@@ -661,7 +755,7 @@ public final class RestoreProcedure {
       var skipped =
           new SkippedInput(
               deployment.sources(),
-              start.previous(),
+              replaced.input(),
               areRecordsKnown ? originalInput : InputPosition.getDefaultInstance(),
               starts,
               isAnySkipped,
@@ -672,10 +766,14 @@ public final class RestoreProcedure {
               source,
               restored,
               isOwn,
-              skipped::includesOrigin,
-              new RepeatedRejections(deployment.graph(), start.previous().getReplay()));
+              replaced,
+              skipped,
+              new RepeatedRejections(deployment.graph(), replaced.input().getReplay(), skipped));
       CheckpointObject object = records.writeRecords(store, objectName, checkpointId);
-      removal = records.prepareRemoval(new RejectedRecordEditor(store, environment), metadata);
+      removal =
+          records
+              .prepareRemoval(new RejectedRecordEditor(store, environment), metadata)
+              .or(() -> removal);
       return object;
     }
   }

@@ -73,6 +73,7 @@ public final class SavepointProcedure {
             StoredRecords.openWithLog(store, environment.getRandom(), operations.getMetadata())
                 .copyToSavepoint(
                     copy, target, Savepoints.getObjectName(copy, copy.getObjectsCount()));
+        SavepointMarkers.writeMarker(store, copy);
         new ManifestStore(target)
             .writeManifest(
                 Savepoints.MANIFEST_NAME, copy.toBuilder().setRejectedRecords(records).build());

@@ -2,8 +2,10 @@ package io.keyflow.coordinator.savepoint;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,7 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells which input a restored state lacks and the job does not read again. Immutable. */
-final class SkippedInput {
+public final class SkippedInput {
   /** Finds a record's split by its name, also under another source after a rename. */
   private record Positions(
       Map<String, List<SplitPosition>> bySplitName, Map<String, List<SplitPosition>> byIdentity) {
@@ -36,6 +38,24 @@ final class SkippedInput {
     }
   }
 
+  /** Splits that can take each other's names: those of one source, or those with one identity. */
+  private record SplitGroup(String source, String identity) {}
+
+  /**
+   * Encloses the offsets of some splits that are skipped, and those that are not. Ends are
+   * exclusive.
+   */
+  private record OffsetBounds(long skippedStart, long skippedEnd, long unskippedEnd) {
+    OffsetBounds mergeWith(OffsetBounds other) {
+      return new OffsetBounds(
+          Math.min(skippedStart, other.skippedStart),
+          Math.max(skippedEnd, other.skippedEnd),
+          Math.max(unskippedEnd, other.unskippedEnd));
+    }
+  }
+
+  private final Map<SplitGroup, OffsetBounds> boundsByGroup = new HashMap<>();
+  private final boolean isAllSkipped;
   private final Map<String, Source> sources;
   private final Positions previous;
   private final Positions reflected;
@@ -67,18 +87,133 @@ final class SkippedInput {
     this.readIdentities =
         starts.stream().map(SplitPosition::getIdentity).collect(Collectors.toSet());
     this.isAnySkipped = isAnySkipped;
+    boolean isAnyUnskipped = false;
+    for (SplitPosition split : previous.getSplitsList()) {
+      OffsetBounds bounds = computeBounds(split);
+      isAnyUnskipped |= bounds.unskippedEnd() > 0;
+      if (canBeRenamed(split)) {
+        boundsByGroup.merge(
+            new SplitGroup(split.getId().getSource(), ""), bounds, OffsetBounds::mergeWith);
+        boundsByGroup.merge(
+            new SplitGroup("", split.getIdentity()), bounds, OffsetBounds::mergeWith);
+      }
+    }
+    this.isAllSkipped = !isAnyUnskipped;
   }
 
-  /** Output has no origin, so any skipped input can have produced it. */
+  public boolean isEmpty() {
+    return !isAnySkipped;
+  }
+
+  /** Returns whether {@code record} is lost, or can be, unless the restore keeps it. */
+  public boolean mayIncludeOrigin(ReplayRecord record) {
+    return includesOrigin(record) || isOriginAmbiguous(record);
+  }
+
+  /** Returns whether {@code record} can derive from skipped input as well as from other input. */
+  public boolean isOriginAmbiguous(ReplayRecord record) {
+    if (record.getPartition().isEmpty()) {
+      return isAnySkipped && !isAllSkipped && !record.getStage().isEmpty();
+    }
+    if (hasUniqueIdentity(record)) {
+      return false;
+    }
+    OffsetBounds bounds =
+        boundsByGroup.get(
+            record.getSplitIdentity().isEmpty()
+                ? new SplitGroup(normalizeOrigin(record).getSource(), "")
+                : new SplitGroup("", record.getSplitIdentity()));
+    if (bounds == null) {
+      return false;
+    }
+    long offset = record.getOffset();
+    return includesOrigin(record)
+        ? offset < bounds.unskippedEnd()
+        : isAnySkipped && offset >= bounds.skippedStart() && offset < bounds.skippedEnd();
+  }
+
+  /**
+   * Returns whether a replay of {@code record} can have failed without an origin, because the job
+   * no longer had its split.
+   */
+  public boolean mayLoseOrigin(ReplayRecord record) {
+    return !sources.containsKey(record.getSource())
+        || previous
+            .findPosition(record)
+            .filter(position -> position.getIdentity().equals(record.getSplitIdentity()))
+            .isEmpty();
+  }
+
+  /**
+   * Gives {@code record} the latest names of its source and split, if only one split can be its.
+   */
+  public ReplayRecord normalizeOrigin(ReplayRecord record) {
+    List<SplitPosition> candidates =
+        hasUniqueIdentity(record)
+            ? listByIdentity(previous, record)
+            : previous.bySplitName().getOrDefault(record.getPartition(), List.of());
+    if (candidates.size() != 1) {
+      return record;
+    }
+    SplitId split = candidates.getFirst().getId();
+    if (!split.getSource().equals(record.getSource()) && sources.containsKey(record.getSource())) {
+      return record;
+    }
+    return record.toBuilder().setSource(split.getSource()).setPartition(split.getSplit()).build();
+  }
+
+  /**
+   * Output and the events of timers have no origin, so any skipped input can have produced them.
+   */
   boolean includesOrigin(ReplayRecord record) {
     if (record.getPartition().isEmpty()) {
-      return isAnySkipped && !record.getSink().isEmpty();
+      return isAnySkipped && !(record.getSink().isEmpty() && record.getStage().isEmpty());
     }
-    if (isAnySkipped && hasUniqueIdentity(record)) {
+    if (hasUniqueIdentity(record)
+        && (isAnySkipped || readIdentities.contains(record.getSplitIdentity()))) {
       return record.getOffset() >= findOffsetByIdentity(reflected, record).orElse(0L)
           && record.getOffset() < findOffsetByIdentity(starts, record).orElse(Long.MAX_VALUE);
     }
     return includesOriginByName(record);
+  }
+
+  /** Divides the offsets of {@code split} that the replaced state has read. */
+  private OffsetBounds computeBounds(SplitPosition split) {
+    ReplayRecord origin =
+        ReplayRecord.newBuilder()
+            .setSource(split.getId().getSource())
+            .setPartition(split.getId().getSplit())
+            .setSplitIdentity(split.getIdentity())
+            .build();
+    long readEnd = split.getNextOffset();
+    long skippedStart = findOffset(reflected, origin).orElse(0L);
+    long skippedEnd = Math.min(readEnd, findOffset(starts, origin).orElse(readEnd));
+    return skippedStart >= skippedEnd
+        ? new OffsetBounds(Long.MAX_VALUE, 0, readEnd)
+        : new OffsetBounds(skippedStart, skippedEnd, skippedEnd < readEnd ? readEnd : skippedStart);
+  }
+
+  private Optional<Long> findOffset(Positions positions, ReplayRecord origin) {
+    return positions
+        .findPosition(origin)
+        .filter(position -> position.getIdentity().equals(origin.getSplitIdentity()))
+        .map(SplitPosition::getNextOffset)
+        .or(
+            () ->
+                hasUniqueIdentity(origin)
+                    ? findOffsetByIdentity(positions, origin)
+                    : Optional.empty());
+  }
+
+  /** If the job lacks the source of {@code split}, any of its sources can be the successor. */
+  private boolean canBeRenamed(SplitPosition split) {
+    Source own = sources.get(split.getId().getSource());
+    return (own == null ? sources.values().stream() : Stream.of(own))
+        .anyMatch(
+            source ->
+                source
+                    .identifyData(split.getId().getSplit(), split.getIdentity())
+                    .equals(Optional.of(split.getIdentity())));
   }
 
   /** Release 0.2.0 stored no identity, and files with the same first line share one. */
@@ -132,7 +267,7 @@ final class SkippedInput {
             .filter(
                 position -> identity.orElse(position.getIdentity()).equals(position.getIdentity()));
     if (start.isEmpty() && identity.isEmpty()) {
-      return record.getCheckpointId() < lastDropCheckpointId;
+      return isAnySkipped || record.getCheckpointId() < lastDropCheckpointId;
     }
     // Without a start, the data is either gone or read under another name.
     return start.isPresent()

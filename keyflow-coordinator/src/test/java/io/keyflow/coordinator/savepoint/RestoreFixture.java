@@ -15,8 +15,10 @@ import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.BlockContent;
 import io.keyflow.checkpoint.CheckpointObjectWriter;
+import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.checkpoint.RejectedRecordJson;
 import io.keyflow.coordinator.Coordinator;
 import io.keyflow.coordinator.checkpoint.TestManifests;
 import io.keyflow.coordinator.config.CoordinatorConfig;
@@ -29,6 +31,7 @@ import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.output.OutputPublisher;
 import io.keyflow.coordinator.output.RefusedOutput;
+import io.keyflow.coordinator.rejected.HeldEventReader;
 import io.keyflow.coordinator.rejected.RejectedRecordService;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.AllocateCheckpoint;
@@ -71,6 +74,10 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     String sinkName = "alerts";
     String splitIdentity = "topic";
     Runnable publicationListener = () -> {};
+
+    /** The offsets of the held events of each state, which the manifest's size identifies. */
+    private final List<List<Integer>> heldOffsetsByStateSize = new ArrayList<>(List.of(List.of()));
+
     private final Map<String, SimulatedStore> storesByUri = new HashMap<>();
     final Map<String, Long> publishedIds = new HashMap<>();
 
@@ -82,6 +89,19 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     void addSplit() {
       source.addSplit();
       IntStream.range(0, 100).forEach(_ -> source.appendRecord(source.getSplitCount() - 1, "v"));
+    }
+
+    private HeldEventReader readHeldEvents(CheckpointReader reader) {
+      return visitor -> {
+        for (int offset : heldOffsetsByStateSize.get((int) reader.getManifest().getStateBytes())) {
+          visitor.visitEvent(
+              new RejectedRecordJson()
+                  .addOrigin("input", "0", offset)
+                  .addText("stage", "stock")
+                  .addText("key", Integer.toString(offset))
+                  .addText("value", "v"));
+        }
+      };
     }
 
     SimulatedStore getStore(String uri) {
@@ -172,6 +192,11 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
   /** How far the absent workers have read, which a requested checkpoint saves. */
   long liveOffset;
 
+  /** The offsets of the events, and of the source records, that later checkpoints hold. */
+  List<Integer> heldEventOffsets = List.of();
+
+  List<Integer> heldRecordOffsets = List.of();
+
   private final Services services;
   private final MetadataStateMachine stateMachine;
   private final CoordinatorOperations operations;
@@ -223,6 +248,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
             deployment,
             Duration.ZERO,
             services::getStore,
+            services::readHeldEvents,
             process,
             services.events::runFor);
     records = new RejectedRecordService(operations, store, process, Map.of(), List.of());
@@ -274,6 +300,11 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
         .getInputBuilder()
         .getReplayBuilder()
         .setSequence(metadata.getOutput().getCatalogVersion() + 1);
+    manifest.setStateBytes(services.heldOffsetsByStateSize.size());
+    services.heldOffsetsByStateSize.add(heldEventOffsets);
+    for (int offset : heldRecordOffsets) {
+      manifest.getInputBuilder().getSplitsBuilder(0).addHeldRecordsBuilder().setOffset(offset);
+    }
     try (var writer =
         new CheckpointObjectWriter(
             store, ObjectNames.getObjectName(metadata.getClusterId(), id, attempt, 1), id)) {

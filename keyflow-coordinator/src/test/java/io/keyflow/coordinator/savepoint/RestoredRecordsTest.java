@@ -13,10 +13,11 @@ import io.keyflow.coordinator.rejected.RejectedFile;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.Removal;
 import io.keyflow.coordinator.store.OwnerCheck;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -28,6 +29,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** After any restore, a rejected record is read again, replayed again or listed as replayable. */
 class RestoredRecordsTest extends RestoreScenario {
+  private static final String TIMER_EVENT = "{\"stage\":\"stock\",\"key\":\"1\",\"value\":\"v\"}";
+
   @Test
   void savepointOfBeforeALostLogBringsBackItsListedAndReplayedRecords() throws Exception {
     rejectOffsets(10, 1, 2);
@@ -365,7 +368,6 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "restore-drops-timer-event", message = "kept records")
   void keepsAnEventThatATimerOfSkippedInputHasEmitted() throws IOException {
     cluster.completeCheckpoint(
         10, OutputRecords.REJECTED_SINK, "{\"stage\":\"stock\",\"key\":\"k\",\"value\":\"v\"}");
@@ -375,7 +377,6 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "replay-before-lost-log", message = "kept records")
   void keepsARecordOfSkippedInputThatWasReplayedBeforeALostLog() throws IOException {
     rejectOffsets(10, 1);
     replayOffset(1);
@@ -400,6 +401,175 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster.restoreState(requestSavepoint("savepoint", false));
 
     assertOnlyReplayableOffsets(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replayedRecordSurvivesTwoLostLogsAndIsNotAppliedAgain(boolean restoresSavepoint)
+      throws Exception {
+    rejectOffsets(10, 1);
+    replayOffset(1);
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.writeSavepoint("savepoint");
+    for (int lossCount = 0; lossCount < 2; lossCount++) {
+      loseLog();
+      cluster.restoreState(restoresSavepoint ? requestSavepoint("savepoint", false) : LATEST);
+      assertThat(OutputQueries.listPendingReplays(cluster.getMetadata())).isEmpty();
+      assertThat(listRecords()).isEmpty();
+    }
+    services.source.setStartOffset(0, 10);
+
+    cluster.restoreState(EMPTY);
+
+    assertOnlyReplayableOffsets(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void keepsWhatTheReplacedStateHoldsOfSkippedInput(boolean isEmpty, boolean isLogLost)
+      throws Exception {
+    cluster.heldEventOffsets = List.of(5);
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.writeSavepoint("savepoint");
+    cluster.heldEventOffsets = List.of(5, 11, 25);
+    cluster.heldRecordOffsets = List.of(12, 26);
+    cluster.completeCheckpoint(30, "alerts");
+    services.source.setStartOffset(0, 20);
+    if (isLogLost) {
+      loseLog();
+    }
+
+    for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+      cluster.restoreState(isEmpty ? EMPTY : requestSavepoint("savepoint", true));
+
+      assertOnlyReplayableOffsets(isEmpty ? new Integer[] {5, 11, 12} : new Integer[] {11, 12});
+    }
+  }
+
+  @Test
+  void keepsAReplayedRecordButNotItsHeldEvent() throws IOException {
+    rejectOffsets(10, 1);
+    replayOffset(1);
+    cluster.heldEventOffsets = List.of(1);
+    cluster.completeCheckpoint(10, "alerts");
+    services.source.setStartOffset(0, 10);
+
+    cluster.restoreState(EMPTY);
+
+    assertOnlyReplayableOffsets(1);
+  }
+
+  @Test
+  void keepsOneRecordThatWasRejectedUnderTwoNamesOfItsSource() throws IOException {
+    cluster.completeCheckpoint(
+        10, OutputRecords.REJECTED_SINK, createLine(1).replace("input", "former name"));
+    replayOffset(1);
+    rejectOffsets(10, 1);
+    services.source.setStartOffset(0, 10);
+
+    cluster.restoreState(EMPTY);
+
+    assertOnlyReplayableOffsets(1);
+  }
+
+  @Test
+  void eventWhoseTimerMayFireAgainIsReplayedOnlyByItsKind() throws IOException {
+    cluster.completeCheckpoint(20, OutputRecords.REJECTED_SINK, TIMER_EVENT);
+    services.source.setStartOffset(0, 10);
+
+    cluster.restoreState(EMPTY);
+
+    var editor = new RejectedRecordEditor(cluster.store, cluster.process);
+    var ambiguous = new RecordSelection(Set.of(), "ambiguous", null, null, null, null, null);
+    assertThat(editor.prepareRemoval(cluster.getMetadata(), RecordSelection.ALL, true, _ -> {}))
+        .isEqualTo(new Removal(Optional.empty(), 0, 1));
+    assertThat(editor.prepareRemoval(cluster.getMetadata(), ambiguous, true, _ -> {}).recordCount())
+        .isOne();
+  }
+
+  @Test
+  void savepointOfBeforeAnAmbiguityEndsIt() throws Exception {
+    cluster.completeCheckpoint(20, OutputRecords.REJECTED_SINK, TIMER_EVENT);
+    cluster.writeSavepoint("savepoint");
+    services.source.setStartOffset(0, 10);
+    cluster.restoreState(EMPTY);
+
+    cluster.restoreState(requestSavepoint("savepoint", false));
+
+    assertOnlyReplayableOffsets(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"stage", "sink"})
+  void onlyOneCopyOfARecordWithoutAnOriginThatFailedTwiceIsReplayable(String field)
+      throws IOException {
+    String line = TIMER_EVENT.replace("stage", field);
+    cluster.completeCheckpoint(10, OutputRecords.REJECTED_SINK, line);
+    replayOffset(1);
+    cluster.completeCheckpoint(10, OutputRecords.REJECTED_SINK, line);
+    services.source.setStartOffset(0, 10);
+
+    cluster.restoreState(EMPTY);
+
+    assertThat(listRecords())
+        .filteredOn(record -> record.path("replayable").asBoolean())
+        .hasSize(1);
+  }
+
+  @Test
+  void ownSavepointsBringTheirRecordsToAStoreThatHasLostThem() throws Exception {
+    rejectOffsets(10, 1, 2, 3);
+    cluster.writeSavepoint("older");
+    replayOffset(1);
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.writeSavepoint("newer");
+    deleteObjects("rejected/", "");
+    deleteObjects("replays/", "");
+
+    cluster.restoreState(requestSavepoint("newer", false));
+    assertOnlyReplayableOffsets(2, 3);
+    cluster.restoreState(requestSavepoint("older", false));
+    assertOnlyReplayableOffsets(1, 2, 3);
+  }
+
+  @Test
+  void savepointReplacesTheRecordsOfAnEarlierBackupOfTheStore() throws Exception {
+    rejectOffsets(10, 2);
+    for (var object : cluster.store.listAllObjects("")) {
+      services
+          .getStore("backup")
+          .writeObject(object.name(), cluster.store.readObject(object.name()));
+    }
+    replayOffset(2);
+    rejectOffsets(20, 13);
+    cluster.writeSavepoint("savepoint");
+    String clusterId = cluster.getMetadata().getClusterId();
+    cluster.process.killProcess();
+    cluster = new RestoreFixture(services, "second", "backup", EMPTY_LOG, Map.of());
+
+    cluster.restoreState(new RestoreRequest("savepoint", null, false, false, false, clusterId));
+
+    assertOnlyReplayableOffsets(13);
+  }
+
+  @Test
+  void restoreEndsTheNeedForAMissingCatalog() throws IOException {
+    rejectOffsets(10, 1, 2);
+    cluster.records.deleteRecords(selectOffset(1), new OperationProgress());
+    deleteObjects("replays/", ".catalog");
+    assertThatThrownBy(this::listRecords).hasMessageContaining("keyflow restore");
+
+    cluster.restoreState(LATEST);
+
+    assertOnlyReplayableOffsets(2);
+  }
+
+  private void deleteObjects(String prefix, String suffix) throws IOException {
+    for (var object : cluster.store.listAllObjects(prefix)) {
+      if (object.name().endsWith(suffix)) {
+        cluster.store.deleteObject(object.name());
+      }
+    }
   }
 
   private void rejectInStage(String stage, String inputNames) throws IOException {

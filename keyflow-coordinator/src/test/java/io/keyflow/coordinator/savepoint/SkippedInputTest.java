@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A line of a.jsonl was rejected, a restore has dropped some file, and only b.jsonl remains. */
 class SkippedInputTest {
@@ -42,6 +44,43 @@ class SkippedInputTest {
   @Test
   void droppedFileIsSkipped() {
     assertThat(isSkipped("first line of b")).isTrue();
+  }
+
+  /** The record can be one of the first a.jsonl, which is b.jsonl now, or of the deleted second. */
+  @ParameterizedTest
+  @CsvSource({"'',other line,true", "first line,first line,true", "first line,other line,false"})
+  void reusedNameIsAmbiguousUnlessTheIdentityTellsTheFiles(
+      String recordIdentity, String deletedIdentity, boolean isAmbiguous) {
+    SplitPosition remaining = createSplit("b.jsonl", "first line");
+    var skipped =
+        new SkippedInput(
+            Map.of("input", new FileSource()),
+            InputPosition.newBuilder()
+                .addSplits(createSplit("a.jsonl", deletedIdentity))
+                .addSplits(remaining)
+                .build(),
+            InputPosition.getDefaultInstance(),
+            List.of(remaining.toBuilder().clearNextOffset().build()),
+            true,
+            0);
+    ReplayRecord record =
+        ReplayRecord.newBuilder()
+            .setSource("input")
+            .setPartition("a.jsonl")
+            .setOffset(5)
+            .setSplitIdentity(recordIdentity)
+            .build();
+
+    assertThat(skipped.isOriginAmbiguous(record)).isEqualTo(isAmbiguous);
+    assertThat(skipped.mayIncludeOrigin(record)).isEqualTo(isAmbiguous);
+  }
+
+  private static SplitPosition createSplit(String name, String identity) {
+    return SplitPosition.newBuilder()
+        .setId(SplitId.newBuilder().setSource("input").setSplit(name))
+        .setIdentity(identity)
+        .setNextOffset(10)
+        .build();
   }
 
   private static boolean isSkipped(String remainingIdentity) {

@@ -8,6 +8,7 @@ import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.TableSchema;
 import java.util.ArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the logical contents of a key group that no other thread changes. */
 final class KeyGroupContents {
@@ -15,14 +16,14 @@ final class KeyGroupContents {
 
   static void visitContents(
       KeyGroup group,
-      Consumer<StoredKey> keyConsumer,
+      @Nullable Consumer<StoredKey> keyConsumer,
       Consumer<StoredTimer> timerConsumer,
       Consumer<StoredHeldEntry> heldConsumer) {
     var key = new EntryKey(group.getSchema());
     group.forEachEntry(
         entry -> {
           key.loadFromEntry(entry);
-          if (key.getKind() == Entry.ROOT) {
+          if (key.getKind() == Entry.ROOT && keyConsumer != null) {
             keyConsumer.accept(copyKey(group.getSchema(), entry, key));
           } else if (key.getKind() == Entry.TIMER) {
             timerConsumer.accept(

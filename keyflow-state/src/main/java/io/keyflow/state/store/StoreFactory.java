@@ -62,6 +62,12 @@ public final class StoreFactory {
     KeyGroupContents.visitContents(group, keyConsumer, timerConsumer, heldConsumer);
   }
 
+  /** Like {@link #visitContents}, but copies no key's state. */
+  public void visitHeldEntries(DetachedKeyGroup keyGroup, Consumer<StoredHeldEntry> heldConsumer) {
+    KeyGroup group = RestoredKeyGroup.resolveKeyGroup(keyGroup, schema).getGroup();
+    KeyGroupContents.visitContents(group, null, _ -> {}, heldConsumer);
+  }
+
   /** Exercises the recovery paths for about a second, so that they are compiled when needed. */
   public void warmUpRecovery() {
     RecoveryWarmUp.runRounds(this);

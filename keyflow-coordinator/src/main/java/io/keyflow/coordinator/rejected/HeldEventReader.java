@@ -1,0 +1,17 @@
+package io.keyflow.coordinator.rejected;
+
+import io.keyflow.checkpoint.RejectedRecordJson;
+import java.io.IOException;
+
+/** Reads the held events in one checkpoint's keyed state, which the coordinator cannot decode. */
+@FunctionalInterface
+public interface HeldEventReader {
+  /** Receives a held event as a rejected record. */
+  @FunctionalInterface
+  interface Visitor {
+    void visitEvent(RejectedRecordJson event) throws IOException;
+  }
+
+  /** Visits each key's events in order, and skips damaged state. Blocks, and may be repeated. */
+  void visitEvents(Visitor visitor) throws IOException;
+}

@@ -1,0 +1,60 @@
+package io.keyflow.coordinator.rejected;
+
+import io.keyflow.checkpoint.RejectedRecordJson;
+import io.keyflow.coordinator.output.SplitIdentities;
+import io.keyflow.coordinator.savepoint.SkippedInput;
+import io.keyflow.protocol.manifest.HeldRecord;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.rejected.ReplayRecord;
+import java.io.IOException;
+import java.util.stream.LongStream;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The held source records and the held events of the checkpoint that a restore replaces.
+ *
+ * @param restoredEvents those of the restored state, which remain held
+ */
+public record ReplacedState(
+    InputPosition input, HeldEventReader heldEvents, HeldEventReader restoredEvents) {
+  /** Visits them as if checkpoint {@code checkpointId} had rejected them. Blocks. */
+  void visitHeldRecords(long checkpointId, SkippedInput skipped, StoredRecords.Visitor visitor)
+      throws IOException {
+    if (skipped.isEmpty()) {
+      return;
+    }
+    LongStream.Builder digests = LongStream.builder();
+    restoredEvents.visitEvents(
+        event ->
+            digests.add(DigestMultiset.computeDigest(RecordJson.parseLine(finishLine(event)))));
+    var restoredDigests = new DigestMultiset(digests.build());
+    var identities = new SplitIdentities(input);
+    heldEvents.visitEvents(
+        event -> {
+          byte[] line = finishLine(event);
+          ReplayRecord record = RecordJson.parseLine(line);
+          if (!restoredDigests.removeDigest(DigestMultiset.computeDigest(record))) {
+            // A held event has only the name of its split, which another can have taken since.
+            boolean isSplitKnown = !skipped.isOriginAmbiguous(record);
+            visitLine(isSplitKnown ? identities.addIdentity(line) : line, checkpointId, visitor);
+          }
+        });
+    for (SplitPosition split : input.getSplitsList()) {
+      for (HeldRecord record : split.getHeldRecordsList()) {
+        byte[] line = finishLine(RejectedRecordJson.formatHeldRecord(split.getId(), record));
+        visitLine(identities.addIdentity(line), checkpointId, visitor);
+      }
+    }
+  }
+
+  private static void visitLine(byte[] line, long checkpointId, StoredRecords.Visitor visitor)
+      throws IOException {
+    ObjectNode json = RecordJson.parseRecord(line, line.length);
+    visitor.visitRecord(json, RecordJson.createReplayRecord(json, checkpointId));
+  }
+
+  private static byte[] finishLine(RejectedRecordJson record) {
+    return record.finishJson().toByteArray();
+  }
+}

@@ -1,0 +1,107 @@
+package io.keyflow.server;
+
+import io.keyflow.api.evolution.JobSchema;
+import io.keyflow.api.evolution.StageSchema;
+import io.keyflow.checkpoint.CheckpointReader;
+import io.keyflow.checkpoint.CorruptCheckpointException;
+import io.keyflow.coordinator.rejected.HeldEventReader;
+import io.keyflow.operators.RecordOrigin;
+import io.keyflow.operators.StateExporter;
+import io.keyflow.operators.StoredHeldEvent;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.routing.KeyGroups;
+import io.keyflow.runtime.Failures;
+import io.keyflow.worker.task.RejectedRecord;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.security.SecureRandom;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Finds the held events of a stored checkpoint for a restore. Confined to one thread. */
+public final class HeldEventScanner implements HeldEventReader {
+  private static final Logger LOG = LoggerFactory.getLogger(HeldEventScanner.class);
+  private static final String CAUSE = "The event was held in the state that a restore has replaced";
+
+  private final CheckpointReader reader;
+
+  /** The key groups that are known to be damaged or to hold no event. */
+  private final Map<String, BitSet> omittedKeyGroupsByStage = new HashMap<>();
+
+  public HeldEventScanner(CheckpointReader reader) {
+    this.reader = reader;
+  }
+
+  @Override
+  public void visitEvents(Visitor visitor) throws IOException {
+    if (reader.getManifest().getObjectsCount() == 0) {
+      return;
+    }
+    byte[] schema = reader.getManifest().getJob().getSchema().toByteArray();
+    for (StageSchema stage : JobSchema.fromBytes(schema).stages()) {
+      scanStage(stage, visitor);
+    }
+  }
+
+  private void scanStage(StageSchema stage, Visitor visitor) throws IOException {
+    BitSet known = omittedKeyGroupsByStage.get(stage.name());
+    BitSet omitted = known == null ? findDamagedKeyGroups(stage.name()) : known;
+    omittedKeyGroupsByStage.put(stage.name(), omitted);
+    var exporter = new StateExporter(stage, new SecureRandom().nextLong());
+    var batches = new KeyGroupBatches(reader, stage.name(), exporter);
+    for (BitSet batch : batches.listBatches()) {
+      batch.andNot(omitted);
+      batches.scanBatch(
+          batch,
+          keyGroup -> {
+            List<StoredHeldEvent> events = exporter.listHeldEvents(keyGroup);
+            omitted.set(keyGroup.getKeyGroup(), events.isEmpty());
+            for (StoredHeldEvent event : events) {
+              visitor.visitEvent(createRecord(stage.name(), event).getJson());
+            }
+          });
+    }
+  }
+
+  /** Damaged state can be the reason for the restore, so it must not prevent that. */
+  private BitSet findDamagedKeyGroups(String stageName) throws IOException {
+    var allKeyGroups = new BitSet();
+    allKeyGroups.set(0, KeyGroups.COUNT);
+    var damaged = new BitSet();
+    for (CheckpointReader.ChainLink link : reader.resolveChains(stageName, allKeyGroups)) {
+      try {
+        reader
+            .getObjectReader(link.object())
+            .readStateBlocks(
+                stageName,
+                link.keyGroups(),
+                (_, _, content) -> content.transferTo(OutputStream.nullOutputStream()));
+      } catch (IOException e) {
+        if (!CorruptCheckpointException.isDataFailure(e)) {
+          throw e;
+        }
+        LOG.warn(
+            "Continuing without any held events of the key groups in {}: {}",
+            link.object().getName(),
+            Failures.describeFailure(e));
+        damaged.or(link.keyGroups());
+      }
+    }
+    return damaged;
+  }
+
+  private static RejectedRecord createRecord(String stageName, StoredHeldEvent event) {
+    RecordOrigin origin = event.origin();
+    SplitId split =
+        origin == null
+            ? null
+            : SplitId.newBuilder().setSource(origin.source()).setSplit(origin.partition()).build();
+    return new RejectedRecord(split, event.metadata().getSourceOffset(), CAUSE)
+        .addText("stage", stageName)
+        .addEvent(event.key(), event.content(), event.metadata());
+  }
+}
