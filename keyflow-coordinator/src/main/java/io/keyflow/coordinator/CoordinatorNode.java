@@ -2,6 +2,7 @@ package io.keyflow.coordinator;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointReader;
+import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.coordinator.admin.AdminApi;
 import io.keyflow.coordinator.admin.BackgroundOperations;
 import io.keyflow.coordinator.admin.ClusterMetrics;
@@ -19,7 +20,6 @@ import io.keyflow.coordinator.operation.LeaderService;
 import io.keyflow.coordinator.output.OutputPublisher;
 import io.keyflow.coordinator.output.RefusedOutput;
 import io.keyflow.coordinator.raft.RatisLog;
-import io.keyflow.coordinator.rejected.HeldEventReader;
 import io.keyflow.coordinator.rejected.HeldRecords;
 import io.keyflow.coordinator.rejected.LatestRecordReader;
 import io.keyflow.coordinator.rejected.RejectedRecordService;

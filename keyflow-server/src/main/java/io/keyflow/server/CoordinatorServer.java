@@ -12,6 +12,7 @@ import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.query.QueryServer;
 import io.keyflow.runtime.security.Permission;
 import io.keyflow.server.config.KeyflowConfig;
+import io.keyflow.worker.restore.HeldEventScanner;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.operators.StateExporter;
-import io.keyflow.server.KeyGroupBatches;
+import io.keyflow.worker.restore.KeyGroupBatches;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.rejected;
 
+import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.checkpoint.RejectedRecordJson;
 import io.keyflow.coordinator.output.SplitIdentities;
 import io.keyflow.coordinator.savepoint.SkippedInput;

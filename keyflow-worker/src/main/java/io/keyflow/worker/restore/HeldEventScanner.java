@@ -1,10 +1,10 @@
-package io.keyflow.server;
+package io.keyflow.worker.restore;
 
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
-import io.keyflow.coordinator.rejected.HeldEventReader;
+import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.operators.RecordOrigin;
 import io.keyflow.operators.StateExporter;
 import io.keyflow.operators.StoredHeldEvent;

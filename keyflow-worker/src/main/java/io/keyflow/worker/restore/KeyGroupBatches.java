@@ -1,4 +1,4 @@
-package io.keyflow.server;
+package io.keyflow.worker.restore;
 
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.operators.StateExporter;

@@ -1,6 +1,5 @@
-package io.keyflow.coordinator.rejected;
+package io.keyflow.checkpoint;
 
-import io.keyflow.checkpoint.RejectedRecordJson;
 import java.io.IOException;
 
 /** Reads the held events in one checkpoint's keyed state, which the coordinator cannot decode. */
