@@ -113,6 +113,7 @@ final class Rebalancer {
       handoffs.resetBackoff();
       return decideRebalancing();
     }
+    handoffs.recordWaitingMove();
     moveStartNanos = OptionalLong.of(moveStartNanos.orElse(context.getNowNanos()));
     boolean needsAttempt = needsAttempt(straggler, !draining.isEmpty(), moveStartNanos.getAsLong());
     if ((handoffs.isInProgress() || membership.expectsFurtherDrains()) && !needsAttempt) {

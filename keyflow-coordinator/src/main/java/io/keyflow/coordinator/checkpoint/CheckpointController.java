@@ -216,6 +216,7 @@ public final class CheckpointController implements LeaderComponent {
     boolean isRequested =
         uploads.isRequested()
             || MetadataQueries.isHandoffAwaitingCheckpoint(metadata)
+            || metadata.getRetainedWorkersCount() > 0
             || membership.getMembers().stream()
                 .anyMatch(member -> member.getAttemptReport().getCheckpointRequested());
     if (context.isStoreOwner()
@@ -362,7 +363,7 @@ public final class CheckpointController implements LeaderComponent {
             && MetadataQueries.isHandoffAwaitingCheckpoint(metadata);
     Map<WorkerSession, WorkerAssignment> shares = new LinkedHashMap<>();
     for (WorkerSession member : membership.getMembers()) {
-      if (needsLeavingWorkers || membership.isOwner(member)) {
+      if (needsLeavingWorkers || membership.isOwner(member) || membership.isRetained(member)) {
         shares.put(member, membership.getAssignment(member));
       }
     }

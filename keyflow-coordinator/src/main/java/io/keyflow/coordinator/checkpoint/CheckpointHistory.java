@@ -68,7 +68,8 @@ final class CheckpointHistory {
             "epoch", checkpoint.getEpoch(),
             "worker_count", checkpoint.getHoldingsCount(),
             "unprotected_key_group_count",
-                context.getConfig().keyGroupCount() - ReplicaIndex.countBackups(checkpoint),
+                context.getConfig().keyGroupCount()
+                    - ReplicaIndex.countBackups(context.getMetadata()),
             "duration_ms",
                 Math.max(0, context.getWallMillis() - checkpoint.getTriggerTimeMillis())));
   }

@@ -35,7 +35,7 @@ final class JobActivity {
     ClusterMetadata metadata = context.getMetadata();
     return context.getMillisSince(lastChangeNanos) >= IDLE_DELAY.toMillis()
         && metadata.getReplicatedCheckpoint().getCheckpointId() > lastIdAtChange
-        && ReplicaIndex.countProtectedKeyGroups(metadata) == context.getConfig().keyGroupCount();
+        && ReplicaIndex.countPromotableKeyGroups(metadata) == context.getConfig().keyGroupCount();
   }
 
   /** Returns the age of the oldest statistics on which {@link #isIdle} relies. */

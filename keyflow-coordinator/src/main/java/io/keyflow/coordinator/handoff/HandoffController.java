@@ -21,6 +21,7 @@ import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.protocol.metadata.RetainedWorker;
 import io.keyflow.protocol.metadata.StartHandoff;
 import io.keyflow.runtime.Backoff;
 import java.time.Duration;
@@ -66,6 +67,7 @@ public final class HandoffController implements LeaderComponent {
   private final HandoffEvents events;
   private final Set<Long> failedJoiners = new HashSet<>();
   private @Nullable Participants participants;
+  private boolean isMoveWaiting;
   private int missingCopyCount;
   private int failureCount;
   private long progressCount;
@@ -90,6 +92,11 @@ public final class HandoffController implements LeaderComponent {
   /** Returns whether a handoff is in the log, or may be about to be. */
   public boolean isInProgress() {
     return context.getMetadata().hasHandoff() || writer.isWriting();
+  }
+
+  /** Keeps the present handoff from waiting for a failing store. Call it in every step. */
+  public void recordWaitingMove() {
+    isMoveWaiting = true;
   }
 
   /** Returns whether every present owner is in the target of the handoff in the log. */
@@ -151,6 +158,8 @@ public final class HandoffController implements LeaderComponent {
   @Override
   public void advance() {
     events.recordTransitions();
+    boolean blocksMove = isMoveWaiting;
+    isMoveWaiting = false;
     Handoff handoff = context.getMetadata().getHandoff();
     if (handoff.getPhase() == Handoff.Phase.PHASE_NONE) {
       participants = null;
@@ -178,7 +187,7 @@ public final class HandoffController implements LeaderComponent {
       }
       case PHASE_SWITCHED -> {
         resetBackoff();
-        if (hasCheckpoint(handoff)
+        if (hasCheckpoint(handoff, blocksMove)
             && (!isAwaitingReplication(handoff) || participants.isStalledFor(PROGRESS_TIMEOUT))
             && participants.haveReached(HandoffStep.HANDOFF_STEP_ANSWERING)) {
           writer.proposeCommand(MetadataCommand.newBuilder().setFinishHandoff(handoff.getEpoch()));
@@ -203,14 +212,26 @@ public final class HandoffController implements LeaderComponent {
               WaitReason.Code.PLANNED_MOVE,
               "A handoff was cancelled and will be repeated: %s.".formatted(lastFailure)));
     }
+    List<RetainedWorker> retained = context.getMetadata().getRetainedWorkersList();
+    if (!retained.isEmpty()) {
+      reasons.add(
+          new WaitReason(
+              WaitReason.Code.PLANNED_MOVE,
+              "Workers whose key groups have moved, and that wait for a checkpoint to save their output: %d, including %s."
+                  .formatted(retained.size(), retained.getFirst().getWorker().getName())));
+    }
   }
 
   /** While the store works, each handoff waits for it, so that a series of them saves something. */
-  private boolean hasCheckpoint(Handoff handoff) {
+  private boolean hasCheckpoint(Handoff handoff, boolean blocksMove) {
     return !MetadataQueries.isHandoffAwaitingCheckpoint(context.getMetadata())
         || (context.getConfig().checkpoint().backups()
             && checkpoints.isFailingSince(new CheckpointId(handoff.getCheckpointId()))
-            && ReplicaIndex.isHandoffReplicated(context.getMetadata()));
+            && ReplicaIndex.isHandoffReplicated(context.getMetadata())
+            && (blocksMove
+                || handoff.getLeavingWorkersList().stream()
+                    .noneMatch(
+                        worker -> ReplicaIndex.hasUnsavedOutput(context.getMetadata(), worker))));
   }
 
   /**

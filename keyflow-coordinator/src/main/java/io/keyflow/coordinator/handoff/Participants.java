@@ -61,7 +61,9 @@ final class Participants {
     Handoff handoff = context.getMetadata().getHandoff();
     epoch = new OwnershipEpoch(handoff.getEpoch());
     workers =
-        Stream.concat(membership.getMembers().stream(), membership.getJoiners().stream()).toList();
+        Stream.concat(membership.getMembers().stream(), membership.getJoiners().stream())
+            .filter(worker -> !membership.isRetained(worker))
+            .toList();
     targetShares = AssignmentUpdates.indexByIncarnation(handoff.getTarget());
     encodedTarget =
         SharedFields.encodeField(
@@ -141,6 +143,7 @@ final class Participants {
 
   void sendPlans() {
     sendOncePerConnection(
+        workers,
         planConnections,
         worker -> CoordinatorMessage.newBuilder().setHandoffPlan(createPlan(worker)));
   }
@@ -148,13 +151,21 @@ final class Participants {
   void sendBarrierTriggers() {
     TriggerCheckpoint trigger = CheckpointController.createHandoffTrigger(context);
     sendOncePerConnection(
-        triggerConnections, _ -> CoordinatorMessage.newBuilder().setTriggerCheckpoint(trigger));
+        membership.getMembers(),
+        triggerConnections,
+        worker ->
+            CoordinatorMessage.newBuilder()
+                .setTriggerCheckpoint(
+                    membership.isRetained(worker)
+                        ? trigger.toBuilder().clearHandoffEpoch().build()
+                        : trigger));
   }
 
   private void sendOncePerConnection(
+      List<WorkerSession> recipients,
       Map<WorkerSession, Integer> connections,
       Function<WorkerSession, CoordinatorMessage.Builder> createMessage) {
-    for (WorkerSession worker : workers) {
+    for (WorkerSession worker : recipients) {
       if (worker.isConnected()
           && worker.getDeliveredEpoch().equals(context.getEpoch())
           && connections.getOrDefault(worker, -1) != worker.getConnectionCount()) {

@@ -126,7 +126,8 @@ public final class LeaseGrantor {
     metadata = log.metadata().get();
     boolean haveMembersChanged =
         !metadata.getAttempt().equals(previous.getAttempt())
-            || !metadata.getHandoff().equals(previous.getHandoff());
+            || !metadata.getHandoff().equals(previous.getHandoff())
+            || !metadata.getRetainedWorkersList().equals(previous.getRetainedWorkersList());
     if (haveMembersChanged) {
       members = MetadataQueries.getLeaseHolders(metadata);
       expiriesByIncarnation.values().removeIf(expiry -> expiry <= clock.getElapsedNanos());

@@ -21,6 +21,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Handoff;
+import io.keyflow.protocol.metadata.RetainedWorker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -62,6 +63,7 @@ public final class Membership implements LeaderComponent {
   private List<WorkerSession> standbys = List.of();
   private List<WorkerSession> joiners = List.of();
   private Set<WorkerSession> memberSet = Set.of();
+  private List<RetainedWorker> retainedWorkers = List.of();
   private Handoff handoff = Handoff.getDefaultInstance();
   private Set<WorkerSession> suspects = new LinkedHashSet<>();
   private Set<Long> drainedIncarnations = Set.of();
@@ -177,6 +179,12 @@ public final class Membership implements LeaderComponent {
     return assignments.containsKey(worker.getIncarnation());
   }
 
+  /** Returns whether the worker is a member only for its unsaved output (H4). */
+  public boolean isRetained(WorkerSession worker) {
+    return MetadataQueries.findRetainedWorker(context.getMetadata(), worker.getIncarnation())
+        .isPresent();
+  }
+
   /** Returns what the worker owns in the current attempt, which is nothing for a standby. */
   public WorkerAssignment getAssignment(WorkerSession worker) {
     return assignments.getOrDefault(worker.getIncarnation(), WorkerAssignment.getDefaultInstance());
@@ -258,9 +266,12 @@ public final class Membership implements LeaderComponent {
 
     ClusterMetadata metadata = context.getMetadata();
     drainedIncarnations = new HashSet<>(metadata.getDrainedIncarnationsList());
-    if (!attempt.equals(context.getAttemptNumber()) || !handoff.equals(metadata.getHandoff())) {
+    if (!attempt.equals(context.getAttemptNumber())
+        || !handoff.equals(metadata.getHandoff())
+        || !retainedWorkers.equals(metadata.getRetainedWorkersList())) {
       attempt = context.getAttemptNumber();
       handoff = metadata.getHandoff();
+      retainedWorkers = metadata.getRetainedWorkersList();
       updateMembers();
       needlessRollbacks.confirmEviction(this::isMember);
     }
@@ -387,6 +398,7 @@ public final class Membership implements LeaderComponent {
       workers.addAll(targets);
       handoff.getLeavingWorkersList().forEach(leaving -> workers.add(getMemberSession(leaving)));
     }
+    retainedWorkers.forEach(retained -> workers.add(getMemberSession(retained.getWorker())));
     memberSet = workers;
     members = List.copyOf(workers);
   }

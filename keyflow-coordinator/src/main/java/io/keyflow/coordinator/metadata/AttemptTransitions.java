@@ -60,6 +60,7 @@ record AttemptTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
     }
     long epoch = MetadataQueries.getNextAttemptEpoch(current).value();
     next.clearHandoff()
+        .clearRetainedWorkers()
         .setLastEpoch(epoch)
         .setAttempt(
             Attempt.newBuilder()

@@ -4,6 +4,7 @@ import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.Registry;
 import io.keyflow.protocol.control.WorkerAssignment;
+import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.metadata.AllocateCheckpoint;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Handoff;
@@ -80,10 +81,20 @@ record HandoffTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
   }
 
   boolean finishHandoff(long epoch) {
-    return isInPhase(epoch, Handoff.Phase.PHASE_SWITCHED)
-        && (!MetadataQueries.isHandoffAwaitingCheckpoint(current)
-            || ReplicaIndex.isHandoffReplicated(current))
-        && endHandoff();
+    if (!isInPhase(epoch, Handoff.Phase.PHASE_SWITCHED)
+        || (MetadataQueries.isHandoffAwaitingCheckpoint(current)
+            && !ReplicaIndex.isHandoffReplicated(current))) {
+      return false;
+    }
+    for (WorkerDescriptor worker : current.getHandoff().getLeavingWorkersList()) {
+      if (ReplicaIndex.hasUnsavedOutput(current, worker)) {
+        next.addRetainedWorkersBuilder()
+            .setWorker(worker)
+            .setHandoffEpoch(epoch)
+            .setCheckpointId(current.getHandoff().getCheckpointId());
+      }
+    }
+    return endHandoff();
   }
 
   private boolean endHandoff() {

@@ -2,6 +2,7 @@ package io.keyflow.coordinator.metadata;
 
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.control.CheckpointReference;
+import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
@@ -11,6 +12,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.protocol.metadata.RetainedWorker;
 import io.keyflow.protocol.metadata.SplitChanges;
 import io.keyflow.protocol.metadata.SplitMove;
 import java.util.ArrayList;
@@ -19,7 +21,9 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Values derived from {@link ClusterMetadata}. */
 public final class MetadataQueries {
@@ -141,6 +145,21 @@ public final class MetadataQueries {
     return AttemptTransitions.getPhase(metadata) == AttemptTransitions.Phase.SERVING;
   }
 
+  /** Returns the members that a present or an earlier handoff has left without a share. */
+  public static List<WorkerDescriptor> listLeavingWorkers(ClusterMetadata metadata) {
+    return Stream.concat(
+            metadata.getRetainedWorkersList().stream().map(RetainedWorker::getWorker),
+            metadata.getHandoff().getLeavingWorkersList().stream())
+        .toList();
+  }
+
+  public static Optional<RetainedWorker> findRetainedWorker(
+      ClusterMetadata metadata, long incarnation) {
+    return metadata.getRetainedWorkersList().stream()
+        .filter(retained -> retained.getWorker().getIncarnation() == incarnation)
+        .findFirst();
+  }
+
   /** Returns the incarnations that may hold a lease: the owners and the workers of a handoff. */
   public static Set<Long> getLeaseHolders(ClusterMetadata metadata) {
     Set<Long> holders =
@@ -148,10 +167,7 @@ public final class MetadataQueries {
             AssignmentUpdates.indexByIncarnation(metadata.getAttempt().getAssignment()).keySet());
     holders.addAll(
         AssignmentUpdates.indexByIncarnation(metadata.getHandoff().getTarget()).keySet());
-    metadata
-        .getHandoff()
-        .getLeavingWorkersList()
-        .forEach(worker -> holders.add(worker.getIncarnation()));
+    listLeavingWorkers(metadata).forEach(worker -> holders.add(worker.getIncarnation()));
     return holders;
   }
 

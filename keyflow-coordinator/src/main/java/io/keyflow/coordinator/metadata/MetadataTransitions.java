@@ -121,6 +121,10 @@ final class MetadataTransitions {
       return false;
     }
     next.addCheckpoints(checkpoint).clearPendingCheckpointId().clearPendingCheckpointAttempt();
+    next.clearRetainedWorkers();
+    current.getRetainedWorkersList().stream()
+        .filter(worker -> worker.getCheckpointId() > checkpoint.getCheckpointId())
+        .forEach(next::addRetainedWorkers);
     OutputTransitions.setAsideReplayedOutput(current, checkpoint.getCheckpointId(), next);
     if (command.getDropsReflectedInput()) {
       next.setDroppedInputCheckpointId(checkpoint.getCheckpointId());

@@ -8,17 +8,19 @@ import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.manifest.KeyGroupSet;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.Holding;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.routing.KeyGroupRange;
 import io.keyflow.routing.KeyGroups;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 
@@ -64,37 +66,62 @@ public final class ReplicaIndex {
             || checkpoint.getEpoch() == metadata.getHandoff().getPreviousEpoch());
   }
 
-  /**
-   * Returns whether a replicated checkpoint after the barrier of a switched handoff needs nothing
-   * of the workers that leave (H4).
-   */
+  /** Returns whether a checkpoint after the barrier of a switched handoff is replicated (H4). */
   public static boolean isHandoffReplicated(ClusterMetadata metadata) {
-    Handoff handoff = metadata.getHandoff();
-    ReplicatedCheckpoint checkpoint = metadata.getReplicatedCheckpoint();
+    return metadata.getReplicatedCheckpoint().getCheckpointId()
+        > metadata.getHandoff().getCheckpointId();
+  }
+
+  /**
+   * Returns whether the worker has output at the replicated checkpoint that the durable one lacks.
+   */
+  public static boolean hasUnsavedOutput(ClusterMetadata metadata, WorkerDescriptor worker) {
     long durableId = MetadataQueries.getDurableCheckpointId(metadata).value();
-    Set<Long> leaving =
-        handoff.getLeavingWorkersList().stream()
-            .map(WorkerDescriptor::getIncarnation)
-            .collect(Collectors.toSet());
-    return checkpoint.getCheckpointId() > handoff.getCheckpointId()
-        && checkpoint.getHoldingsList().stream()
-            .noneMatch(
-                holding ->
-                    leaving.contains(holding.getIncarnation())
-                        && holding.getLastOutputCheckpointId() > durableId);
+    return metadata.getReplicatedCheckpoint().getHoldingsList().stream()
+        .anyMatch(
+            holding ->
+                holding.getIncarnation() == worker.getIncarnation()
+                    && holding.getLastOutputCheckpointId() > durableId);
   }
 
-  /** Returns the number of key groups that have a backup from which they can be restored. */
+  /**
+   * Returns the number of key groups that have a backup from which they can be restored. One on the
+   * owner's machine counts only if the job has no other machine.
+   */
   public static int countProtectedKeyGroups(ClusterMetadata metadata) {
-    return isCurrent(metadata) ? countBackups(metadata.getReplicatedCheckpoint()) : 0;
+    return isCurrent(metadata) ? countBackups(metadata) : 0;
   }
 
-  public static int countBackups(ReplicatedCheckpoint checkpoint) {
-    return collectProtectedKeyGroups(checkpoint).cardinality();
+  /** Like {@link #countProtectedKeyGroups}, but on any machine. */
+  public static int countPromotableKeyGroups(ClusterMetadata metadata) {
+    return isCurrent(metadata)
+        ? collectProtectedKeyGroups(metadata.getReplicatedCheckpoint()).cardinality()
+        : 0;
+  }
+
+  /** Like {@link #countProtectedKeyGroups}, even if the checkpoint is not current. */
+  public static int countBackups(ClusterMetadata metadata) {
+    Map<Long, String> machines = new HashMap<>();
+    for (WorkerAssignment share : metadata.getAttempt().getAssignment().getWorkersList()) {
+      machines.put(share.getWorker().getIncarnation(), share.getWorker().getMachine());
+    }
+    boolean hasOneMachine = Set.copyOf(machines.values()).size() == 1;
+    return collectProtectedKeyGroups(
+            metadata.getReplicatedCheckpoint(),
+            (owner, holder) ->
+                hasOneMachine
+                    || !machines.containsKey(owner)
+                    || !Objects.equals(machines.get(owner), machines.get(holder)))
+        .cardinality();
   }
 
   /** A copy on the owner itself, or on a worker that is still joining, cannot be promoted. */
   public static BitSet collectProtectedKeyGroups(ReplicatedCheckpoint checkpoint) {
+    return collectProtectedKeyGroups(checkpoint, (_, _) -> true);
+  }
+
+  private static BitSet collectProtectedKeyGroups(
+      ReplicatedCheckpoint checkpoint, BiPredicate<Long, Long> acceptsOwnerAndHolder) {
     Set<Long> participants =
         checkpoint.getHoldingsList().stream()
             .map(Holding::getIncarnation)
@@ -103,7 +130,9 @@ public final class ReplicaIndex {
     for (Holding holding : checkpoint.getHoldingsList()) {
       for (ReplicationAcknowledgement.Backup backup : holding.getBackupsList()) {
         long holder = backup.getHolderIncarnation();
-        if (holder != holding.getIncarnation() && participants.contains(holder)) {
+        if (holder != holding.getIncarnation()
+            && participants.contains(holder)
+            && acceptsOwnerAndHolder.test(holding.getIncarnation(), holder)) {
           KeyGroupSets.listRanges(backup.getKeyGroups())
               .forEach(range -> keyGroups.set(range.start(), range.end()));
         }

@@ -134,6 +134,9 @@ public final class WorkerNotifier implements LeaderComponent {
             .build();
     for (WorkerSession worker : recipients) {
       ClusterState.Builder state = shared.toBuilder().setDrainState(getDrainState(worker));
+      // It runs its tasks, and so keeps its output, for as long as it is in its handoff.
+      MetadataQueries.findRetainedWorker(metadata, worker.getIncarnation())
+          .ifPresent(retained -> state.setHandoffEpoch(retained.getHandoffEpoch()));
       if (state.getDrainState() == DrainState.DRAIN_STATE_IN_PROGRESS) {
         state.setDrainProgress(drainProgress.getAsLong());
       }

@@ -10,6 +10,7 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.Move;
@@ -143,7 +144,7 @@ public final class BackupController implements LeaderComponent {
     return new PlanInput(
         context.getEpoch(),
         handoff.getPhase() == Handoff.Phase.PHASE_PREPARING ? handoff.getEpoch() : 0,
-        handoff.getLeavingWorkersList(),
+        MetadataQueries.listLeavingWorkers(context.getMetadata()),
         membership.getMembers().stream()
             .filter(membership::isDraining)
             .map(WorkerSession::getIncarnation)

@@ -81,6 +81,8 @@ final class RedundancyMonitor implements LeaderComponent {
     }
     if (metadata.hasHandoff()) {
       gaps.add("A handoff is in progress: %s.".formatted(metadata.getHandoff().getCause()));
+    } else if (metadata.getRetainedWorkersCount() > 0) {
+      gaps.add("A worker that has left holds unsaved output.");
     } else if (membership.getMembers().stream().anyMatch(membership::isDraining)) {
       gaps.add("A draining worker waits for its handoff.");
     }
@@ -107,12 +109,17 @@ final class RedundancyMonitor implements LeaderComponent {
     if (!context.getConfig().checkpoint().backups()) {
       return ", because checkpoint.backups is false";
     }
+    if (ReplicaIndex.countPromotableKeyGroups(context.getMetadata())
+        > ReplicaIndex.countProtectedKeyGroups(context.getMetadata())) {
+      return " on another machine. If this lasts, add machines or memory";
+    }
     return membership.getMembers().size() == 1 ? ", because the job has only one worker" : "";
   }
 
   private boolean isOwnershipStable() {
     return MetadataQueries.isServing(context.getMetadata())
         && !context.getMetadata().hasHandoff()
+        && context.getMetadata().getRetainedWorkersCount() == 0
         && membership.getSuspects().isEmpty();
   }
 }

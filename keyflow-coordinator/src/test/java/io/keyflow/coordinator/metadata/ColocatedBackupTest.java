@@ -6,28 +6,31 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.manifest.KeyGroupSet;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ColocatedBackupTest {
   @Test
-  @ExpectedFailure(bug = "107", message = "key groups protected by the owner's machine")
   void doesNotCountABackupOnTheOwnersMachineInAClusterOfTwoMachines() {
-    assertThat(countProtectedKeyGroups(3)).isOne();
-    assertThat(countProtectedKeyGroups(2))
+    assertThat(countProtectedKeyGroups(3, "b")).isOne();
+    assertThat(countProtectedKeyGroups(2, "b"))
         .as("key groups protected by the owner's machine")
         .isZero();
   }
 
-  /** Worker 1 owns one key group, and shares its machine with worker 2 but not with worker 3. */
-  private static int countProtectedKeyGroups(long holderIncarnation) {
+  @Test
+  void countsEveryBackupInAClusterOfOneMachine() {
+    assertThat(countProtectedKeyGroups(2, "a")).isOne();
+  }
+
+  /** Worker 1 owns one key group, and shares machine "a" with worker 2. */
+  private static int countProtectedKeyGroups(long holderIncarnation, String thirdMachine) {
     ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
     ReplicatedCheckpoint.Builder checkpoint =
         metadata.getReplicatedCheckpointBuilder().setCheckpointId(1);
     long incarnation = 0;
-    for (String machine : List.of("a", "a", "b")) {
+    for (String machine : List.of("a", "a", thirdMachine)) {
       incarnation++;
       metadata
           .getAttemptBuilder()

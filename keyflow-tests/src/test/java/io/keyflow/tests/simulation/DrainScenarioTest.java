@@ -3,11 +3,15 @@ package io.keyflow.tests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.WorkerStatus;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drains that cannot end at once. */
 @Tag("long")
@@ -44,7 +48,6 @@ class DrainScenarioTest extends SimulationScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "113", message = "owners after the second drain")
   void drainsASecondWorkerWhileTheFirstWaitsForTheStore() {
     drainDuringAStoreOutage();
 
@@ -52,6 +55,35 @@ class DrainScenarioTest extends SimulationScenario {
     runForSeconds(30);
 
     assertThat(cluster.getMembers()).as("owners after the second drain").hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "leader", "drained worker", "owner"})
+  void keepsTheOutputOfSeveralDrainsInAStoreOutage(String lostNode) {
+    startCluster(6);
+    cluster.getStore().getOutage().activateFor(Duration.ofSeconds(90));
+    runForSeconds(2);
+    List<CompletableFuture<Boolean>> drains = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      drains.add(getWorker(index).getController().requestDrain());
+      runForSeconds(20);
+      assertThat(cluster.getMembers()).hasSize(5 - index);
+    }
+    assertThat(drains).noneMatch(CompletableFuture::isDone);
+    assertNoRollback();
+
+    switch (lostNode) {
+      case "leader" -> cluster.getLeader().getProcess().killProcess();
+      case "drained worker" -> getWorker(0).getProcess().killProcess();
+      case "owner" -> getWorker(5).getProcess().killProcess();
+      default -> {}
+    }
+    runForSeconds(15);
+    assertThat(cluster.isServing()).as("serving without the store").isTrue();
+    runForSeconds(60);
+
+    assertThat(drains.subList(1, 3)).allMatch(drain -> drain.getNow(false));
+    driver.verifyFinalState();
   }
 
   @Test

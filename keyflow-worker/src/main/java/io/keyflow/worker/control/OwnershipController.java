@@ -157,11 +157,18 @@ final class OwnershipController {
     resolveAssignment(update.getAssignment())
         .ifPresent(
             assignment -> {
-              endHandoffOtherThan(new OwnershipEpoch(update.getEpoch()));
+              // A worker that has left stays in its handoff until its output is saved (H4).
+              boolean hasLeft =
+                  handoff != null
+                      && progress.workerIndex < 0
+                      && !progress.epoch.isBefore(handoff.getEpoch());
+              if (!hasLeft) {
+                endHandoffOtherThan(new OwnershipEpoch(update.getEpoch()));
+              }
               progress.setAssignment(new OwnershipEpoch(update.getEpoch()), assignment);
               // First the table, so that a query that is refused can be redirected.
               publishLocationTable(Registry.getDefaultInstance());
-              if (handoff != null) {
+              if (handoff != null && !hasLeft) {
                 handoff.switchOwnership();
               }
               deathMonitor.startAttempt(progress);

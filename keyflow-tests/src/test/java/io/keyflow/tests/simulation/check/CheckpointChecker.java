@@ -13,6 +13,7 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
+import io.keyflow.protocol.metadata.RetainedWorker;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.util.HashMap;
@@ -153,7 +154,11 @@ public final class CheckpointChecker {
     return Stream.concat(
             metadata.getAttempt().getAssignment().getWorkersList().stream()
                 .map(WorkerAssignment::getWorker),
-            handoff.getLeavingWorkersList().stream().filter(_ -> !hasOutputOfLeavingWorkers))
+            MetadataQueries.listLeavingWorkers(metadata).stream()
+                .filter(
+                    worker ->
+                        !hasOutputOfLeavingWorkers
+                            || !handoff.getLeavingWorkersList().contains(worker)))
         .map(worker -> "%016x".formatted(worker.getIncarnation()))
         .collect(toCollection(HashSet::new));
   }
@@ -171,15 +176,24 @@ public final class CheckpointChecker {
         next.hasHandoff()
             || MetadataQueries.getDurableCheckpointId(next).value() >= handoff.getCheckpointId()
             || handoff.getCheckpointId() == 0
-            || isReplicatedWithoutLeavingWorkers(handoff),
+            || isReplicatedWithoutLeavingWorkers(handoff, next),
         () -> "H4: handoff " + handoff.getEpoch() + " ended without a checkpoint");
+    for (RetainedWorker retained : committed.getRetainedWorkersList()) {
+      events.checkInvariant(
+          next.getRetainedWorkersList().contains(retained)
+              || MetadataQueries.getDurableCheckpointId(next).value() >= retained.getCheckpointId(),
+          () -> "H4: %s left with unsaved output".formatted(retained.getWorker().getName()));
+    }
   }
 
-  /** The new owners have passed a later barrier, and no leaving worker has unsaved output. */
-  private boolean isReplicatedWithoutLeavingWorkers(Handoff handoff) {
+  /** The new owners have passed a later barrier, and each worker with unsaved output stays. */
+  private boolean isReplicatedWithoutLeavingWorkers(Handoff handoff, ClusterMetadata next) {
     ReplicatedCheckpoint replicated = committed.getReplicatedCheckpoint();
     List<Long> leaving =
-        handoff.getLeavingWorkersList().stream().map(WorkerDescriptor::getIncarnation).toList();
+        handoff.getLeavingWorkersList().stream()
+            .map(WorkerDescriptor::getIncarnation)
+            .filter(incarnation -> MetadataQueries.findRetainedWorker(next, incarnation).isEmpty())
+            .toList();
     return replicated.getCheckpointId() > handoff.getCheckpointId()
         && replicated.getHoldingsList().stream()
             .filter(holding -> leaving.contains(holding.getIncarnation()))

@@ -195,10 +195,11 @@ public final class ReplicationChecker {
                   .formatted(checkpoint.getCheckpointId(), share.getWorker().getName()));
     }
     Handoff handoff = committed.getHandoff();
-    for (WorkerDescriptor leaving : handoff.getLeavingWorkersList()) {
+    for (WorkerDescriptor leaving : MetadataQueries.listLeavingWorkers(committed)) {
       events.checkInvariant(
           holdings.containsKey(leaving.getIncarnation())
-              || getDurableId(committed) >= handoff.getCheckpointId(),
+              || (handoff.getLeavingWorkersList().contains(leaving)
+                  && getDurableId(committed) >= handoff.getCheckpointId()),
           () ->
               "M3, H4: checkpoint %d lacks the output of %s"
                   .formatted(checkpoint.getCheckpointId(), leaving.getName()));

@@ -1,0 +1,47 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** When a slow worker that makes the job lag, and cannot hand its state over, is evicted. */
+@Tag("long")
+class StragglerDeadlineScenarioTest extends SimulationScenario {
+  @Test
+  void doesNotCountTheTimeOfAnEarlierMove() {
+    startCluster(4, 1, NO_BACKUPS);
+    getWorker(1).getProcess().stallThread("transfer", PERMANENT);
+    var _ = getWorker(0).getController().requestDrain();
+    runForSeconds(30);
+
+    assertThat(measureTimeUntilEviction())
+        .isBetween(Duration.ofSeconds(14), Duration.ofSeconds(30));
+  }
+
+  @Test
+  void waitsLongerIfTheEvictionNeedsTheStore() {
+    startCluster(4);
+    getWorker(1).getProcess().stallThread("transfer", PERMANENT);
+    runForSeconds(30);
+
+    assertThat(measureTimeUntilEviction())
+        .isBetween(Duration.ofSeconds(74), Duration.ofSeconds(90));
+  }
+
+  /** Slows worker 1 down, and measures from the moment at which status reports that. */
+  private Duration measureTimeUntilEviction() {
+    getWorker(1).getSlowdown().activateFor(PERMANENT);
+    driver.waitUntil(
+        () -> "the straggler's detection",
+        () ->
+            getAttempt() > 1
+                || driver.getStatus().waitReasons().stream()
+                    .anyMatch(reason -> reason.message().contains("worker-1 is slow")));
+    cluster.getProducer().raiseRate();
+    Duration elapsed = driver.waitUntil(() -> "the eviction", () -> getAttempt() > 1);
+    assertThat(cluster.getMetadata().getAttempt().getCause()).contains("worker-1 is slow");
+    return elapsed;
+  }
+}
