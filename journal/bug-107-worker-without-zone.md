@@ -6,10 +6,10 @@
 
 **Cause.** Placement compared zones before machines.
 
-**Fix.** The owner's machine is the last choice, whatever the zones are. Status still counts such a last choice as a backup, as it must for a cluster on one machine.
+**Fix.** The owner's machine is the last choice, whatever the zones are. Status counts such a backup only if the job has no other machine.
 
-**Cost.** None.
+**Cost.** `keyflow wait` does not pass while another machine lacks room for a backup.
 
-**Test.** `BackupPlannerTest.avoidsTheOwnMachineIfOnlyOneOfItsWorkersHasAZone`.
+**Test.** `BackupPlannerTest.avoidsTheOwnMachineIfOnlyOneOfItsWorkersHasAZone` and `ColocatedBackupTest`.
 
 **Rerun.** A recovery from backups.

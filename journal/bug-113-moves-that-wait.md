@@ -1,11 +1,13 @@
-# Bug 113: two kinds of move wait without a limit (open)
+# Bug 113: two kinds of move wait without a limit (one is open)
 
 **Found by** the work in stragglers.md and handoff.md.
 
-**Symptom.** In a store outage, a drain with unsaved output blocks later moves. Under a lasting backlog, a worker that was slow from its start stays.
+**Symptom.** In a store outage, a drain with unsaved output blocked later moves. Under a lasting backlog, a worker that was slow from its start stays.
 
-**Cause.** A handoff cannot end while the leaving worker holds unsaved output (H4). The slow worker's measurements equal those of a healthy, saturated machine.
+**Cause.** Only its handoff kept a leaving worker, and so its output, in checkpoints (H4), and one handoff runs at a time. The slow worker's measurements equal those of a healthy, saturated machine.
 
-**Fix.** None.
+**Fix.** If another move waits, the handoff ends, and the log retains the worker as a member until a durable checkpoint has its output. A leaving worker also counted as a reader without splits, which looked like a waiting move. The slow worker has no fix.
 
-**Test.** `DrainScenarioTest.drainsASecondWorkerWhileTheFirstWaitsForTheStore`, as an expected failure.
+**Cost.** One field in the log. Rebalancing, and all moves of a job without backups, still wait for the store.
+
+**Test.** `DrainScenarioTest.drainsASecondWorkerWhileTheFirstWaitsForTheStore` was an expected failure. `keepsTheOutputOfSeveralDrainsInAStoreOutage` adds the loss of the leader, a drained worker or an owner. The case has no script.

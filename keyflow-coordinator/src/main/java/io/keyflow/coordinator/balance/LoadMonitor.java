@@ -225,7 +225,9 @@ public final class LoadMonitor implements LeaderComponent {
     loadRetentionCount = Math.max(0, loadRetentionCount - 1);
     AssignmentPlanner planner = createPlanner(members);
     usages = planner.measureUsage(context.getAssignment());
-    if (context.getMetadata().hasHandoff() || !averages.isComplete()) {
+    if (context.getMetadata().hasHandoff()
+        || context.getMetadata().getRetainedWorkersCount() > 0
+        || !averages.isComplete()) {
       return;
     }
     ImbalanceDetector.Evaluation evaluation =

@@ -97,6 +97,7 @@ public final class SourceAccess implements LeaderComponent {
     for (String source : context.getMetadata().getJob().getSourcesList()) {
       IntSummaryStatistics splitCounts =
           membership.getMembers().stream()
+              .filter(membership::isOwner)
               .map(member -> new Reader(source, member))
               .filter(reader -> !isExcluded(reader))
               .mapToInt(this::countSplits)
