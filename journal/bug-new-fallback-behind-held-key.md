@@ -9,3 +9,5 @@
 **Cost.** A progress element has 8 more bytes, and a fallback rewrites held events once. If a held key has an event or timer before the lost watermark, as when it fails only in the replay, the next stage answers without its timers after that time, with the held event's `lag_ms`. Firing them would make the held output late, and waiting would refuse all keys.
 
 **Test.** `DataflowFallbackWatermarkTest.regainsTheWatermarkUpToAHeldEventWithoutMakingItLate`.
+
+**Rerun.** `held_key_blocks_fallback.py` passed: all healthy keys were answered 2 s after the kill, and 9 s after a restart of all nodes.

@@ -9,3 +9,5 @@
 **Cost.** None beyond that fix.
 
 **Test.** `DataflowFallbackWatermarkTest.regainsAWatermarkThatHadPassedAnIdleStage`.
+
+**Rerun.** `idle_input_blocks_fallback.py` passed: all keys were answered 2 s after the kill.

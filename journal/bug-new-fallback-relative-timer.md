@@ -11,3 +11,5 @@
 **Cost.** A fallback refuses queries for the longest such delay. With a periodic timer that is the whole lost duration plus 1 s, normally up to 11 s for each stage, which exceeds the limit of 5 s. Recoveries from backups, and jobs without such timers, wait no longer than before.
 
 **Test.** `DataflowFallbackTimerTest` and `ReplicationTransitionsTest`.
+
+**Rerun.** `fallback_timers.py` passed.

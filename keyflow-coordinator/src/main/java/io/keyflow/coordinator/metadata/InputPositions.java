@@ -123,6 +123,9 @@ public final class InputPositions {
               .setEventTimeMillis(later.getEventTimeMillis())
               .setProcessingTimeMillis(triggerTimeMillis)
               .setLostDurationMillis(lostDurationMillis)
+              .setMaxExpiredTimeMillis(
+                  Math.max(
+                      0, Math.min(later.getMaxExpiredTimeMillis(), stage.getJobTimeMillis() - 1)))
               .build();
       for (StageWatermark clocks : List.of(stage, later)) {
         if (clocks.hasRegainTimes()) {

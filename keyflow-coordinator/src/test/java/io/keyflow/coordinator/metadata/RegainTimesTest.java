@@ -22,6 +22,21 @@ class RegainTimesTest {
         .isFalse();
   }
 
+  @Test
+  void expiresNoWriteOfTheReplay() {
+    InputPosition.Builder restored = createInput(0).toBuilder();
+    restored.getWatermarksBuilder(0).setJobTimeMillis(5000);
+    for (long expiredMillis : new long[] {4000, 6000}) {
+      InputPosition.Builder lost = createInput(0).toBuilder();
+      lost.getWatermarksBuilder(0).setMaxExpiredTimeMillis(expiredMillis);
+
+      InputPosition result = InputPositions.addRegainTimes(restored.build(), lost.build(), 1, 1);
+
+      assertThat(result.getWatermarks(0).getRegainTimes().getMaxExpiredTimeMillis())
+          .isEqualTo(Math.min(expiredMillis, 4999));
+    }
+  }
+
   private static InputPosition createInput(long eventTimeMillis) {
     return InputPosition.newBuilder()
         .addWatermarks(

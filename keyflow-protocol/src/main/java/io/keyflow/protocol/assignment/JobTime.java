@@ -65,6 +65,8 @@ public final class JobTime {
             Math.max(left.getLostDurationMillis(), right.getLostDurationMillis()))
         .setAwaitedTimerMillis(
             Math.max(left.getAwaitedTimerMillis(), right.getAwaitedTimerMillis()))
+        .setMaxExpiredTimeMillis(
+            Math.max(left.getMaxExpiredTimeMillis(), right.getMaxExpiredTimeMillis()))
         .build();
   }
 }

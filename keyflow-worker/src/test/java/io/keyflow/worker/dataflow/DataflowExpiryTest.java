@@ -11,6 +11,8 @@ import io.keyflow.api.time.TimeDomain;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.protocol.manifest.RegainTimes;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.io.IOException;
 import java.time.Duration;
@@ -60,6 +62,52 @@ class DataflowExpiryTest {
   @AfterEach
   void closeCluster() {
     cluster.close();
+  }
+
+  @Test
+  void keepsAKeyOfALostCheckpointExpiredButNotOneThatWasRenewed() {
+    fallBackAfterExpiry(() -> {});
+
+    assertThat(cluster.readCount(0, KEY)).isZero();
+    assertThat(cluster.readCount(0, OTHER_KEY)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "fallback-renews-expired-key", message = "count since the expiry")
+  void replaysAnEventAfterTheExpiryOfItsKey() {
+    fallBackAfterExpiry(() -> appendRecord(0, KEY, -1));
+
+    assertThat(cluster.readCount(0, KEY)).as("count since the expiry").isEqualTo(1);
+  }
+
+  /** Loses a checkpoint in which {@code KEY} has expired, and {@code OTHER_KEY} was renewed. */
+  private void fallBackAfterExpiry(Runnable afterExpiry) {
+    // Both partitions get the same regain offset.
+    for (int index = 0; index < 4; index++) {
+      appendRecord(1, TestCluster.KEYS.getLast(), -1);
+    }
+    appendRecord(0, KEY, -1);
+    appendRecord(0, OTHER_KEY, -1);
+    cluster.advanceMillis(TTL_SECONDS * 1000L - 2000);
+    cluster.takeCheckpoint();
+    appendRecord(0, OTHER_KEY, -1);
+    cluster.advanceMillis(5000);
+    cluster.triggerCheckpoint(cluster.members);
+    cluster.advanceMillis(500);
+    assertThat(cluster.readCount(0, KEY)).isZero();
+    afterExpiry.run();
+    cluster.advanceMillis(500);
+    cluster.saved.setRegainOffset(3 + cluster.readCount(0, KEY));
+    cluster.saved.setRegainTimes(
+        RegainTimes.newBuilder()
+            .setEventTimeMillis(Long.MIN_VALUE)
+            .setMaxExpiredTimeMillis(
+                cluster.saved.getClocks("first").getMaxExpiredTimeMillis() + 5000)
+            .build());
+    cluster.startAttempt(cluster.workers);
+    cluster.waitUntil(
+        () ->
+            cluster.workers.stream().allMatch(worker -> worker.caughtUpAttempt == cluster.attempt));
   }
 
   /** The timestamps are missing, far behind, in seconds, and far ahead. */

@@ -52,6 +52,25 @@ class DataflowLatenessTest {
   }
 
   @Test
+  void advancesWhileSomeNewPartitionIsAlwaysInItsFirstJump() {
+    cluster.startJob(
+        job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)), 1, Map.of());
+    long startMillis = cluster.events.getWallMillis();
+    for (int index = 0; index < 12; index++) {
+      cluster.source.appendRecord(index, formatEvent(cluster.events.getWallMillis()));
+      cluster.advanceMillis(8000);
+      cluster.takeCheckpoint();
+      cluster.source.addSplit();
+      cluster.startAttempt(cluster.workers);
+    }
+    cluster.advanceMillis(1000);
+
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(12);
+    assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
+        .isGreaterThan(startMillis + 30_000);
+  }
+
+  @Test
   void doesNotWaitForAnUnassignedCopyOfAnAssignedSplit() {
     cluster.startJob(
         job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)), 2, SETTINGS);

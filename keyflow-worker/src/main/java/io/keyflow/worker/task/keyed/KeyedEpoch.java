@@ -385,6 +385,13 @@ final class KeyedEpoch<O> {
     if (isInputCaughtUp && regainTracker != null) {
       if (regainTracker.haveTimersFired(clocks.getEventTimeMillis(), clock.getWallMillis())) {
         heldEvents.raiseWatermarkLimits();
+        // Only now has the replay renewed every key whose next write was in time.
+        long expiredMillis = clocks.getRegainTimes().getMaxExpiredTimeMillis();
+        if (expiredMillis > clocks.getMaxExpiredTimeMillis()
+            && clocks.getEventTimeMillis() >= clocks.getRegainTimes().getEventTimeMillis()) {
+          clocks.setMaxExpiredTimeMillis(expiredMillis);
+          operator.expireKeysUpTo(expiredMillis);
+        }
         regainTracker = null;
         clocks.clearRegainTimes();
         isProgressPending = true;

@@ -171,6 +171,11 @@ final class SplitState {
     return watermark == null ? Watermark.NONE : watermark.getWatermark();
   }
 
+  /** See {@link SplitWatermark#getWatermark(long)}. */
+  Watermark getWatermark(long siblingMillis) {
+    return watermark == null ? Watermark.NONE : watermark.getWatermark(siblingMillis);
+  }
+
   /** Returns the job time up to which the split has been read (K6), or {@code Long.MIN_VALUE}. */
   long getSourceTimeMillis(JobClock jobClock) {
     return readUpToNanos == Long.MIN_VALUE

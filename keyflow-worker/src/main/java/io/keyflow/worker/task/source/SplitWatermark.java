@@ -154,6 +154,17 @@ final class SplitWatermark {
         : new Watermark(millis, false);
   }
 
+  /**
+   * Returns the watermark, but follows the split's first jump up to {@code siblingMillis}, which
+   * another split has reached. Otherwise, a series of new splits would stop event time.
+   */
+  Watermark getWatermark(long siblingMillis) {
+    Watermark watermark = getWatermark();
+    return watermark.isIdle() || watermark.millis() != Long.MIN_VALUE
+        ? watermark
+        : new Watermark(Math.min(siblingMillis, subtractDisorder(timeline.getHeadMillis())), false);
+  }
+
   /** Continues from a checkpoint, or from the end of a replayed segment. */
   void restorePosition(SplitPosition position) {
     WatermarkProgress progress = position.getWatermarkProgress();
