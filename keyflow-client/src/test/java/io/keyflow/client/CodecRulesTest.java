@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonBackReference;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.ConvertWith;
@@ -406,6 +408,55 @@ class CodecRulesTest {
     assertThat(readValue(float[].class, "[0.1,\"NaN\"]")).isEqualTo(new float[] {0.1f, Float.NaN});
     assertThat(readValue(byte[].class, "\"AQI=\"")).isEqualTo(new byte[] {1, 2});
     assertThat(readValue(AtomicLong.class, "1799370000000")).hasToString("1799370000000");
+  }
+
+  public static final class AbsentText implements FieldConverter<Optional<String>, String> {
+    @Override
+    public String fromWire(Optional<String> text) {
+      return text.orElse("");
+    }
+
+    @Override
+    public Optional<String> toWire(String text) {
+      return text.isEmpty() ? Optional.empty() : Optional.of(text);
+    }
+  }
+
+  record WithAbsentText(@ConvertWith(AbsentText.class) String note) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "{\"note\":null}"})
+  void convertsAnEmptyWireValue(String json) {
+    assertThat(readValue(WithAbsentText.class, json)).isEqualTo(new WithAbsentText(""));
+  }
+
+  enum CreatedLevel {
+    HIGH,
+    UNKNOWN;
+
+    @JsonCreator
+    static CreatedLevel parseCode(String code) {
+      return code.equals("h") ? HIGH : UNKNOWN;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"HIGH\"", "\"h\""})
+  void callsTheCreatorOfAnEnumOnlyForOtherNames(String json) {
+    assertThat(readValue(CreatedLevel.class, json)).isEqualTo(CreatedLevel.HIGH);
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", defaultImpl = Insertion.class)
+  sealed interface Mutation {}
+
+  record Insertion(String id) implements Mutation {}
+
+  record Deletion(String id) implements Mutation {}
+
+  @Test
+  void readsASubtypeThatJacksonsAnnotationsDoNotList() {
+    assertThat(readValue(Mutation.class, "{\"type\":\"Deletion\",\"id\":\"7\"}"))
+        .isEqualTo(new Deletion("7"));
   }
 
   private static Object readValue(Type type, String json) {

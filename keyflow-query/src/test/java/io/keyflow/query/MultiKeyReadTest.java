@@ -183,6 +183,21 @@ class MultiKeyReadTest {
   }
 
   @Test
+  void answersWhileUnreadLargeRepliesFillTheirLimit() throws IOException {
+    try (var server = new FakeNode(Map.of("view-timeout", "1m", "max-queue-delay", "5s", "request-timeout", "1m"), NodeSecurity.DISABLED);
+        var nonReader = new RawConnection(server.getAddress().getRespEndpoint());
+        var client = new RawConnection(server.getAddress().getRespEndpoint())) {
+      server.useLargeValueInDefaultView();
+      server.setLargeValueLength(49 << 20);
+      nonReader.sendBytes("GET k\n");
+      waitForAnswerCount(server, 1);
+      server.setLargeValueLength(10_000);
+
+      assertThat(client.executeCommand("MGET", "{t}1", "{t}2")).startsWith("*[{\"key\":");
+    }
+  }
+
+  @Test
   void acceptsTrackingOnlyIfNothingIsCached() throws IOException {
     assertThat(connection.executeCommand("CLIENT", "TRACKING", "ON", "OPTIN")).isEqualTo("+OK");
     assertThat(connection.executeCommand("CLIENT", "CACHING", "YES")).startsWith("-ERR");

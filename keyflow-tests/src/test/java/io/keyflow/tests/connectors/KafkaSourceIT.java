@@ -123,6 +123,43 @@ class KafkaSourceIT implements RecordHandler, SourceContract {
   }
 
   @Test
+  void writtenEndIncludesOnlyAMarkerThatCommitsAHiddenRecord() throws Exception {
+    var record = new ProducerRecord<>(topicName, 0, "key", "value");
+    reader.assignSplits(List.of(firstSplit));
+    try (var first = createTransactionalProducer("first");
+        var second = createTransactionalProducer("second")) {
+      first.beginTransaction();
+      first.send(record).get();
+      second.beginTransaction();
+      second.send(record).get();
+      first.commitTransaction();
+      // A producer's next record follows its marker, which is written asynchronously.
+      first.beginTransaction();
+      first.send(record).get();
+      first.abortTransaction();
+      first.beginTransaction();
+      first.send(record).get();
+      assertThat(reader.fetchWrittenEndOffsets()).containsExactly(1);
+
+      first.commitTransaction();
+      first.beginTransaction();
+      first.send(record).get();
+      assertThat(reader.fetchWrittenEndOffsets()).containsExactly(7);
+      first.abortTransaction();
+      second.abortTransaction();
+    }
+  }
+
+  private KafkaProducer<String, String> createTransactionalProducer(String idPrefix) {
+    var producer =
+        new KafkaProducer<>(
+            Map.<String, Object>of("bootstrap.servers", broker.getBootstrapServers(), "transactional.id", idPrefix + topicName),
+            new StringSerializer(), new StringSerializer());
+    producer.initTransactions();
+    return producer;
+  }
+
+  @Test
   void resumesFromAPositionWithoutRepeatingOrSkippingARecord() throws Exception {
     List<String> written = Arrays.asList("a", "b", null, "d");
     topic.appendValues(0, written);
