@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.ConvertedField;
@@ -14,6 +15,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
@@ -83,8 +85,22 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
   @Override
   public @Nullable List<NamedType> findSubtypes(MapperConfig<?> config, Annotated annotated) {
     SealedType type = findSealedType(annotated);
+    List<NamedType> listed = super.findSubtypes(config, annotated);
+    JsonTypeInfo typeInfo = annotated.getAnnotation(JsonTypeInfo.class);
+    if (annotated instanceof AnnotatedClass
+        && !annotated.hasAnnotation(JsonSubTypes.class)
+        && typeInfo != null
+        && typeInfo.use() == JsonTypeInfo.Id.NAME
+        && listed != null) {
+      // Jackson's default name of a nested class starts with that of the outer class.
+      return Stream.concat(
+              listed.stream(),
+              listed.stream()
+                  .map(subtype -> new NamedType(subtype.getType(), subtype.getType().getSimpleName())))
+          .toList();
+    }
     return type == null
-        ? super.findSubtypes(config, annotated)
+        ? listed
         : IntStream.range(0, type.variants().size())
             .mapToObj(index -> new NamedType(type.variants().get(index), type.names().get(index)))
             .toList();
@@ -100,7 +116,7 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
         RecordComponent component = components[parameter.getIndex()];
         ConvertedField field = ConvertedField.findConverter(component);
         if (field != null) {
-          return new WireConverter(field);
+          return new WireConverter(field, component.getAnnotatedType().isAnnotationPresent(Nullable.class));
         }
       }
     }
@@ -176,15 +192,28 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
 
   private static final class WireConverter extends ValueDeserializer<Object> {
     private final ConvertedField field;
+    private final boolean isNullable;
 
-    WireConverter(ConvertedField field) {
+    WireConverter(ConvertedField field, boolean isNullable) {
+      this.isNullable = isNullable;
       this.field = field;
     }
 
     @Override
     public Object deserialize(JsonParser parser, DeserializationContext context) {
-      JavaType wireType = context.getTypeFactory().constructType(field.wireType().getType());
-      return field.converter().fromWire(context.readValue(parser, wireType));
+      return field.converter().fromWire(context.readValue(parser, getWireType(context)));
+    }
+
+    /** Jackson also calls this for an absent property, which is how a job writes an empty value. */
+    @Override
+    public @Nullable Object getNullValue(DeserializationContext context) {
+      Object emptyValue =
+          context.findRootValueDeserializer(getWireType(context)).getNullValue(context);
+      return isNullable || emptyValue == null ? null : field.converter().fromWire(emptyValue);
+    }
+
+    private JavaType getWireType(DeserializationContext context) {
+      return context.getTypeFactory().constructType(field.wireType().getType());
     }
 
     /** The wire form has no discriminator of the component's own type. */

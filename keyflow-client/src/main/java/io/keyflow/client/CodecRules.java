@@ -25,6 +25,7 @@ import tools.jackson.databind.cfg.MapperConfig;
 import tools.jackson.databind.cfg.MutableCoercionConfig;
 import tools.jackson.databind.deser.ValueDeserializerModifier;
 import tools.jackson.databind.deser.bean.BeanDeserializerBase;
+import tools.jackson.databind.deser.jdk.EnumDeserializer;
 import tools.jackson.databind.ext.jdk8.OptionalDoubleDeserializer;
 import tools.jackson.databind.ext.jdk8.OptionalIntDeserializer;
 import tools.jackson.databind.ext.jdk8.OptionalLongDeserializer;
@@ -166,7 +167,9 @@ final class CodecRules {
         BeanDescription.Supplier description,
         ValueDeserializer<?> deserializer) {
       JsonNames.checkNames(type.getRawClass(), CodecRules::isHonouredByJackson);
-      return deserializer;
+      return deserializer instanceof EnumDeserializer
+          ? deserializer
+          : new EnumNameDeserializer(type.getRawClass(), deserializer);
     }
 
     @Override

@@ -4,9 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.apache.kafka.clients.Metadata;
@@ -157,10 +159,11 @@ final class PartitionInspector implements AutoCloseable {
 
   /**
    * Returns an offset from {@code stableOffset} to {@code highWatermark} from which all records
-   * belong to open transactions.
+   * belong to open or aborted transactions.
    */
   long findCommittedEnd(Leader leader, long stableOffset, long highWatermark) {
     long[] committedEnd = {stableOffset};
+    Set<Long> openProducerIds = new HashSet<>();
     long offset = stableOffset;
     for (int count = 0; count < MAX_SCAN_FETCH_COUNT && offset < highWatermark; count++) {
       long fetchOffset = offset;
@@ -174,7 +177,11 @@ final class PartitionInspector implements AutoCloseable {
                 for (int index = 0; index < batches.size() && nextOffset < highWatermark; index++) {
                   RecordBatch header = batches.get(index).header();
                   nextOffset = header.nextOffset();
-                  if (header.isControlBatch() || !header.isTransactional()) {
+                  if (!header.isTransactional()) {
+                    committedEnd[0] = nextOffset;
+                  } else if (!header.isControlBatch()) {
+                    openProducerIds.add(header.producerId());
+                  } else if (openProducerIds.remove(header.producerId()) && !TransactionFilter.isAbortMarker(header)) {
                     committedEnd[0] = nextOffset;
                   }
                 }

@@ -38,11 +38,14 @@ final class TransactionFilter {
     if (!batch.isControlBatch()) {
       return !(batch.isTransactional() && abortedProducerIds.contains(batch.producerId()));
     }
-    Iterator<Record> markers = batch.iterator(); // Compaction can leave a control batch empty.
-    if (markers.hasNext()
-        && ControlRecordType.parse(markers.next().key()) == ControlRecordType.ABORT) {
+    if (isAbortMarker(batch)) {
       abortedProducerIds.remove(batch.producerId());
     }
     return false;
+  }
+
+  static boolean isAbortMarker(RecordBatch controlBatch) {
+    Iterator<Record> markers = controlBatch.iterator(); // Compaction can leave it empty.
+    return markers.hasNext() && ControlRecordType.parse(markers.next().key()) == ControlRecordType.ABORT;
   }
 }

@@ -64,6 +64,7 @@ public final class SplitDiscovery implements LeaderComponent {
   private CheckpointId reportedCheckpointId = CheckpointId.NONE;
   private long discoveryStartNanos = Long.MIN_VALUE;
   private long nextDiscoveryNanos;
+  private long lastCheckpointIdBeforeMoves;
   private boolean hasRequestedCheckpoint;
 
   public SplitDiscovery(
@@ -105,9 +106,12 @@ public final class SplitDiscovery implements LeaderComponent {
         && !context.getLoop().hasElapsed(discoveryStartNanos, maxAge);
   }
 
-  /** Returns the positions whose splits have been renamed within this source. */
+  /**
+   * Returns the positions whose splits have been renamed within this source, once they are durable.
+   * A move restarts from the store, and a copy may lack the last records that were read.
+   */
   public List<SplitMove> getMoves() {
-    return getChanges().getMovesList();
+    return hasUnsavedMoves() ? List.of() : getChanges().getMovesList();
   }
 
   @Override
@@ -139,6 +143,12 @@ public final class SplitDiscovery implements LeaderComponent {
           });
     }
     SplitChanges changes = getChanges();
+    if (changes.getMovesCount() == 0) {
+      lastCheckpointIdBeforeMoves = metadata.getLastCheckpointId();
+    } else if (!hasRequestedCheckpoint && hasUnsavedMoves()) {
+      hasRequestedCheckpoint = true;
+      var _ = checkpoints.requestCheckpoint();
+    }
     List<SplitPosition> added =
         selectConfirmedSplits(
             changes.getMovesCount() == 0
@@ -188,6 +198,19 @@ public final class SplitDiscovery implements LeaderComponent {
   @Override
   public void close() {
     context.getEnvironment().getBlockingExecutor().execute(enumerator::close);
+  }
+
+  private boolean hasUnsavedMoves() {
+    List<SplitMove> moves = getChanges().getMovesList();
+    ClusterMetadata metadata = context.getMetadata();
+    if (moves.isEmpty() || !hasWorkers(metadata) || MetadataQueries.getDurableCheckpointId(metadata).value() > lastCheckpointIdBeforeMoves) {
+      return false;
+    }
+    Map<SplitId, SplitPosition> durable = MetadataQueries.indexBySplit(metadata.getInput());
+    Set<SplitId> movedIds = moves.stream().map(SplitMove::getFrom).collect(Collectors.toSet());
+    return MetadataQueries.getRestorableInput(metadata).getSplitsList().stream()
+        .filter(read -> movedIds.contains(read.getId()))
+        .anyMatch(read -> read.getNextOffset() > durable.getOrDefault(read.getId(), read).getNextOffset());
   }
 
   private Optional<String> describeExcessSplits() {

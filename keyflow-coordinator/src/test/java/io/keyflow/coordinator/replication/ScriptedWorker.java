@@ -62,6 +62,8 @@ final class ScriptedWorker implements ConnectionHandler {
    */
   long keyGroupBytes;
 
+  long maxSplitOffset = Long.MAX_VALUE;
+
   private final List<CoordinatorMessage> messages = new ArrayList<>();
   private final Scheduler scheduler;
   private final Connection connection;
@@ -176,7 +178,7 @@ final class ScriptedWorker implements ConnectionHandler {
           .addSplitsBuilder()
           .setId(split)
           .setIdentity(LeaderFixture.SPLIT_IDENTITY)
-          .setNextOffset(trigger.getCheckpointId());
+          .setNextOffset(Math.min(maxSplitOffset, trigger.getCheckpointId()));
     }
     ReplicationAcknowledgement.Builder replicated =
         ReplicationAcknowledgement.newBuilder()

@@ -157,7 +157,8 @@ public final class ReadPool implements AutoCloseable {
   /**
    * Reserves memory for a reply that an event loop assembles, until {@link #releaseReplyBytes}. The
    * result is false if other unsent replies fill the large lane's limit for the maximum queue
-   * delay. The caller withdraws by completing it with false.
+   * delay. A quarter of that limit is granted in any case, because slow readers of large values can
+   * fill it indefinitely. The caller withdraws by completing it with false.
    */
   public synchronized CompletableFuture<Boolean> reserveReplyBytes(long sizeBytes) {
     var reservation = new Reservation(sizeBytes, System.nanoTime(), new CompletableFuture<>());
@@ -231,7 +232,8 @@ public final class ReadPool implements AutoCloseable {
   private void completeReservations() {
     while (!queuedReservations.isEmpty()) {
       Reservation next = queuedReservations.element();
-      boolean isGranted = largeLane.hasReplyCapacity();
+      boolean isGranted = largeLane.hasReplyCapacity()
+          || largeLane.reservedReplyBytes + next.sizeBytes <= largeLane.limits.maxReplyBytes() / 4;
       if (!isGranted && System.nanoTime() - next.startNanos <= limits.maxQueueDelay().toNanos()) {
         return;
       }

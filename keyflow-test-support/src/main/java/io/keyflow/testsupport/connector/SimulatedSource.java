@@ -59,6 +59,7 @@ public final class SimulatedSource {
   private boolean isLagKnown = true;
   private boolean hasFingerprints;
   private boolean identifiesData;
+  private String splitIdPrefix = "";
   private int fixedPollRecordCount;
   private boolean endsPollsOnRequest;
 
@@ -162,6 +163,12 @@ public final class SimulatedSource {
     staleEnds.remove(split);
   }
 
+  /** Gives each split's ID the prefix "+". Its data keeps its name. */
+  public void renameSplits() {
+    enableDataIdentity();
+    splitIdPrefix = "+";
+  }
+
   /** Makes {@link Source#identifyData} return the ID of the split. */
   public void enableDataIdentity() {
     identifiesData = true;
@@ -195,7 +202,7 @@ public final class SimulatedSource {
     return new Source() {
       @Override
       public Optional<String> identifyData(String splitId, String identity) {
-        return identifiesData ? Optional.of(splitId) : Source.super.identifyData(splitId, identity);
+        return identifiesData ? Optional.of(splitId.replace("+", "")) : Source.super.identifyData(splitId, identity);
       }
 
       @Override
@@ -211,7 +218,7 @@ public final class SimulatedSource {
                 .mapToObj(
                     split ->
                         new SplitPosition(
-                            Integer.toString(split), "topic", startOffsets.getOrDefault(split, 0)))
+                            splitIdPrefix + split, "topic", startOffsets.getOrDefault(split, 0)))
                 .toList();
           }
 

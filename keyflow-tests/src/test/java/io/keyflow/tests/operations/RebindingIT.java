@@ -109,29 +109,6 @@ class RebindingIT {
     }
   }
 
-  @Test
-  void lineThatIsReadBetweenACopyAndItsTruncationStaysInTheState() throws Exception {
-    Path input = Files.createDirectories(directory.resolve("input"));
-    Files.writeString(input.resolve("log"), formatEvent(1).repeat(10));
-    try (var cluster =
-            new CounterCluster(
-                directory,
-                1,
-                2,
-                Map.of("sources.events", input.toString(), "checkpoint.interval", "10m"));
-        KeyflowClient client = cluster.createClient()) {
-      awaitCounter(client, 10, 10);
-      Files.copy(input.resolve("log"), input.resolve("log.1"));
-      Files.writeString(input.resolve("log"), formatEvent(10), StandardOpenOption.APPEND);
-      awaitCounter(client, 11, 20);
-      // The discovery that reports the copy has just ended, so backups have the line before the next.
-      cluster.awaitStatus(status -> status.toString().contains("may be a copy"));
-
-      Files.writeString(input.resolve("log"), formatEvent(100));
-      awaitCounter(client, 12, 120);
-    }
-  }
-
   /** Each completed checkpoint starts a discovery. */
   private static void awaitCheckpoints(CounterCluster cluster) {
     long firstId = cluster.awaitStatus(_ -> true).path("completed_checkpoint_id").asLong();

@@ -1,0 +1,45 @@
+package io.keyflow.coordinator.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.protocol.manifest.SplitPosition;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** Moving a position restarts the job from the store, which must therefore have that position. */
+class SplitRenameTest {
+  private final LeaderFixture leader = new LeaderFixture(2, Map.of("checkpoint.interval", "20s"));
+
+  @Test
+  void savesAPositionBeforeItMoves() {
+    leader.waitUntil(() -> leader.getReplicatedId() > leader.getDurableId() + 1);
+    long readOffset = leader.getReplicatedId();
+
+    leader.source.renameSplits();
+
+    leader.waitUntil(() -> findMovedPosition().isPresent());
+    assertThat(findMovedPosition().orElseThrow().getNextOffset()).isGreaterThanOrEqualTo(readOffset);
+  }
+
+  @Test
+  void keepsTheAttemptUntilTheStoreReturns() {
+    long attempt = leader.getMetadata().getAttempt().getNumber();
+    leader.workers.forEach(worker -> worker.maxSplitOffset = 0);
+    leader.store.getOutage().activateFor(Duration.ofSeconds(60));
+    leader.events.runFor(Duration.ofSeconds(30));
+
+    leader.source.renameSplits();
+    leader.events.runFor(Duration.ofSeconds(25));
+
+    assertThat(leader.getMetadata().getAttempt().getNumber()).isEqualTo(attempt);
+    leader.waitUntil(() -> findMovedPosition().isPresent());
+  }
+
+  private Optional<SplitPosition> findMovedPosition() {
+    return leader.getMetadata().getInput().getSplitsList().stream()
+        .filter(position -> position.getId().getSplit().equals("+0"))
+        .findFirst();
+  }
+}
