@@ -15,6 +15,7 @@ import io.keyflow.coordinator.source.SourceEnumerator;
 import io.keyflow.coordinator.source.SplitMatch;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -252,6 +253,17 @@ class FileRotationTest implements RecordHandler {
       assertEventsAreReadOnce();
       renameFile("log", "log." + step);
     }
+  }
+
+  /** A rotation whose new file has other events leaves the same bytes under the same names. */
+  @Test
+  @ExpectedFailure(bug = "edit-resembles-rotation", message = "events after the edit")
+  void doesNotReadAFileAgainAfterAnEditOfAllLinesThatLeavesANumberedBackup() throws IOException {
+    writeFile("log", "", 20);
+    readDirectory();
+    editFile("log", "log.1", ":1", ":2");
+    readDirectory();
+    assertThat(readEvents).as("events after the edit").hasSameSizeAs(writtenEvents);
   }
 
   @Override
