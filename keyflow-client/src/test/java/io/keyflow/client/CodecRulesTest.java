@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonBackReference;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
@@ -457,6 +458,31 @@ class CodecRulesTest {
   void readsASubtypeThatJacksonsAnnotationsDoNotList() {
     assertThat(readValue(Mutation.class, "{\"type\":\"Deletion\",\"id\":\"7\"}"))
         .isEqualTo(new Deletion("7"));
+  }
+
+  record WithFactory(String id, long scanCount) {
+    @JsonCreator
+    static WithFactory createRecord(@JsonProperty("id") String id) {
+      return new WithFactory(id, id.length());
+    }
+  }
+
+  record WithAnySetter(String id, @JsonAnySetter Map<String, Object> extras) {}
+
+  @Test
+  void refusesAComponentThatACreatorOrAnAnySetterWouldHide() {
+    assertThatThrownBy(() -> readValue(WithFactory.class, "{\"id\":\"a\",\"scan_count\":7}"))
+        .hasMessageContaining("scan_count");
+    assertThatThrownBy(() -> readValue(WithAnySetter.class, "{\"extras\":{\"a\":\"b\"}}"))
+        .hasMessageContaining("extras");
+  }
+
+  @Test
+  void appliesACreatorOrAnAnySetterThatHidesNothing() {
+    assertThat(readValue(WithFactory.class, "{\"id\":\"a\",\"other\":{\"scan_count\":7}}"))
+        .isEqualTo(new WithFactory("a", 1));
+    assertThat(readValue(WithAnySetter.class, "{\"id\":\"a\",\"b\":\"c\"}"))
+        .isEqualTo(new WithAnySetter("a", Map.of("b", "c")));
   }
 
   private static Object readValue(Type type, String json) {
