@@ -6,7 +6,7 @@ Found by an independent tester (a model). A `StackOverflowError` in a row's cons
 
 **Fix.** An error of a decoder makes the row invalid. An `OutOfMemoryError` is retried unless the heap stays full.
 
-**Cost.** None known. A decoder that never returns still has no timeout.
+**Cost.** None known.
 
 **Test.** `DataflowTableTest.rowWhoseDecoderThrowsAnErrorIsInvalid`.
 

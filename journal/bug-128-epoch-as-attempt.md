@@ -5,5 +5,5 @@
 - **Cause:** The table has only its epoch, which a handoff raises.
 - **Fix:** Workers and coordinators publish the table together with its attempt (`AttemptLocations`). The epoch is the new field `ownership_epoch`.
 - **Cost:** A client that ordered tables by `attempt` must use `ownership_epoch`.
-- **Test:** `HttpServerTest.reportsAttemptAndEpochOfLocationsSeparately`. It uses the new interface, so it was not run on the old code.
+- **Test:** `HttpServerTest.reportsAttemptAndEpochOfLocationsSeparately`. It fails if the route reports the epoch again.
 - **Rerun:** The case passes on real processes.

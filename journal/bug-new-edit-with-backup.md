@@ -4,7 +4,7 @@ Found by the author of the fixes of bugs 67 and 79 (a model), by reading them, a
 
 **Cause.** The position moved to the backup, as after a rotation, and the edited file was new input. If the position stayed, the backup was new input.
 
-**Fix.** Two files with one first line may be edited copies if they share most unique lines of their first 8 KiB, or if their names differ by `~`, `.bak` or `.orig`. No position moves between them, and the unread one waits with a reason. An edit of the first line, or of most lines under another backup name, still looks like a rotation.
+**Fix.** Two files with one first line may be edited copies if they share most unique lines of their first 8 KiB, or if their names differ by `~`, `.bak` or `.orig`. No position moves between them, and the unread one waits with a reason. [Edits of the first line](bug-new-edited-first-line.md) needed another fix.
 
 **Cost.** Distinct files wait too if they have a long common header, or a common first line and such a name. `PositionVerifier` has one more default method.
 

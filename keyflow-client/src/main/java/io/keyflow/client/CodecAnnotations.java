@@ -96,7 +96,9 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
       return Stream.concat(
               listed.stream(),
               listed.stream()
-                  .map(subtype -> new NamedType(subtype.getType(), subtype.getType().getSimpleName())))
+                  .map(
+                      subtype ->
+                          new NamedType(subtype.getType(), subtype.getType().getSimpleName())))
           .toList();
     }
     return type == null
@@ -116,7 +118,8 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
         RecordComponent component = components[parameter.getIndex()];
         ConvertedField field = ConvertedField.findConverter(component);
         if (field != null) {
-          return new WireConverter(field, component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+          return new WireConverter(
+              field, component.getAnnotatedType().isAnnotationPresent(Nullable.class));
         }
       }
     }

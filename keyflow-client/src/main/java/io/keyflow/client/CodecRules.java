@@ -137,7 +137,9 @@ final class CodecRules {
           JsonNames.checkNames(type, CodecRules::isHonouredByJackson);
         }
       }
-      return ScalarDeserializer.wrapIfScalar(description.getBeanClass(), HiddenComponentDeserializer.wrapIfHiding(description.getBeanClass(), deserializer));
+      return ScalarDeserializer.wrapIfScalar(
+          description.getBeanClass(),
+          HiddenComponentDeserializer.wrapIfHiding(description.getBeanClass(), deserializer));
     }
 
     @Override

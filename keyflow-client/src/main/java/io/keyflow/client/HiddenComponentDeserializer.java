@@ -38,25 +38,32 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
       if (!Modifier.isStatic(field.getModifiers())) {
         String name = JsonNames.getName(type, field.getName());
         if (field.isAnnotationPresent(JsonAnySetter.class)
-            || Stream.<Executable>concat(Stream.of(type.getDeclaredMethods()), Stream.of(type.getDeclaredConstructors()))
+            || Stream.<Executable>concat(
+                    Stream.of(type.getDeclaredMethods()), Stream.of(type.getDeclaredConstructors()))
                 .anyMatch(creator -> omitsComponent(creator, name))) {
           hiddenNames.add(name);
         }
       }
     }
-    return hiddenNames.isEmpty() ? delegate : new HiddenComponentDeserializer(delegate, hiddenNames);
+    return hiddenNames.isEmpty()
+        ? delegate
+        : new HiddenComponentDeserializer(delegate, hiddenNames);
   }
 
   private static boolean omitsComponent(Executable creator, String name) {
     return creator.isAnnotationPresent(JsonCreator.class)
-        && creator.getParameterCount() < requireNonNull(creator.getDeclaringClass().getRecordComponents()).length
-        && Stream.of(creator.getParameters()).map(HiddenComponentDeserializer::getJsonName).noneMatch(name::equals);
+        && creator.getParameterCount()
+            < requireNonNull(creator.getDeclaringClass().getRecordComponents()).length
+        && Stream.of(creator.getParameters())
+            .map(HiddenComponentDeserializer::getJsonName)
+            .noneMatch(name::equals);
   }
 
   private static String getJsonName(Parameter parameter) {
     JsonProperty property = parameter.getAnnotation(JsonProperty.class);
     return property == null || property.value().isEmpty()
-        ? JsonNames.getName(parameter.getDeclaringExecutable().getDeclaringClass(), parameter.getName())
+        ? JsonNames.getName(
+            parameter.getDeclaringExecutable().getDeclaringClass(), parameter.getName())
         : property.value();
   }
 
@@ -78,7 +85,8 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
           return context.reportInputMismatch(
               this,
               "@JsonCreator or @JsonAnySetter of %s would discard the component '%s'. Remove that annotation",
-              handledType().getSimpleName(), name);
+              handledType().getSimpleName(),
+              name);
         }
         names.nextToken();
         names.skipChildren();

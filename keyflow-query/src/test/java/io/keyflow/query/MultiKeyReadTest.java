@@ -184,7 +184,10 @@ class MultiKeyReadTest {
 
   @Test
   void answersWhileUnreadLargeRepliesFillTheirLimit() throws IOException {
-    try (var server = new FakeNode(Map.of("view-timeout", "1m", "max-queue-delay", "5s", "request-timeout", "1m"), NodeSecurity.DISABLED);
+    try (var server =
+            new FakeNode(
+                Map.of("view-timeout", "1m", "max-queue-delay", "5s", "request-timeout", "1m"),
+                NodeSecurity.DISABLED);
         var nonReader = new RawConnection(server.getAddress().getRespEndpoint());
         var client = new RawConnection(server.getAddress().getRespEndpoint())) {
       server.useLargeValueInDefaultView();

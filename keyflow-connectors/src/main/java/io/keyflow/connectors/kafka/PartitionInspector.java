@@ -181,7 +181,8 @@ final class PartitionInspector implements AutoCloseable {
                     committedEnd[0] = nextOffset;
                   } else if (!header.isControlBatch()) {
                     openProducerIds.add(header.producerId());
-                  } else if (openProducerIds.remove(header.producerId()) && !TransactionFilter.isAbortMarker(header)) {
+                  } else if (openProducerIds.remove(header.producerId())
+                      && !TransactionFilter.isAbortMarker(header)) {
                     committedEnd[0] = nextOffset;
                   }
                 }

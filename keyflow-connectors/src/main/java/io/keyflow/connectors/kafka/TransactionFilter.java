@@ -46,6 +46,7 @@ final class TransactionFilter {
 
   static boolean isAbortMarker(RecordBatch controlBatch) {
     Iterator<Record> markers = controlBatch.iterator(); // Compaction can leave it empty.
-    return markers.hasNext() && ControlRecordType.parse(markers.next().key()) == ControlRecordType.ABORT;
+    return markers.hasNext()
+        && ControlRecordType.parse(markers.next().key()) == ControlRecordType.ABORT;
   }
 }

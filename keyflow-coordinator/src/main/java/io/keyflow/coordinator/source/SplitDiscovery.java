@@ -203,14 +203,18 @@ public final class SplitDiscovery implements LeaderComponent {
   private boolean hasUnsavedMoves() {
     List<SplitMove> moves = getChanges().getMovesList();
     ClusterMetadata metadata = context.getMetadata();
-    if (moves.isEmpty() || !hasWorkers(metadata) || MetadataQueries.getDurableCheckpointId(metadata).value() > lastCheckpointIdBeforeMoves) {
+    if (moves.isEmpty()
+        || !hasWorkers(metadata)
+        || MetadataQueries.getDurableCheckpointId(metadata).value() > lastCheckpointIdBeforeMoves) {
       return false;
     }
     Map<SplitId, SplitPosition> durable = MetadataQueries.indexBySplit(metadata.getInput());
     Set<SplitId> movedIds = moves.stream().map(SplitMove::getFrom).collect(Collectors.toSet());
     return MetadataQueries.getRestorableInput(metadata).getSplitsList().stream()
         .filter(read -> movedIds.contains(read.getId()))
-        .anyMatch(read -> read.getNextOffset() > durable.getOrDefault(read.getId(), read).getNextOffset());
+        .anyMatch(
+            read ->
+                read.getNextOffset() > durable.getOrDefault(read.getId(), read).getNextOffset());
   }
 
   private Optional<String> describeExcessSplits() {

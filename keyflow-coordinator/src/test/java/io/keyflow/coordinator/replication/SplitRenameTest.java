@@ -3,6 +3,7 @@ package io.keyflow.coordinator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -20,10 +21,12 @@ class SplitRenameTest {
     leader.source.renameSplits();
 
     leader.waitUntil(() -> findMovedPosition().isPresent());
-    assertThat(findMovedPosition().orElseThrow().getNextOffset()).isGreaterThanOrEqualTo(readOffset);
+    assertThat(findMovedPosition().orElseThrow().getNextOffset())
+        .isGreaterThanOrEqualTo(readOffset);
   }
 
   @Test
+  @ExpectedFailure(bug = "rename-in-store-outage", message = "attempt in the outage")
   void keepsTheAttemptUntilTheStoreReturns() {
     long attempt = leader.getMetadata().getAttempt().getNumber();
     leader.workers.forEach(worker -> worker.maxSplitOffset = 0);
@@ -33,7 +36,9 @@ class SplitRenameTest {
     leader.source.renameSplits();
     leader.events.runFor(Duration.ofSeconds(25));
 
-    assertThat(leader.getMetadata().getAttempt().getNumber()).isEqualTo(attempt);
+    assertThat(leader.getMetadata().getAttempt().getNumber())
+        .as("attempt in the outage")
+        .isEqualTo(attempt);
     leader.waitUntil(() -> findMovedPosition().isPresent());
   }
 

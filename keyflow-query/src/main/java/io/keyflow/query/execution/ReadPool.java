@@ -232,8 +232,10 @@ public final class ReadPool implements AutoCloseable {
   private void completeReservations() {
     while (!queuedReservations.isEmpty()) {
       Reservation next = queuedReservations.element();
-      boolean isGranted = largeLane.hasReplyCapacity()
-          || largeLane.reservedReplyBytes + next.sizeBytes <= largeLane.limits.maxReplyBytes() / 4;
+      boolean isGranted =
+          largeLane.hasReplyCapacity()
+              || largeLane.reservedReplyBytes + next.sizeBytes
+                  <= largeLane.limits.maxReplyBytes() / 4;
       if (!isGranted && System.nanoTime() - next.startNanos <= limits.maxQueueDelay().toNanos()) {
         return;
       }

@@ -202,7 +202,9 @@ public final class SimulatedSource {
     return new Source() {
       @Override
       public Optional<String> identifyData(String splitId, String identity) {
-        return identifiesData ? Optional.of(splitId.replace("+", "")) : Source.super.identifyData(splitId, identity);
+        return identifiesData
+            ? Optional.of(splitId.replace("+", ""))
+            : Source.super.identifyData(splitId, identity);
       }
 
       @Override

@@ -153,8 +153,13 @@ class KafkaSourceIT implements RecordHandler, SourceContract {
   private KafkaProducer<String, String> createTransactionalProducer(String idPrefix) {
     var producer =
         new KafkaProducer<>(
-            Map.<String, Object>of("bootstrap.servers", broker.getBootstrapServers(), "transactional.id", idPrefix + topicName),
-            new StringSerializer(), new StringSerializer());
+            Map.<String, Object>of(
+                "bootstrap.servers",
+                broker.getBootstrapServers(),
+                "transactional.id",
+                idPrefix + topicName),
+            new StringSerializer(),
+            new StringSerializer());
     producer.initTransactions();
     return producer;
   }

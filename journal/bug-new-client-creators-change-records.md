@@ -1,0 +1,11 @@
+# Bug new: Jackson's creators and type annotations changed values in the Java client
+
+Found by an independent tester (a model). An enum's creator changed a constant, a record's creator or any-setter dropped a component, and `defaultImpl` replaced a subtype.
+
+**Cause.** The job ignores these annotations, and the client applied them.
+
+**Fix.** The job's names of constants and subtypes are read first. A component that a creator or an any-setter would discard is an error, because the client cannot tell the job's record from an application's.
+
+**Cost.** Such records are buffered. `@JsonProperty(required = true)` on a null component and some forms of `@JsonTypeInfo` still give an error.
+
+**Test.** `CodecRulesTest.callsTheCreatorOfAnEnumOnlyForOtherNames`, `readsASubtypeThatJacksonsAnnotationsDoNotList` and `refusesAComponentThatACreatorOrAnAnySetterWouldHide`, which failed without the fix.

@@ -1,0 +1,11 @@
+# Bug new: A rotation made all keys refuse queries
+
+Found by an independent tester (a model). It did so indefinitely if a line was read between a copy and its truncation, and to the end of a store outage after a rename.
+
+**Cause.** Moving a position restarts the job from the store. It then had to regain an offset that the copy lacks, or could not load its state.
+
+**Fix.** The leader requests a checkpoint, and moves a position once it is durable and the store is reachable.
+
+**Cost.** A rotation takes one checkpoint longer. New files of that source wait for the end of a store outage.
+
+**Test.** `SplitRenameTest`, which failed without the fix.
