@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -251,7 +252,8 @@ public final class ContentMatch {
                 .filter(backup -> !identity.equals(identitiesBySplit.get(backup)))
                 .forEach(
                     backup ->
-                        candidates.add(new EditCandidate(split, backup, backup.equals(target))));
+                        candidates.add(
+                            new EditCandidate(split, backup, Objects.equals(backup, target))));
           }
         });
     return candidates;
