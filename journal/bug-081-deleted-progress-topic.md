@@ -6,10 +6,12 @@ Found by the authors of docs/connectors.md (models). With a real broker, a new p
 
 **First fix, removed.** Each transaction also committed the ID as a consumer group's offset. That copy expired, needed more permissions, and stopped the sink while consumer groups were unavailable.
 
-**Fix.** A publisher creates the progress record before its first publication, and the leader logs the start of each one. If the record of a started publication is missing, the sink waits, and status names the record that the operator must produce. Otherwise it continues by itself. Manifests list the sinks that have progress, so a restore without the log refuses in the same way.
+**Fix.** A publisher creates the progress record before its first publication, and the leader logs the start of each one. If the record of a started publication is missing, the sink waits, and status names the record that the operator must produce. Otherwise it continues by itself. Manifests, and before them a marker, show which sinks have progress, so a restore without the log refuses in the same way.
 
-**Cost.** One log entry and one metadata request for each publication.
+**Cost.** One log entry and one metadata request for each publication. A sink's first publication needs a write to the store.
 
-**Limit.** Output can still repeat if the topic is deleted and either the log is lost before any checkpoint follows the sink's first publication, or release 0.2.0 made the unlogged commit.
+**Limit.** Release 0.2.0 logged no start. Its last commit can still repeat if it is unlogged at the upgrade and the topic is deleted.
 
 **Test.** `SinkProgressTest`, and in `KafkaSinkIT`, with a real broker, `repeatsNoCheckpointUntilAnOperatorRestoresTheDeletedProgress`, `recordsItsProgressBeforeEachPublicationThatLacksIt` and `publishesWhileConsumerGroupsAreUnavailable`.
+
+**Rerun.** On real processes, a sink continued by itself after a deletion. After another with a lost log, the restore was refused, the remedy worked, and each record appeared once.

@@ -10,6 +10,6 @@
 
 **Cost.** A slow machine without backups stays longer.
 
-**Test.** `PausedWorkerScenarioTest.drainsAMachineWithLongStallsWithoutLosingABackup`. The two deadlines have no test of their own.
+**Test.** `PausedWorkerScenarioTest.drainsAMachineWithLongStallsWithoutLosingABackup`. `StragglerDeadlineScenarioTest` covers the two deadlines.
 
 **Rerun.** Drained after 34 s, with no cancelled handoff, no unprotected key group and a longest query of 4.0 s.

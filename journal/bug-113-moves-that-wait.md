@@ -10,4 +10,6 @@
 
 **Cost.** One field in the log. Rebalancing, and all moves of a job without backups, still wait for the store.
 
-**Test.** `DrainScenarioTest.drainsASecondWorkerWhileTheFirstWaitsForTheStore` was an expected failure. `keepsTheOutputOfSeveralDrainsInAStoreOutage` adds the loss of the leader, a drained worker or an owner. The case has no script.
+**Test.** `DrainScenarioTest.drainsASecondWorkerWhileTheFirstWaitsForTheStore` was an expected failure. `keepsTheOutputOfSeveralDrainsInAStoreOutage` adds the loss of the leader, a drained worker or an owner. 2,000 random seeds, changed to have frequent moves in a store outage, passed.
+
+**Rerun.** On real processes, two drains moved their key groups during an outage, without a rollback, and all 121 records were then published once.

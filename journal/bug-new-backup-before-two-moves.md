@@ -14,4 +14,4 @@
 
 **Test:** The four tests of `RestoreOwnershipTest` whose names start with `backup`, and `SinkProgressTest.skipsNoOutputWhoseIdAnOriginalInTheSameLocationHasUsed`.
 
-**Rerun:** The tester's case passes on real processes: the backup continues at checkpoint 3003783, and publishes all 10 records.
+**Rerun:** The tester's case passes on real processes: the backup continues at checkpoint 3003783, and publishes all 10 records. Another tester restored a backup in place. Its sink now keeps waiting, which that script does not expect, and the remedy published all waiting output.

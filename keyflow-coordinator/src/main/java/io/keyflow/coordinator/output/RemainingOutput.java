@@ -75,7 +75,11 @@ public final class RemainingOutput {
             .toList()) {
       // Writing a file of rejected records again would bring its deleted records back.
       if (manifest.getCheckpointId() > publishedIdsBySink.getOrDefault(sinkName, -1L)) {
-        publishToSink(manifest, sinkName, last.getSinksWithProgressList().contains(sinkName));
+        publishToSink(
+            manifest,
+            sinkName,
+            last.getSinksWithProgressList().contains(sinkName)
+                || new StartMarker(store, last.getClusterId(), sinkName).isPresent());
       }
     }
   }

@@ -161,6 +161,9 @@ final class SinkPublication {
         checkpoint,
         () -> {
           OwnerCheck.checkOwner(context.store(), context.operations().getMetadata());
+          if (!manifest.getSinksWithProgressList().contains(sinkName)) {
+            new StartMarker(context.store(), manifest.getClusterId(), sinkName).writeIfAbsent();
+          }
           return writer.publishOutput(manifest, readOmittedRecords(state, checkpointId));
         },
         outcome ->

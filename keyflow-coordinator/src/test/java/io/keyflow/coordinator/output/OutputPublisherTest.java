@@ -129,7 +129,9 @@ class OutputPublisherTest {
         .containsExactly(
             "1-alerts-1 bad 1", "1-alerts-2 bad 2", "1-alerts-3 bad 3", "2-alerts-1 bad 4");
     assertThat(getWaitMessage()).contains("checkpoint 3");
-    assertThat(leader.store.listAllObjects("replays/")).isEmpty();
+    assertThat(leader.store.listAllObjects("replays/"))
+        .filteredOn(object -> !object.name().endsWith(".started"))
+        .isEmpty();
   }
 
   private String getWaitMessage() {

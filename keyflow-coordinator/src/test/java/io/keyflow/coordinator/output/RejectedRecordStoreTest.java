@@ -79,6 +79,7 @@ class RejectedRecordStoreTest {
     assertThat(readReplays()).extracting(ReplayRecord::getOffset).containsExactly(1L, 0L);
     assertThat(leader.store.listAllObjects("rejected/")).isEmpty();
     assertThat(leader.store.listAllObjects("replays/"))
+        .filteredOn(object -> !object.name().endsWith(".started"))
         .as("two replays, a catalog and its marker")
         .hasSize(4);
   }
