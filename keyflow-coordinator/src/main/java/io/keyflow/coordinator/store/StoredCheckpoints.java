@@ -3,6 +3,7 @@ package io.keyflow.coordinator.store;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ObjectNames;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -38,6 +39,18 @@ public record StoredCheckpoints(List<String> names) {
         .filter(id -> !id.equals(clusterId))
         .distinct()
         .toList();
+  }
+
+  /**
+   * Returns the cluster, other than {@code clusterId}, with the highest manifest. One must exist.
+   */
+  String getLatestOtherCluster(String clusterId) {
+    return names.stream()
+        .filter(name -> ObjectNames.parseManifestId(name).isPresent())
+        .filter(name -> !ObjectNames.parseClusterId(name).equals(clusterId))
+        .max(Comparator.comparingLong(name -> ObjectNames.parseManifestId(name).orElseThrow()))
+        .map(ObjectNames::parseClusterId)
+        .orElseThrow();
   }
 
   Optional<String> findOtherClustersObject(String clusterId) {

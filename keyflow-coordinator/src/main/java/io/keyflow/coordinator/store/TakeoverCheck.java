@@ -92,6 +92,16 @@ public final class TakeoverCheck {
                 .formatted(
                     store, maxStoredId, metadata.getLastCheckpointId(), otherOwners.getFirst()));
       }
+      // Clusters of commit 4909ef5, which have no record, can share a store.
+      if (metadata.getCheckpointsCount() == 0
+          && !writers.isEmpty()
+          && !stored.getLatestOtherCluster(clusterId).equals(approvedId)
+          && !(otherOwners.contains(approvedId) && writers.contains(approvedId))
+          && !otherOwners.isEmpty()) {
+        throw new IOException(
+            "--take-over is %s, but cluster %s has later checkpoints in %s, whose output would be repeated. Use --take-over %2$s."
+                .formatted(approvedId, stored.getLatestOtherCluster(clusterId), store));
+      }
       return Optional.of(approvedId);
     }
     if (metadata.getCheckpointsCount() > 0) {
@@ -106,8 +116,8 @@ public final class TakeoverCheck {
     }
     if (candidates.size() > 1) {
       throw new IOException(
-          "%s has checkpoints of the clusters %s. Name the one that this cluster replaces with --take-over CLUSTER_ID."
-              .formatted(store, candidates));
+          "%s has checkpoints of the clusters %s, and %s has the latest. Name the one that this cluster replaces with --take-over CLUSTER_ID."
+              .formatted(store, candidates, stored.getLatestOtherCluster(clusterId)));
     }
     return candidates.stream().findFirst();
   }

@@ -323,4 +323,22 @@ class RestoreOwnershipTest extends RestoreScenario {
     cluster.completeCheckpoint(20, "alerts", "a");
     assertThat(services.output).containsExactly("a");
   }
+
+  @Test
+  void refusesToContinueAClusterThatWasAlreadyReplaced() throws IOException {
+    cluster.completeCheckpoint(10, "alerts", "a");
+    RestoreRequest firstTakeover = requestTakeover();
+    loseLog();
+    cluster.restoreState(firstTakeover);
+    cluster.completeCheckpoint(20, "alerts", "b");
+    RestoreRequest secondTakeover = requestTakeover();
+    loseLog();
+
+    assertThatIOException()
+        .isThrownBy(() -> cluster.restoreState(firstTakeover))
+        .withMessageContaining("Use --take-over " + secondTakeover.takeOver());
+
+    cluster.restoreState(secondTakeover);
+    assertThat(cluster.getMetadata().getInput().getSplits(0).getNextOffset()).isEqualTo(20);
+  }
 }
