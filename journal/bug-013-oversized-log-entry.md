@@ -6,6 +6,6 @@ A review by a model suspected it, and an independent tester (a model) showed it 
 
 **Fix.** Adding the splits in several entries would only move the failure to the checkpoints, which have all positions in one. So `SplitBudget` admits splits up to 3 MiB of positions, and a wait reason names the rest. Any other oversized command is kept from Ratis, and has a wait reason too. `SplitMatch` looks candidates up by their data ID.
 
-**Cost.** The limit is explicit, and a quarter lower: 7,651 of the tester's files fit.
+**Cost.** The limit is explicit, and a quarter lower: 7,651 of the tester's files fit. Positions are larger since bug 68 too: of 20,000 files with names of 18 characters, 14,664 are read, whereas 0.2.0 read all of them in one of two runs, the one that waited long enough.
 
 **Tests.** `LogEntrySizeTest` and `SplitMatchTest.doesNotCompareEachNewFileWithEachDeletedOne` fail without the fix. The tester's case passes: those files are read, and checkpoints continue. It had one election; the case also pauses the leader.

@@ -6,6 +6,6 @@ Found by an independent tester (a model). An enum's creator changed a constant, 
 
 **Fix.** The job's names of constants and subtypes are read first. A component that a creator or an any-setter would discard is an error, because the client cannot tell the job's record from an application's.
 
-**Cost.** Such records are buffered. `@JsonProperty(required = true)` on a null component and some forms of `@JsonTypeInfo` still give an error.
+**Cost.** Such records are buffered. `@JsonProperty(required = true)` on a null component and some forms of `@JsonTypeInfo` still give an error: `client-refuses-annotated-record` is open.
 
 **Test.** `CodecRulesTest.callsTheCreatorOfAnEnumOnlyForOtherNames`, `readsASubtypeThatJacksonsAnnotationsDoNotList` and `refusesAComponentThatACreatorOrAnAnySetterWouldHide`, which failed without the fix.

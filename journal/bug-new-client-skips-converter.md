@@ -9,3 +9,5 @@ Found by an independent tester (a model). The wire value was an empty `Optional`
 **Cost.** None.
 
 **Test.** `CodecRulesTest.convertsAnEmptyWireValue`, which failed without the fix.
+
+**Rerun.** The records are equal on real processes.

@@ -9,3 +9,5 @@ Found by an independent tester (a model). 14 of 16 reads of ten 2 KB values got 
 **Cost.** Up to 12 MiB more for unsent replies, by default.
 
 **Test.** `MultiKeyReadTest.answersWhileUnreadLargeRepliesFillTheirLimit`, which failed without the fix.
+
+**Rerun.** 30 of 30 reads succeeded on real processes.

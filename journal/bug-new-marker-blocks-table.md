@@ -9,3 +9,5 @@ Found by an independent tester (a model). With a writer that starts a transactio
 **Cost.** None.
 
 **Test.** `KafkaSourceIT.writtenEndIncludesOnlyAMarkerThatCommitsAHiddenRecord`.
+
+**Rerun.** The test failed without the fix. Both cases pass on real processes.

@@ -9,3 +9,5 @@ Found by an independent tester (a model). It did so indefinitely if a line was r
 **Cost.** A rotation takes one checkpoint longer. New files of that source wait for the end of a store outage.
 
 **Test.** `SplitRenameTest`, which failed without the fix.
+
+**Rerun.** The case of the copy passes on real processes.
