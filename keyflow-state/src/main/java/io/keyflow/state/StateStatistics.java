@@ -12,6 +12,7 @@ package io.keyflow.state;
  *     since the last one, and the key groups that it cannot store as deltas
  * @param undoLogBytes memory held for in-memory rollback
  * @param largestKeyGroupBytes the largest part of {@code stateBytes} that one key group has
+ * @param undoTurnover all that the undo log has ever recorded, in multiples of its limit
  */
 public record StateStatistics(
     long keyCount,
@@ -21,4 +22,5 @@ public record StateStatistics(
     long dirtyBytes,
     long unstoredBytes,
     long undoLogBytes,
-    long largestKeyGroupBytes) {}
+    long largestKeyGroupBytes,
+    double undoTurnover) {}

@@ -26,6 +26,7 @@ public final class AttemptController implements LeaderComponent {
   private final LeaderContext context;
   private final Membership membership;
   private final List<SplitDiscovery> discoveries;
+  private final BooleanSupplier isCommittingReplication;
   private final BooleanSupplier isImporting;
   private final AttemptLauncher launcher;
   private final FailureRecovery recovery;
@@ -47,10 +48,12 @@ public final class AttemptController implements LeaderComponent {
       RecoveryTracker tracker,
       PreviewSender previews,
       List<SplitDiscovery> discoveries,
+      BooleanSupplier isCommittingReplication,
       BooleanSupplier isImporting) {
     this.context = context;
     this.membership = membership;
     this.discoveries = discoveries;
+    this.isCommittingReplication = isCommittingReplication;
     this.isImporting = isImporting;
     this.launcher = new AttemptLauncher(context, membership, sourceAccess, load, tracker);
     this.recovery =
@@ -89,6 +92,9 @@ public final class AttemptController implements LeaderComponent {
   public void advance() {
     if (context.getMetadata().getCheckpointsCount() == 0 || !launcher.isIdle()) {
       return;
+    }
+    if (!membership.getSuspects().isEmpty() && isCommittingReplication.getAsBoolean()) {
+      return; // That entry would precede the attempt, whose plan must use its copies (M4).
     }
     switch (decideNextStep()) {
       case Decision.Start(Assignment target, JobDescriptor job, AttemptCause cause) -> {

@@ -89,6 +89,11 @@ final class BarrierLifecycle implements LeaderComponent {
         : Optional.of(barriers.getLast());
   }
 
+  boolean isCommittingReplication() {
+    return writer.isWriting()
+        && barriers.stream().anyMatch(barrier -> barrier.getPhase() == BarrierPhase.REPLICATING);
+  }
+
   Optional<Upload> findUpload() {
     return barriers.stream().flatMap(barrier -> Stream.ofNullable(barrier.getUpload())).findFirst();
   }

@@ -40,6 +40,9 @@ final class BarrierSchedule {
   /** The catch-up after a recovery or a short pause stays below this. */
   private static final Duration MIN_BACKLOG = Duration.ofSeconds(2);
 
+  /** Survivors undo an interval, an alignment and what they process until a loss is detected (M4). */
+  private static final int MIN_INTERVALS_PER_UNDO_LOG = 3;
+
   /**
    * Keys expire, and owners notice a lost backup, only at a barrier. So an idle job gets one after
    * this long, which by default its durable checkpoint precedes.
@@ -228,7 +231,7 @@ final class BarrierSchedule {
     }
     long backlogNanos = activity.estimateBacklog().toNanos();
     return backlogNanos > MIN_BACKLOG.toNanos()
-        ? Math.min(backlogNanos, maxAlignmentTimeoutNanos)
+        ? Math.min(Math.min(backlogNanos, maxAlignmentTimeoutNanos), activity.estimateUndoRetentionNanos() / MIN_INTERVALS_PER_UNDO_LOG)
         : 0;
   }
 

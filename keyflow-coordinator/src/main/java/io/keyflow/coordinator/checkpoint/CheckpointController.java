@@ -88,6 +88,11 @@ public final class CheckpointController implements LeaderComponent {
     return uploads.findRepeatedlyFailingWorker();
   }
 
+  /** Returns whether the log is about to list other copies than it does now. */
+  public boolean isCommittingReplication() {
+    return lifecycle.isCommittingReplication();
+  }
+
   public boolean isFailingSince(CheckpointId firstId) {
     return uploads.isFailingSince(firstId);
   }

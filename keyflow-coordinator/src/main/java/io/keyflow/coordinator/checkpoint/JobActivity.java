@@ -65,6 +65,16 @@ final class JobActivity {
     }
   }
 
+  /** Returns the time in which the busiest task fills its undo log, or {@code Long.MAX_VALUE}. */
+  long estimateUndoRetentionNanos() {
+    double maxTurnoverPerSecond = 0;
+    for (WorkerSession member : membership.getMembers()) {
+      maxTurnoverPerSecond =
+          Math.max(maxTurnoverPerSecond, member.getStatistics().getUndoTurnoverPerSecond());
+    }
+    return (long) (1e9 / maxTurnoverPerSecond);
+  }
+
   /** Returns the time to read the waiting input at the present rate, or zero if nothing is read. */
   Duration estimateBacklog() {
     double lagRecordCount = 0;

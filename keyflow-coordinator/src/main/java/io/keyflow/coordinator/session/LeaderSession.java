@@ -118,6 +118,7 @@ public final class LeaderSession implements ControlServer.Listener {
             tracker,
             previews,
             discoveries,
+            checkpoints::isCommittingReplication,
             commands::isImporting);
     var redundancy = new RedundancyMonitor(context, membership, followerViews, backups);
     notifier =

@@ -84,9 +84,9 @@ class BarrierLifecycleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 1000, 80", "4000, 1000, 5", "4000, 0, 80"})
+  @CsvSource({"1000, 1000, 0, 80", "4000, 1000, 0, 5", "4000, 0, 0, 80", "4000, 1000, 0.33, 20"})
   void replicatesOncePerBacklogWhileTheJobCatchesUp(
-      long lagRecords, long recordsPerSecond, long expectedCount) {
+      long lagRecords, long recordsPerSecond, float undoTurnoverPerSecond, long expectedCount) {
     var leader = new LeaderFixture(3, Map.of("checkpoint.interval", "1h"));
     leader.waitUntil(() -> leader.getStatus().unprotectedKeyGroupCount() == 0);
     long firstId = 0;
@@ -100,7 +100,8 @@ class BarrierLifecycleTest {
               WorkerStatistics.newBuilder()
                   .setSampleTimeNanos(Duration.ofSeconds(second).toNanos())
                   .setSourceRecordCount(second * recordsPerSecond)
-                  .setSourceLagRecords(lagRecords));
+                  .setUndoTurnoverPerSecond(undoTurnoverPerSecond)
+.setSourceLagRecords(lagRecords));
       leader.events.runFor(Duration.ofSeconds(1));
       firstId = second == 3 ? leader.getReplicatedId() : firstId;
     }

@@ -89,6 +89,22 @@ class ReplicatedRecoveryTest {
   }
 
   @Test
+  void promotesTheBackupsOfACheckpointThatIsStillCommitting() {
+    lost.hasSeededBackups = false;
+    leader.waitUntil(() -> leader.getStatus().unprotectedKeyGroupCount() > 0);
+    long committingId = leader.getReplicatedId() + 1;
+    lost.hasSeededBackups = true;
+    leader.commitDelay = Duration.ofMillis(900);
+    leader.waitUntil(() -> lost.listTriggers().getLast().getCheckpointId() == committingId);
+    leader.events.runFor(Duration.ofMillis(50));
+
+    lost.process.loseMachine();
+    waitUntilPlanned(2);
+
+    assertThat(leader.getMetadata().getAttempt().getReplicatedCheckpointId()).isEqualTo(committingId);
+  }
+
+  @Test
   void previewsTheAttemptBeforeCommittingIt() {
     lost.process.loseMachine();
     leader.waitUntil(

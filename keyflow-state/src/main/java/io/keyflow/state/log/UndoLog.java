@@ -30,6 +30,7 @@ public final class UndoLog {
   private boolean isRecording;
   private long closedBytes;
   private long limitBytes;
+  private double closedTurnover;
 
   public UndoLog(TableSchema schema, long limitBytes) {
     this.schema = schema;
@@ -42,6 +43,11 @@ public final class UndoLog {
 
   public long getSizeBytes() {
     return closedBytes + buffer.getSizeBytes();
+  }
+
+  /** Returns the size of all records ever written, in multiples of the limit. */
+  public double getTurnover() {
+    return closedTurnover + (double) buffer.getSizeBytes() / Math.max(1, limitBytes);
   }
 
   /** Marks the present state as that of {@code checkpointId}. */
@@ -63,6 +69,7 @@ public final class UndoLog {
   /** Discards everything, and records nothing until {@link #startGeneration}. */
   public void clear() {
     discardBefore(Long.MAX_VALUE);
+    closedTurnover = getTurnover();
     buffer.clear();
     isRecording = false;
   }
@@ -126,6 +133,7 @@ public final class UndoLog {
 
   private void closeGeneration() {
     if (isRecording) {
+      closedTurnover = getTurnover();
       long sizeBytes = buffer.getSizeBytes() + GENERATION_OVERHEAD_BYTES;
       closedGenerations.addLast(
           new Generation(startCheckpointId, buffer.takeLastSegments(), sizeBytes));

@@ -417,7 +417,8 @@ public final class KeyedStore implements AutoCloseable {
         dirtyBytes,
         snapshotter.estimateUnstoredBytes(),
         undoLog.getSizeBytes(),
-        largestKeyGroupBytes);
+        largestKeyGroupBytes,
+        undoLog.getTurnover());
   }
 
   /** Creates a reader for one other thread. Any thread may call this. */

@@ -25,12 +25,15 @@ final class StatisticsSampler {
   private final List<KeyedTask<?>> keyedTasks;
   private final HotKeyEstimator hotKeys;
   private final LoadSampler load;
+  private final double[] undoTurnovers;
+  private long previousSampleNanos;
 
   StatisticsSampler(Tasks tasks) {
     sourceTasks = tasks.listSourceTasks();
     keyedTasks = tasks.listKeyedTasks();
     hotKeys = new HotKeyEstimator(keyedTasks);
     load = new LoadSampler(tasks);
+    undoTurnovers = new double[keyedTasks.size()];
   }
 
   /** Returns the tasks' statistics. State sizes date from the previous call. */
@@ -65,8 +68,21 @@ final class StatisticsSampler {
         .setStateBytes(sumOverStages(task -> task.getStateStatistics().stateBytes()))
         .setKeyCount(sumOverStages(task -> task.getStateStatistics().keyCount()))
         .setStateChanged(sumOverStages(task -> task.getStateStatistics().dirtyBytes()) > 0)
+        .setUndoTurnoverPerSecond(sampleUndoTurnoverPerSecond(nowNanos))
         .setTaskStallMillis(NANOSECONDS.toMillis(stallNanos))
         .addAllHotKeys(hotKeys.estimateHotKeys());
+  }
+
+  private float sampleUndoTurnoverPerSecond(long nowNanos) {
+    double maxIncrease = 0;
+    for (int index = 0; index < undoTurnovers.length; index++) {
+      double turnover = keyedTasks.get(index).getStatistics().getStateStatistics().undoTurnover();
+      maxIncrease = Math.max(maxIncrease, turnover - undoTurnovers[index]);
+      undoTurnovers[index] = turnover;
+    }
+    long elapsedNanos = Math.max(1, nowNanos - previousSampleNanos);
+    previousSampleNanos = nowNanos;
+    return (float) (1e9 * maxIncrease / elapsedNanos);
   }
 
   private long sumOverSources(ToLongFunction<SourceStatus> statistic) {

@@ -84,12 +84,12 @@ class DataflowMemoryTest {
     var quota = new MemoryQuota(limited.memory, 1);
     limited.memory.limits = new MemoryLimits(2_000_000, 1_000_000, "the cgroup");
     MemoryQuota.Account account =
-        quota.openAccount(new StateStatistics(0, 0, 900_000, 0, 0, 0, 0, 0));
+        quota.openAccount(new StateStatistics(0, 0, 900_000, 0, 0, 0, 0, 0, 0));
     long maxQueueBytes = quota.getMaxQueueBytes();
     assertThat(account.isOverrun()).isFalse();
 
     account.addInputBytes(1000);
-    account.setStatistics(new StateStatistics(0, 0, 1_200_000, 0, 1_200_000, 0, 0, 0));
+    account.setStatistics(new StateStatistics(0, 0, 1_200_000, 0, 1_200_000, 0, 0, 0, 0));
     limited.memory.allocatedBytes = 1_200_000;
 
     assertThat(account.isOverrun()).isTrue();
@@ -101,12 +101,12 @@ class DataflowMemoryTest {
     var quota = new MemoryQuota(limited.memory, 1);
     limited.memory.limits = new MemoryLimits(2_000_000, 1_000_000, "the cgroup");
     MemoryQuota.Account account =
-        quota.openAccount(new StateStatistics(0, 0, 700_000, 0, 0, 20_000, 0, 0));
+        quota.openAccount(new StateStatistics(0, 0, 700_000, 0, 0, 20_000, 0, 0, 0));
     quota.getBackupMemory().setBackupBytes(900_000);
     limited.memory.allocatedBytes = 1_620_000;
     assertThat(quota.isCheckpointRequested()).isFalse();
 
-    account.setStatistics(new StateStatistics(0, 0, 700_000, 0, 0, 50_000, 0, 0));
+    account.setStatistics(new StateStatistics(0, 0, 700_000, 0, 0, 50_000, 0, 0, 0));
     limited.memory.allocatedBytes = 1_650_000;
 
     assertThat(quota.isCheckpointRequested()).isTrue();
@@ -121,11 +121,11 @@ class DataflowMemoryTest {
     limited.memory.limits = new MemoryLimits(1200 * mib, 600 * mib, "the cgroup");
     limited.memory.allocatedBytes = 450 * mib;
     MemoryQuota.Account account =
-        quota.openAccount(new StateStatistics(1, 0, 450 * mib, 0, 0, 450 * mib, 0, 450 * mib));
+        quota.openAccount(new StateStatistics(1, 0, 450 * mib, 0, 0, 450 * mib, 0, 450 * mib, 0));
     assertThat(quota.hasRoomForSeed(450 * mib, true)).as("before its base is stored").isFalse();
     assertThat(quota.hasRoomForSeed(mib, false)).as("for a small key group").isTrue();
 
-    account.setStatistics(new StateStatistics(1, 0, 450 * mib, 0, 0, 0, 0, 450 * mib));
+    account.setStatistics(new StateStatistics(1, 0, 450 * mib, 0, 0, 0, 0, 450 * mib, 0));
     assertThat(quota.hasRoomForSeed(450 * mib, false)).isTrue();
 
     quota.getBackupMemory().setBackupBytes(400 * mib);

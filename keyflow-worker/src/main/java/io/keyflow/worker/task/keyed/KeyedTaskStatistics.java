@@ -45,7 +45,7 @@ public final class KeyedTaskStatistics {
   private double recentNanos = 1e7;
   private volatile long watermarkMillis = Long.MIN_VALUE;
   private volatile double bytesPerNano = recentBytes / recentNanos;
-  private volatile StateStatistics stateStatistics = new StateStatistics(0, 0, 0, 0, 0, 0, 0, 0);
+  private volatile StateStatistics stateStatistics = new StateStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   private volatile long readUpToNanos = Progress.UNKNOWN_TIME;
   private volatile boolean isReadUpToFrozen;
