@@ -133,7 +133,7 @@ final class MetadataTransitions {
       OutputTransitions.removeRecords(command.getRemoveRecords(), next.getOutputBuilder());
     }
     if (command.hasImportedJob()) {
-      next.setInput(InputPositions.applyRestore(command.getInput(), current.getInput()))
+      next.setInput(ReplayPositions.applyRestore(InputPositions.applyRestore(command.getInput(), current.getInput()), current.getInput(), next.getOutput().getReplaysList()))
           .setJob(command.getImportedJob())
           .setMinAttempt(Math.max(current.getMinAttempt(), command.getMinAttempt()))
           .setSuspended(false);

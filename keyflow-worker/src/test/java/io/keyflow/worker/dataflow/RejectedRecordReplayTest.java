@@ -91,6 +91,28 @@ class RejectedRecordReplayTest {
   }
 
   @Test
+  void catchesUpOnlyAfterTheReplaysOfALostCheckpoint() throws IOException {
+    try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, Map.of())) {
+      addReplay(Collections.nCopies(3, createSourceRecord(new Event(KEY, KEY, 0).toJson())));
+      cluster.takeCheckpoint();
+      cluster.saved.setRegainReplayBlock(2, 0);
+      for (int round = 0; round < 2; round++) {
+        cluster.startAttempt(cluster.workers);
+        cluster.advanceMillis(5000);
+        assertThat(cluster.workers).allMatch(worker -> worker.caughtUpAttempt < cluster.attempt);
+        cluster.takeCheckpoint();
+      }
+
+      sendReplays(cluster);
+      cluster.waitUntilCaughtUp();
+
+      assertThat(cluster.readCount(0, KEY)).isEqualTo(3);
+      cluster.takeCheckpoint();
+      assertThat(cluster.saved.getReplayPosition().getRegainSequence()).isZero();
+    }
+  }
+
+  @Test
   void sendsARecordOfARenamedSourceToTheSourceThatReadsItsPartitionNow() throws IOException {
     try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, Map.of())) {
       addReplay(List.of(createSourceRecord(new Event(KEY, KEY, 0).toJson()).setSource("former")));

@@ -49,6 +49,10 @@ final class SavedCheckpoints {
     return clocks.get(stage);
   }
 
+  void setRegainReplayBlock(long sequence, int blockIndex) {
+    replayPosition = replayPosition.toBuilder().setRegainSequence(sequence).setRegainBlockIndex(blockIndex).build();
+  }
+
   void setRegainOffset(long offset) {
     positions.replaceAll((_, position) -> position.toBuilder().setRegainOffset(offset).build());
   }

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Feeds the job the rejected records that an operator replays. It is a producer of every stage, and
- * holds back neither watermarks nor a recovery. It runs on the attempt's first worker only.
+ * holds back no watermark, and a recovery only until its regain position (R2). It runs on the attempt's first worker only.
  *
  * <p>Invariant: at a barrier, exactly the blocks before the task's position are in its output.
  */
@@ -200,7 +200,18 @@ public final class ReplayTask extends MailboxTask {
       }
       this.router = new ReplayRouter(definition, epoch, channelsByStage);
       this.output = router.getOutput();
-      output.writeProgress(new Progress(Watermark.NONE, true, Progress.NO_INPUT));
+      writeProgress();
+    }
+
+    private void writeProgress() {
+      boolean hasRegained =
+          position.getSequence() > position.getRegainSequence()
+              || (position.getSequence() == position.getRegainSequence()
+                  && position.getBlockIndex() >= position.getRegainBlockIndex());
+      if (hasRegained) {
+        position = position.toBuilder().clearRegainSequence().clearRegainBlockIndex().build();
+      }
+      output.writeProgress(new Progress(Watermark.NONE, hasRegained, Progress.NO_INPUT));
     }
 
     void startReading(List<Replay> pendingReplays, CheckpointStore replayStore) {
@@ -257,6 +268,9 @@ public final class ReplayTask extends MailboxTask {
               .setSequence(block.isLast() ? readSequence + 1 : readSequence)
               .setBlockIndex(block.isLast() ? 0 : start.getBlockIndex() + 1)
               .build();
+      if (position.getRegainSequence() > 0) {
+        writeProgress();
+      }
       if (block.isLast()) {
         isCheckpointRequested = true;
       }

@@ -1,0 +1,74 @@
+package io.keyflow.coordinator.metadata;
+
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.ReplayPosition;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Makes a restored checkpoint remember how far a replaced one had replayed rejected records (R2).
+ * All functions are pure.
+ */
+final class ReplayPositions {
+  private record Block(long sequence, int index) {}
+
+  private static final Comparator<Block> ORDER =
+      Comparator.comparingLong(Block::sequence).thenComparingInt(Block::index);
+
+  private ReplayPositions() {}
+
+  /** Continues {@link InputPositions#applyRestore}, whose result {@code restored} is. */
+  static InputPosition applyRestore(
+      InputPosition restored, InputPosition replaced, List<Replay> replays) {
+    InputPosition accepted =
+        restored.getReplay().getRegainSequence() == 0
+            ? restored
+            : setRegainBlock(restored, new Block(0, 0));
+    boolean isOlder =
+        ORDER.compare(getNextBlock(restored), getNextBlock(replaced)) < 0
+            || restored.getSplitsList().stream().anyMatch(SplitPosition::hasRegainOffset);
+    return isOlder ? addRegainPosition(accepted, replaced, replays) : accepted;
+  }
+
+  /**
+   * The restore of another cluster's state skips sequences, so the result is limited to a position
+   * that reading {@code replays} reaches.
+   */
+  static InputPosition addRegainPosition(
+      InputPosition restored, InputPosition replaced, List<Replay> replays) {
+    Block greatest =
+        Collections.max(
+            List.of(getNextBlock(replaced), getRegainBlock(replaced), getRegainBlock(restored)),
+            ORDER);
+    Block start = getNextBlock(restored);
+    return replays.stream()
+        .map(Replay::getSequence)
+        .filter(
+            sequence ->
+                sequence >= start.sequence() && ORDER.compare(new Block(sequence, 0), greatest) < 0)
+        .map(sequence -> Collections.min(List.of(new Block(sequence + 1, 0), greatest), ORDER))
+        .filter(end -> ORDER.compare(start, end) < 0)
+        .max(ORDER)
+        .map(end -> setRegainBlock(restored, end))
+        .orElse(restored);
+  }
+
+  private static Block getNextBlock(InputPosition input) {
+    return new Block(input.getReplay().getSequence(), input.getReplay().getBlockIndex());
+  }
+
+  private static Block getRegainBlock(InputPosition input) {
+    return new Block(input.getReplay().getRegainSequence(), input.getReplay().getRegainBlockIndex());
+  }
+
+  private static InputPosition setRegainBlock(InputPosition input, Block block) {
+    ReplayPosition.Builder position =
+        input.getReplay().toBuilder()
+            .setRegainSequence(block.sequence())
+            .setRegainBlockIndex(block.index());
+    return input.toBuilder().setReplay(position).build();
+  }
+}
