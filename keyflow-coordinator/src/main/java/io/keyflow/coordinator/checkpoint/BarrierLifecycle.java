@@ -47,6 +47,9 @@ final class BarrierLifecycle implements LeaderComponent {
   /** For an answer that should already have been sent, perhaps to the previous leader. */
   private static final Duration LATE_ANSWER_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A write that takes longer may never commit, so no recovery waits for it. */
+  private static final Duration MAX_AWAITED_WRITE_DURATION = Duration.ofSeconds(1);
+
   private final LeaderContext context;
   private final Membership membership;
   private final BarrierSchedule schedule;
@@ -63,6 +66,9 @@ final class BarrierLifecycle implements LeaderComponent {
 
   /** The log entry of the barrier in the phase COMMITTING. */
   private CompleteCheckpoint completion = CompleteCheckpoint.getDefaultInstance();
+
+  /** 0 unless the latest write completes a replicated checkpoint. */
+  private long replicationWriteDeadlineNanos;
 
   BarrierLifecycle(
       LeaderContext context,
@@ -90,8 +96,7 @@ final class BarrierLifecycle implements LeaderComponent {
   }
 
   boolean isCommittingReplication() {
-    return writer.isWriting()
-        && barriers.stream().anyMatch(barrier -> barrier.getPhase() == BarrierPhase.REPLICATING);
+    return writer.isWriting() && !context.getLoop().hasReached(replicationWriteDeadlineNanos);
   }
 
   Optional<Upload> findUpload() {
@@ -185,6 +190,10 @@ final class BarrierLifecycle implements LeaderComponent {
         default -> {}
       }
       if (writer.isIdle()) {
+        replicationWriteDeadlineNanos =
+            barrier.getPhase() == BarrierPhase.REPLICATING
+                ? context.getNowNanos() + MAX_AWAITED_WRITE_DURATION.toNanos()
+                : 0;
         proposeEntry(barrier);
       }
     }

@@ -40,7 +40,9 @@ final class BarrierSchedule {
   /** The catch-up after a recovery or a short pause stays below this. */
   private static final Duration MIN_BACKLOG = Duration.ofSeconds(2);
 
-  /** Survivors undo an interval, an alignment and what they process until a loss is detected (M4). */
+  /**
+   * Survivors undo an interval, an alignment and what they process until a loss is detected (M4).
+   */
   private static final int MIN_INTERVALS_PER_UNDO_LOG = 3;
 
   /**
@@ -231,7 +233,9 @@ final class BarrierSchedule {
     }
     long backlogNanos = activity.estimateBacklog().toNanos();
     return backlogNanos > MIN_BACKLOG.toNanos()
-        ? Math.min(Math.min(backlogNanos, maxAlignmentTimeoutNanos), activity.estimateUndoRetentionNanos() / MIN_INTERVALS_PER_UNDO_LOG)
+        ? Math.min(
+            Math.min(backlogNanos, maxAlignmentTimeoutNanos),
+            activity.estimateUndoRetentionNanos() / MIN_INTERVALS_PER_UNDO_LOG)
         : 0;
   }
 

@@ -133,7 +133,11 @@ final class MetadataTransitions {
       OutputTransitions.removeRecords(command.getRemoveRecords(), next.getOutputBuilder());
     }
     if (command.hasImportedJob()) {
-      next.setInput(ReplayPositions.applyRestore(InputPositions.applyRestore(command.getInput(), current.getInput()), current.getInput(), next.getOutput().getReplaysList()))
+      next.setInput(
+              ReplayPositions.applyRestore(
+                  InputPositions.applyRestore(command.getInput(), current.getInput()),
+                  current.getInput(),
+                  next.getOutput().getReplaysList()))
           .setJob(command.getImportedJob())
           .setMinAttempt(Math.max(current.getMinAttempt(), command.getMinAttempt()))
           .setSuspended(false);

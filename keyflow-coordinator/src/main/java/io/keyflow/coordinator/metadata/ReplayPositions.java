@@ -61,7 +61,8 @@ final class ReplayPositions {
   }
 
   private static Block getRegainBlock(InputPosition input) {
-    return new Block(input.getReplay().getRegainSequence(), input.getReplay().getRegainBlockIndex());
+    return new Block(
+        input.getReplay().getRegainSequence(), input.getReplay().getRegainBlockIndex());
   }
 
   private static InputPosition setRegainBlock(InputPosition input, Block block) {

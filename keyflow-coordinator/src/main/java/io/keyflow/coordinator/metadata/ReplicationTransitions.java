@@ -50,7 +50,9 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
               InputPositions.addRegainOffsets(
                   current.getInput(), current.getReplicatedCheckpoint().getInput()));
       ReplicatedCheckpoint lost = current.getReplicatedCheckpoint();
-      next.setInput(ReplayPositions.addRegainPosition(next.getInput(), lost.getInput(), current.getOutput().getReplaysList()));
+      next.setInput(
+          ReplayPositions.addRegainPosition(
+              next.getInput(), lost.getInput(), current.getOutput().getReplaysList()));
       if (lost.getCheckpointId() > MetadataQueries.getDurableCheckpointId(current).value()) {
         next.setInput(
             InputPositions.addRegainTimes(

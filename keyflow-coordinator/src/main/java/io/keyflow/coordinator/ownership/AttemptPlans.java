@@ -57,7 +57,7 @@ final class AttemptPlans {
     startReadUpToMillis = MetadataQueries.getReadUpToMillis(metadata);
     hasOffsetsToRegain =
         startPositions.values().stream().anyMatch(SplitPosition::hasRegainOffset)
- || startInput.getReplay().getRegainSequence() > 0
+            || startInput.getReplay().getRegainSequence() > 0
             || startInput.getWatermarksList().stream().anyMatch(StageWatermark::hasRegainTimes);
     // Every attempt from one checkpoint starts at the same job time, on every leader.
     startJobMillis =

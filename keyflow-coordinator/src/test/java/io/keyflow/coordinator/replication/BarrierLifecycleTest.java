@@ -101,7 +101,7 @@ class BarrierLifecycleTest {
                   .setSampleTimeNanos(Duration.ofSeconds(second).toNanos())
                   .setSourceRecordCount(second * recordsPerSecond)
                   .setUndoTurnoverPerSecond(undoTurnoverPerSecond)
-.setSourceLagRecords(lagRecords));
+                  .setSourceLagRecords(lagRecords));
       leader.events.runFor(Duration.ofSeconds(1));
       firstId = second == 3 ? leader.getReplicatedId() : firstId;
     }

@@ -101,7 +101,8 @@ class ReplicatedRecoveryTest {
     lost.process.loseMachine();
     waitUntilPlanned(2);
 
-    assertThat(leader.getMetadata().getAttempt().getReplicatedCheckpointId()).isEqualTo(committingId);
+    assertThat(leader.getMetadata().getAttempt().getReplicatedCheckpointId())
+        .isEqualTo(committingId);
   }
 
   @Test

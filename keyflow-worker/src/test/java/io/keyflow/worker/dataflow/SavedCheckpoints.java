@@ -50,7 +50,11 @@ final class SavedCheckpoints {
   }
 
   void setRegainReplayBlock(long sequence, int blockIndex) {
-    replayPosition = replayPosition.toBuilder().setRegainSequence(sequence).setRegainBlockIndex(blockIndex).build();
+    replayPosition =
+        replayPosition.toBuilder()
+            .setRegainSequence(sequence)
+            .setRegainBlockIndex(blockIndex)
+            .build();
   }
 
   void setRegainOffset(long offset) {

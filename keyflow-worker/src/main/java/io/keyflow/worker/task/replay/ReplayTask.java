@@ -42,7 +42,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Feeds the job the rejected records that an operator replays. It is a producer of every stage, and
- * holds back no watermark, and a recovery only until its regain position (R2). It runs on the attempt's first worker only.
+ * holds back no watermark, and a recovery only until its regain position (R2). It runs on the
+ * attempt's first worker only.
  *
  * <p>Invariant: at a barrier, exactly the blocks before the task's position are in its output.
  */
