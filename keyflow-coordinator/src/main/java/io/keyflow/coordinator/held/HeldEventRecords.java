@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
@@ -36,17 +37,25 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
   private static final int MAX_TRY_COUNT = 3;
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
+  private static final Duration RECOVERY_LISTING_TIMEOUT = Duration.ofSeconds(1);
+
   /** Exceeds the default {@code worker.function-timeout}. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
 
   @Override
-  public RecordPage listRecords(RecordSelection selection, @Nullable String cursor, int limit) {
-    // The stored records must remain listable while the workers restore or are missing.
-    if (!selection.includesKind(RecordSelection.HELD)
-        || (selection.kind() == null && !MetadataQueries.isServing(operations.getMetadata()))) {
-      return new RecordPage(List.of(), null);
+  public RecordPage listRecords(RecordSelection selection, @Nullable String cursor, int limit)
+      throws IOException {
+    var emptyPage = new RecordPage(List.of(), null);
+    if (!selection.includesKind(RecordSelection.HELD)) {
+      return emptyPage;
     }
-    return listPage(selection, cursor, Math.min(limit, PAGE_SIZE));
+    CompletableFuture<RecordPage> page = listPage(selection, cursor, Math.min(limit, PAGE_SIZE));
+    if (selection.kind() != null || MetadataQueries.isServing(operations.getMetadata())) {
+      return page.join();
+    }
+    // The stored records must remain listable while the workers restore or are missing.
+    MetadataWaiter.waitUntil(operations, RECOVERY_LISTING_TIMEOUT, _ -> page.isDone());
+    return page.exceptionally(_ -> emptyPage).getNow(emptyPage);
   }
 
   @Override
@@ -90,7 +99,10 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
             .setRejectsLaterFailures(selection.ids().isEmpty() && selection.cause() == null)
             .build();
     for (int tryCount = 1; !failureCountsById.isEmpty(); tryCount++) {
-      MetadataWaiter.waitUntil(operations, RECOVERY_TIMEOUT, MetadataQueries::isServing);
+      // The first try does not wait, because a selected record can be what blocks the recovery.
+      if (tryCount > 1) {
+        MetadataWaiter.waitUntil(operations, RECOVERY_TIMEOUT, MetadataQueries::isServing);
+      }
       try {
         return applyDurably(request, failureCountsById);
       } catch (CompletionException e) {
@@ -166,7 +178,7 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
     Map<String, Long> failureCountsById = new LinkedHashMap<>();
     String cursor = null;
     do {
-      RecordPage page = listPage(selection, cursor, PAGE_SIZE);
+      RecordPage page = listPage(selection, cursor, PAGE_SIZE).join();
       page.records()
           .forEach(
               record ->
@@ -177,18 +189,22 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
     return failureCountsById;
   }
 
-  private RecordPage listPage(RecordSelection selection, @Nullable String cursor, int limit) {
-    List<HeldEvent> events =
-        operations
-            .submitHeldEventsRequest(
-                HeldEventsRequest.newBuilder()
-                    .setAfterId(cursor == null ? "" : cursor)
-                    .setLimit(limit)
-                    .build())
-            .join();
-    return new RecordPage(
-        events.stream().map(HeldEventRecords::createRecord).filter(selection::matches).toList(),
-        events.isEmpty() || events.size() < limit ? null : events.getLast().getId());
+  private CompletableFuture<RecordPage> listPage(
+      RecordSelection selection, @Nullable String cursor, int limit) {
+    return operations
+        .submitHeldEventsRequest(
+            HeldEventsRequest.newBuilder()
+                .setAfterId(cursor == null ? "" : cursor)
+                .setLimit(limit)
+                .build())
+        .thenApply(
+            events ->
+                new RecordPage(
+                    events.stream()
+                        .map(HeldEventRecords::createRecord)
+                        .filter(selection::matches)
+                        .toList(),
+                    events.isEmpty() || events.size() < limit ? null : events.getLast().getId()));
   }
 
   private static ObjectNode createRecord(HeldEvent event) {

@@ -581,6 +581,7 @@ public final class RestoreProcedure {
     private final CompletableFuture<Result> result = new CompletableFuture<>();
     private Optional<RemoveRecords> removal = Optional.empty();
     private Optional<ReplayPosition> replayPosition = Optional.empty();
+    private List<SplitPosition> replacedSplits = List.of();
     private boolean isCatalogDropped;
     private boolean dropsReflectedInput;
 
@@ -610,7 +611,7 @@ public final class RestoreProcedure {
     @Override
     public void amendCompletion(CompleteCheckpoint.Builder completion) {
       removal.ifPresent(completion::setRemoveRecords);
-      completion.setDropsReflectedInput(dropsReflectedInput);
+      completion.setDropsReflectedInput(dropsReflectedInput).addAllReplacedSplits(replacedSplits);
     }
 
     @Override
@@ -674,6 +675,18 @@ public final class RestoreProcedure {
       }
       if (start.findLostCluster().isPresent()) {
         inheritReplays(continued, clusterId, checkpointId);
+      }
+      if (start.request().uri() != null || start.request().checkpointId() != null) {
+        replacedSplits =
+            ReplacedPositions.listReachablePositions(
+                start.findLostCluster().isPresent()
+                    ? start.previous()
+                    : operations.getMetadata().getInput(),
+                deployment.sources());
+        List<SplitPosition> starts =
+            ReplacedPositions.listMissingStarts(
+                replacedSplits, manifest.getInput(), deployment.sources());
+        manifest.getInputBuilder().addAllSplits(starts);
       }
       result.complete(
           new Result(

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input of a split that is younger than the restored state is never skipped silently. */
 class AddedSplitRestoreTest extends RestoreScenario {
@@ -29,6 +30,25 @@ class AddedSplitRestoreTest extends RestoreScenario {
           .map(SplitPosition::getNextOffset)
           .containsExactly(0L, 15L);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void olderStateMustRegainThePositionsOfOldAndAddedSplits(boolean isLogLost) throws Exception {
+    cluster.writeSavepoint("savepoint");
+    services.addSplit();
+    cluster.startNextTerm();
+    cluster.completeCheckpoint(20, "alerts");
+    if (isLogLost) {
+      loseLog();
+    }
+
+    cluster.restoreState(requestSavepoint("savepoint", false));
+
+    assertThat(cluster.getMetadata().getInput().getSplitsList())
+        .allMatch(split -> split.getNextOffset() == 0)
+        .map(SplitPosition::getRegainOffset)
+        .containsExactly(20L, 20L);
   }
 
   @Test
