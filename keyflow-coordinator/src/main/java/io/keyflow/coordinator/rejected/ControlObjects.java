@@ -148,6 +148,17 @@ public final class ControlObjects {
     return RejectedCatalog.getDefaultInstance();
   }
 
+  /** Returns the highest catalog version that is marked as committed, or 0. */
+  long readCommittedVersion(String clusterId) throws IOException {
+    String prefix = getPrefix(clusterId);
+    return store.listAllObjects(prefix).stream()
+        .map(object -> FILE_NAME.matcher(object.name().substring(prefix.length())))
+        .filter(matcher -> matcher.matches() && "committed".equals(matcher.group(2)))
+        .mapToLong(matcher -> Long.parseLong(requireNonNull(matcher.group(1))))
+        .max()
+        .orElse(0);
+  }
+
   /** Lists every replay of a cluster whose log is lost, oldest first. */
   List<Replay> listAllReplays(String clusterId) throws IOException {
     String prefix = getPrefix(clusterId);

@@ -26,6 +26,10 @@ final class DigestMultiset {
     return (digest.getMostSignificantBits() ^ digest.getLeastSignificantBits()) | 1;
   }
 
+  void undoRemovals() {
+    removedIndexes.clear();
+  }
+
   boolean isEmpty() {
     return digests.length == 0;
   }

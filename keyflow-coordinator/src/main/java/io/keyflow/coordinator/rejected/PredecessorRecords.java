@@ -184,7 +184,7 @@ public final class PredecessorRecords {
   }
 
   /** Omits the fields that are not content. */
-  private static long computeDigest(ReplayRecord record) {
+  static long computeDigest(ReplayRecord record) {
     return DigestMultiset.computeDigest(
         record.toBuilder().clearPartitionShared().clearLate().clearSink().build());
   }

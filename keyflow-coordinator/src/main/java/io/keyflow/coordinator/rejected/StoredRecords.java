@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tools.jackson.core.JacksonException;
@@ -42,6 +43,9 @@ public final class StoredRecords {
   private final RemainingFiles remaining;
   private final List<Replay> replays;
   private final boolean hasCatalog;
+
+  /** The records of any later replay can still be among the remaining ones. */
+  private long lastRemovedSequence = Long.MAX_VALUE;
 
   private StoredRecords(
       CheckpointStore store, RemainingFiles remaining, List<Replay> replays, boolean hasCatalog) {
@@ -76,7 +80,9 @@ public final class StoredRecords {
       skipDamagedObject("the catalog of cluster " + clusterId, e);
       remaining = listAllFiles(store, clusterId);
     }
-    return new StoredRecords(store, remaining, objects.listAllReplays(clusterId), false);
+    var records = new StoredRecords(store, remaining, objects.listAllReplays(clusterId), false);
+    records.lastRemovedSequence = objects.readCommittedVersion(clusterId);
+    return records;
   }
 
   /** Returns whether the catalog that {@code metadata} names is missing or corrupt. */
@@ -144,10 +150,18 @@ public final class StoredRecords {
     }
   }
 
-  /** Visits the replayed records from {@code start} on. */
+  /** Visits the replayed records from {@code start} on, except those that are still listed. */
   void visitReplays(ReplayPosition start, LongPredicate checkpointFilter, Visitor visitor)
       throws IOException {
+    LongStream.Builder digests = LongStream.builder();
+    if (!replays.isEmpty() && replays.getLast().getSequence() > lastRemovedSequence) {
+      visitFiles(
+          checkpointFilter, (_, record) -> digests.add(PredecessorRecords.computeDigest(record)));
+    }
+    var listed = new DigestMultiset(digests.build());
     for (Replay replay : Replays.listPending(replays, start)) {
+      boolean mayBeListed = replay.getSequence() > lastRemovedSequence;
+      listed.undoRemovals();
       CheckpointObjectReader reader = Replays.openReplay(store, replay);
       int firstIndex = replay.getSequence() == start.getSequence() ? start.getBlockIndex() : 0;
       try {
@@ -155,7 +169,9 @@ public final class StoredRecords {
             reader.readIndex().stream().skip(firstIndex).toList(),
             (_, entry, content) -> {
               for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
-                if (checkpointFilter.test(record.getCheckpointId())) {
+                if (checkpointFilter.test(record.getCheckpointId())
+                    && !(mayBeListed
+                        && listed.removeDigest(PredecessorRecords.computeDigest(record)))) {
                   ByteWriter line =
                       Replays.formatRecord(record, PredecessorRecords.UNAPPLIED_CAUSE).finishJson();
                   visitor.visitRecord(

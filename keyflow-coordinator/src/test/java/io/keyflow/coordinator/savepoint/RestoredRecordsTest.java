@@ -446,6 +446,27 @@ class RestoredRecordsTest extends RestoreScenario {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsARecordOnceWhoseReplaysALostLogHasInterrupted(boolean restoresLatestFirst)
+      throws IOException {
+    rejectOffsets(10, 1);
+    for (int tryCount = 0; tryCount < 2; tryCount++) {
+      var _ =
+          new RejectedRecordEditor(cluster.store, cluster.process)
+              .prepareRemoval(cluster.getMetadata(), selectOffset(1), true, _ -> {});
+    }
+    services.source.setStartOffset(0, 10);
+    loseLog();
+    if (restoresLatestFirst) {
+      cluster.restoreState(LATEST);
+    }
+
+    cluster.restoreState(EMPTY);
+
+    assertOnlyReplayableOffsets(1);
+  }
+
   @Test
   void keepsAReplayedRecordButNotItsHeldEvent() throws IOException {
     rejectOffsets(10, 1);
