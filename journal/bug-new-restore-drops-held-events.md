@@ -10,4 +10,4 @@
 
 **Cost and limits:** Such a restore reads both states twice more while the job is stopped, in batches of about 256 MiB off the coordinator's heap. Held events in a damaged object, and held timers, are not kept. A held event has only its split's name, so one of a file can become `ambiguous`, and one of a topic that was recreated while it was held is taken for the new topic's.
 
-**Test:** `RestoredRecordsTest`, `HeldEventRestoreIT`. On real processes, restores of a savepoint with and without a lost log ended with each event applied once.
+**Test:** `RestoredRecordsTest`, `HeldEventRestoreIT`. On real processes, an empty restore, and restores of a savepoint with and without a lost log, ended with each event applied once.
