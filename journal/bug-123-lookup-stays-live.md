@@ -7,3 +7,4 @@
 - **Cost:** None.
 - **Test:** `SubscriptionTest.endsSubscriptionsOfStoppedJob`, and "calls a lookup live only while its owner serves without lag" in `dashboard.test.js`.
 - **Rerun:** On real processes, a subscriber gets `sunsubscribe` after `savepoint --stop`. The Java test fails without the fix.
+- **Control:** Its browser tests fail with the scripts of 0.2.0's page.

@@ -6,3 +6,4 @@
 - **Fix:** `/v1/job` has `views_by_stage`, and the link names its stage. An unknown view, or a stage without one, gets a message and no read.
 - **Cost:** One more field in `/v1/job`.
 - **Test:** "links a hot key to a view of its stage, and refuses an unknown view" in `dashboard.test.js`.
+- **Control:** Its browser tests fail with the scripts of 0.2.0's page.

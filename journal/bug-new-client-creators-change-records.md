@@ -9,3 +9,5 @@ Found by an independent tester (a model). An enum's creator changed a constant, 
 **Cost.** Such records are buffered. `@JsonProperty(required = true)` on a null component and some forms of `@JsonTypeInfo` still give an error: `client-refuses-annotated-record` is open.
 
 **Test.** `CodecRulesTest.callsTheCreatorOfAnEnumOnlyForOtherNames`, `readsASubtypeThatJacksonsAnnotationsDoNotList` and `refusesAComponentThatACreatorOrAnAnySetterWouldHide`, which failed without the fix.
+
+**Rerun.** The job now refuses two of the tester's types at its start, so one was removed and one corrected. Of the 21 records, 15 are equal and 6 give an error, so the case still fails.

@@ -10,4 +10,4 @@ Found by an independent tester (a model). It did so indefinitely if a line was r
 
 **Test.** `SplitRenameTest`, which failed without the fix.
 
-**Rerun.** The case of the copy passes on real processes.
+**Rerun.** Both cases pass on real processes.

@@ -8,6 +8,7 @@ import io.keyflow.coordinator.health.SourceAccess;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
+import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.ownership.PreviewSender;
 import io.keyflow.coordinator.replication.BackupController;
@@ -139,7 +140,7 @@ public final class AttemptController implements LeaderComponent {
     }
     List<SplitMove> moves =
         discoveries.stream().flatMap(discovery -> discovery.getMoves().stream()).toList();
-    if (!moves.isEmpty() && context.isStoreOwner()) {
+    if (!moves.isEmpty() && context.getStoreAccess() == StoreAccess.OWNED) {
       return new Decision.ChangeSplits(
           context.getMetadata().getJob(), SplitChanges.newBuilder().addAllMoves(moves).build());
     }

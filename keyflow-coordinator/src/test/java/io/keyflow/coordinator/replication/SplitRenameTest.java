@@ -3,7 +3,6 @@ package io.keyflow.coordinator.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -26,11 +25,10 @@ class SplitRenameTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "rename-in-store-outage", message = "attempt in the outage")
   void keepsTheAttemptUntilTheStoreReturns() {
     long attempt = leader.getMetadata().getAttempt().getNumber();
     leader.workers.forEach(worker -> worker.maxSplitOffset = 0);
-    leader.store.getOutage().activateFor(Duration.ofSeconds(60));
+    leader.store.getOutage().activate();
     leader.events.runFor(Duration.ofSeconds(30));
 
     leader.source.renameSplits();
@@ -39,6 +37,7 @@ class SplitRenameTest {
     assertThat(leader.getMetadata().getAttempt().getNumber())
         .as("attempt in the outage")
         .isEqualTo(attempt);
+    leader.store.getOutage().deactivate();
     leader.waitUntil(() -> findMovedPosition().isPresent());
   }
 
