@@ -8,6 +8,7 @@ import io.keyflow.worker.backup.BackupService;
 import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.shuffle.EpochChannels;
 import io.keyflow.worker.shuffle.Exchange;
+import io.keyflow.worker.shuffle.PauseRequest;
 import io.keyflow.worker.shuffle.WorkerRoutes;
 import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.OutputQuota;
@@ -103,6 +104,9 @@ final class EpochFactory {
     EpochChannels channels =
         exchange.createChannels(
             new EpochChannels.Membership(plan.epoch(), routes, tracker::onFailure, onConnected));
+    if (isRecovery && plan.input().getAwaitsMemoryCheck()) {
+      channels.setInitialPauseRequest(PauseRequest.NEW_INPUT);
+    }
     BitSet ownedKeyGroups =
         KeyGroupSets.decode(plan.assignment().getWorkers(workerIndex).getKeyGroups());
     var jobClock = new JobClock();

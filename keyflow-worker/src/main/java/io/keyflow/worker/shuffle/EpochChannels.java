@@ -53,6 +53,7 @@ public final class EpochChannels {
   private final List<ChannelWriter> taskInputs = new ArrayList<>();
   private final List<Channel> channels = new ArrayList<>();
   private @Nullable List<WorkerDescriptor> sparePeers;
+  private PauseRequest initialPauseRequest = PauseRequest.NONE;
   private int nextChannelId;
   private int contactedPeerCount;
 
@@ -72,6 +73,11 @@ public final class EpochChannels {
         topology instanceof GatewayTopology gateways
             ? new Rounds(roundClock, config.getNanosPerMessage(), gateways.getMachineCount())
             : null;
+  }
+
+  /** Sets what the channels of later {@link #addStage} calls request until their readers do. */
+  public void setInitialPauseRequest(PauseRequest request) {
+    initialPauseRequest = request;
   }
 
   /**
@@ -209,6 +215,7 @@ public final class EpochChannels {
 
   private Channel createChannel(Runnable wakeUpReader, Runnable wakeUpWriter) {
     var channel = new Channel(wakeUpReader, wakeUpWriter);
+    channel.setPauseRequest(initialPauseRequest);
     channels.add(channel);
     return channel;
   }

@@ -251,7 +251,7 @@ public final class TaskOutput<T> {
 
   /** Returns whether this worker or any worker downstream needs the sources to pause. */
   public boolean isQuotaExhausted() {
-    return getPauseRequest() != PauseRequest.NONE;
+    return getPauseRequest().includesRequest(PauseRequest.SOURCES);
   }
 
   /** Returns what this worker's {@link OutputQuota} and the tasks downstream require. */

@@ -45,6 +45,7 @@ final class TestCluster implements AutoCloseable {
           .toList();
 
   final EventQueue events;
+  boolean awaitsMemoryCheck;
   final SavedCheckpoints saved = new SavedCheckpoints();
   final List<TestWorker> workers = new ArrayList<>();
   final Random random;
@@ -126,6 +127,7 @@ final class TestCluster implements AutoCloseable {
     for (int index = 0; index < members.size(); index++) {
       var input =
           saved.getInput(assignment.getWorkers(index).getSplitsList()).toBuilder()
+              .setAwaitsMemoryCheck(awaitsMemoryCheck)
               .setJobTimeMillis(
                   events.getWallMillis()
                       + jobTimeOffsetMillis

@@ -13,6 +13,7 @@ import io.keyflow.runtime.Tasklet;
 import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.ChannelWriter;
 import io.keyflow.worker.shuffle.PollSchedule;
+import io.keyflow.worker.shuffle.PauseRequest;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.Rounds;
 import io.keyflow.worker.shuffle.Watermark;
@@ -230,6 +231,9 @@ final class SourceEpoch<T> {
    * take the memory that the replay needs (R2, L9).
    */
   private int @Nullable [] selectReplayingSplits() {
+    if (output.getPauseRequest() == PauseRequest.NEW_INPUT && deferredSnapshot == null) {
+      return catchUp.listRegainingSplits();
+    }
     if (!epoch.isRecovery() || !epoch.memoryQuota().isReplaying() || deferredSnapshot != null) {
       return null;
     }
