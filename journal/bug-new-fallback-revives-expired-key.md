@@ -13,3 +13,5 @@
 **Cost.** One field for each stage during a fallback.
 
 **Test.** `RegainTimesTest` and `DataflowExpiryTest.keepsAKeyOfALostCheckpointExpiredButNotOneThatWasRenewed`. `replaysAnEventAfterTheExpiryOfItsKey` is expected to fail.
+
+**Rerun.** `fallback_revives_expired_key.py` still fails for the open part: the keys have none and 6.

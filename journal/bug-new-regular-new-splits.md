@@ -9,3 +9,5 @@
 **Cost.** With only such files, event time lags by the jump delay and one file for each source task. If a new split's latest record has a wrong, later time, and the split then pauses, it holds event time only at that sibling's time.
 
 **Test.** `DataflowLatenessTest.advancesWhileSomeNewPartitionIsAlwaysInItsFirstJump`.
+
+**Rerun.** `regular_files_stop_time.py` passed: the first window closed within 35 s.

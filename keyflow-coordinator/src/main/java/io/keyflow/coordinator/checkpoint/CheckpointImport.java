@@ -160,7 +160,10 @@ public final class CheckpointImport {
     OwnerCheck.checkOwner(deployment.store(), metadata);
     CompleteCheckpoint.Builder completion =
         Manifests.createCompletion(manifest, Manifests.getName(manifest), 0);
-    completion.getCheckpointBuilder().setAttempt(header.getAttempt());
+    completion
+        .getCheckpointBuilder()
+        .setAttempt(header.getAttempt())
+        .setSourceCheckpointId(imported.getCheckpointId());
     importer.amendCompletion(completion);
     return completion.setImportedJob(deployment.describeJob()).setMinAttempt(minAttempt).build();
   }

@@ -43,7 +43,10 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       restoredId = current.getReplicatedCheckpoint().getCheckpointId();
       next.setReplicatedCheckpoint(
               replicas.applyRestore(attempt.getAssignment(), attempt.getEpoch()))
-          .setAttempt(attempt.toBuilder().setReplicatedCheckpointId(restoredId));
+          .setAttempt(
+              attempt.toBuilder()
+                  .setReplicatedCheckpointId(restoredId)
+                  .setDurableRestoreTimeMillis(getDurableRestoreTimeMillis()));
     } else if (current.hasReplicatedCheckpoint()) {
       next.clearReplicatedCheckpoint()
           .setInput(
@@ -90,6 +93,8 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
 
   private long getDurableRestoreTimeMillis() {
     Attempt attempt = current.getAttempt();
-    return attempt.getReplicatedCheckpointId() == 0 ? attempt.getStartTimeMillis() : 0;
+    return attempt.getReplicatedCheckpointId() == 0
+        ? attempt.getStartTimeMillis()
+        : attempt.getDurableRestoreTimeMillis();
   }
 }

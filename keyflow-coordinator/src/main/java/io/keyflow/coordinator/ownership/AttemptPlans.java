@@ -26,6 +26,9 @@ import java.util.TreeMap;
  * its plan, so the positions are those of the restored one.
  */
 final class AttemptPlans {
+  /** Below the share at which a worker pauses the input, because workers' states differ. */
+  private static final double MEMORY_CHECK_CAPACITY_SHARE = 0.8;
+
   private final LeaderContext context;
   private final Membership membership;
   private final InputPosition startInput;
@@ -41,6 +44,7 @@ final class AttemptPlans {
   private final long startJobMillis;
 
   private final long startNanos;
+  private final boolean awaitsMemoryCheck;
 
   AttemptPlans(LeaderContext context, Membership membership) {
     this.context = context;
@@ -66,6 +70,16 @@ final class AttemptPlans {
             : JobTime.selectStartMillis(
                 startInput, MetadataQueries.getRestorableTimeMillis(metadata));
     startNanos = context.getNowNanos();
+    var capacities =
+        membership.getMembers().stream()
+            .mapToDouble(WorkerSession::getStateCapacityBytes)
+            .summaryStatistics();
+    awaitsMemoryCheck =
+        metadata.getCheckpointsCount() > 0
+            && capacities.getCount() > 0
+            && capacities.getMin() > 0
+            && MetadataQueries.getDurableCheckpoint(metadata).getStateBytes()
+                >= MEMORY_CHECK_CAPACITY_SHARE * capacities.getSum();
   }
 
   /** Returns the worker's plan without the assignment. */
@@ -81,6 +95,7 @@ final class AttemptPlans {
         .setInput(
             startInput.toBuilder()
                 .setJobTimeMillis(startJobMillis + context.getMillisSince(startNanos))
+                .setAwaitsMemoryCheck(awaitsMemoryCheck)
                 .clearSplits()
                 .addAllSplits(listStartPositions(worker)));
   }

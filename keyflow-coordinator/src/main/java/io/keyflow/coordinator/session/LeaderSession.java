@@ -172,6 +172,24 @@ public final class LeaderSession implements ControlServer.Listener {
             context.getMetadata().getReplicatedCheckpoint().getCheckpointId(),
             "completed_checkpoint_id",
             MetadataQueries.getDurableCheckpointId(context.getMetadata()).value()));
+    recordLatestRestore();
+  }
+
+  /** The previous leader may have been lost between the commit of a restore and its event. */
+  private void recordLatestRestore() {
+    if (context.getMetadata().getCheckpointsCount() == 0) {
+      return;
+    }
+    var checkpoint = MetadataQueries.getDurableCheckpoint(context.getMetadata());
+    if (checkpoint.hasSourceCheckpointId()) {
+      context.recordEvent(
+          "state_restored",
+          Map.of(
+              "checkpoint_id",
+              checkpoint.getCheckpointId(),
+              "source_checkpoint_id",
+              checkpoint.getSourceCheckpointId()));
+    }
   }
 
   public LeaderContext getContext() {

@@ -99,7 +99,7 @@ class ReplicationTransitionsTest {
   }
 
   @Test
-  void countsNoDowntimeInTheLostDuration() {
+  void countsRecoveriesButNoDowntimeInTheLostDuration() {
     long restartMillis = 3_600_000;
     applyCommand(
         MetadataCommand.newBuilder()
@@ -111,6 +111,10 @@ class ReplicationTransitionsTest {
             .setTriggerTimeMillis(restartMillis + 7000);
     lost.getInputBuilder().addWatermarksBuilder().setStage("stage").setJobTimeMillis(4000);
     assertThat(completeReplication(lost.build())).isTrue();
+    applyCommand(
+        MetadataCommand.newBuilder()
+            .setStartAttempt(createStart(INITIAL).setStartTimeMillis(restartMillis + 7500)));
+    assertThat(getRestoredId()).isEqualTo(lost.getCheckpointId());
 
     startAttempt(assignKeyGroups(3, 2, 3));
 

@@ -210,6 +210,7 @@ final class ScriptedWorker implements ConnectionHandler {
       } else {
         answer
             .getCheckpointAcknowledgementBuilder()
+            .setStateBytes(keyGroupBytes * KeyGroupSets.countKeyGroups(share.getKeyGroups()))
             .setAttempt(trigger.getAttempt())
             .setCheckpointId(trigger.getCheckpointId())
             .setInput(input);

@@ -22,7 +22,8 @@ class DataflowFullRecoveryTest {
       cluster.advanceMillis(100);
       long stateBytes = limited.dataflow.sampleStatistics().getStateBytes();
       MemoryLimits originalLimits = limited.memory.limits;
-      limited.memory.limits = new MemoryLimits(Long.MAX_VALUE, stateBytes * 105 / 100, "the cgroup");
+      limited.memory.limits =
+          new MemoryLimits(Long.MAX_VALUE, stateBytes * 105 / 100, "the cgroup");
       cluster.advanceMillis(3000);
       CountingJob.appendEvents(cluster, EVENT_COUNT);
       cluster.awaitsMemoryCheck = true;
@@ -34,7 +35,9 @@ class DataflowFullRecoveryTest {
       }
 
       assertThat(cluster.workers).allMatch(worker -> worker.caughtUpAttempt == cluster.attempt);
-      assertThat(cluster.sumCounts(0)).as("events read while memory is full").isEqualTo(EVENT_COUNT);
+      assertThat(cluster.sumCounts(0))
+          .as("events read while memory is full")
+          .isEqualTo(EVENT_COUNT);
       limited.memory.limits = originalLimits;
       cluster.startAttempt(cluster.members);
       cluster.waitUntil(() -> cluster.sumCounts(0) == 2 * EVENT_COUNT);

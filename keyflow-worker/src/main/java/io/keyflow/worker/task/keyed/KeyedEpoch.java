@@ -175,7 +175,10 @@ final class KeyedEpoch<O> {
     input.setPauseRequest(
         pauseRequest
             .mergeWith(isAtHeldLimit ? PauseRequest.TIMERS : PauseRequest.NONE)
-            .mergeWith(!isInputCaughtUp && epoch.memoryQuota().isExhausted(false) ? PauseRequest.NEW_INPUT : PauseRequest.NONE)
+            .mergeWith(
+                !isInputCaughtUp && epoch.memoryQuota().isExhausted(false)
+                    ? PauseRequest.NEW_INPUT
+                    : PauseRequest.NONE)
             .mergeWith(isMemoryFull ? PauseRequest.SOURCES : PauseRequest.NONE));
     boolean areTablesCurrent = definition.tables().areCurrent();
     if (!pauseRequest.includesRequest(PauseRequest.RETRIES) && areTablesCurrent) {

@@ -1,0 +1,11 @@
+# Bug new: each recovery under `MEMORY_FULL` read more input
+
+**Found by** an independent tester (a model), as growth of 0.17% of the capacity for each recovery. In a unit test, three recoveries read 883 of 2,000 waiting events.
+
+**Cause.** A new epoch's channels requested no pause, and a replaying task requested one only at its full capacity. So new input used the reserve that lets a replacement restore.
+
+**Fix.** A task at its limit requests `NEW_INPUT` while it replays, which pauses every split that has no position to regain. If the durable checkpoint has 80% of the members' capacity, the plan makes all channels start with that request. Doing so always was rejected: every recovery would wait for the slowest restore before it reads.
+
+**Cost.** From 80% on, new input waits until all tasks have their state. If one worker is full while the cluster is below 80%, a recovery can still read one queue of input.
+
+**Test.** `DataflowFullRecoveryTest` and `MemoryCheckPlanTest`.
