@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.metadata;
 
+import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.metadata.AddSplits;
 import io.keyflow.protocol.metadata.AllocateCheckpoint;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -133,9 +134,16 @@ final class MetadataTransitions {
       OutputTransitions.removeRecords(command.getRemoveRecords(), next.getOutputBuilder());
     }
     if (command.hasImportedJob()) {
+      InputPosition replaced =
+          InputPositions.addMissingSplits(
+              current.getInput().toBuilder()
+                  .clearSplits()
+                  .addAllSplits(command.getReplacedSplitsList())
+                  .build(),
+              current.getInput());
       next.setInput(
               ReplayPositions.applyRestore(
-                  InputPositions.applyRestore(command.getInput(), current.getInput()),
+                  InputPositions.applyRestore(command.getInput(), replaced),
                   current.getInput(),
                   next.getOutput().getReplaysList()))
           .setJob(command.getImportedJob())

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +37,6 @@ class AddedSplitRestoreTest extends RestoreScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "no-floor-after-lost-log", message = "regain offsets")
   void olderStateMustRegainThePositionsOfALostLog() throws Exception {
     assertPositionsAreRegained(true);
   }
