@@ -7,6 +7,8 @@
 **Cause.** Only its handoff kept a leaving worker, and so its output, in checkpoints (H4), and one handoff runs at a time. The slow worker's measurements equal those of a healthy, saturated machine.
 
 **Fix.** If another move waits, the handoff ends, and the log retains the worker as a member until a durable checkpoint has its output. A leaving worker also counted as a reader without splits, which looked like a waiting move. The slow worker has no fix.
+A rule that removed a busy, slow worker whose threads wait for a core for under 20% of their time was built and dropped. On real processes such a worker waited for 26-61% on 4 shared cores, so the rule did not apply.
+That worker stayed for a run of 100 s once without the rule and once with it, and left after 60 s in a third run. `StragglerDetectorTest` shows the case as an expected failure.
 
 **Cost.** One field in the log. Rebalancing, and all moves of a job without backups, still wait for the store.
 

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.runtime.CpuContention;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -59,6 +60,14 @@ class StragglerDetectorTest {
   @Test
   void findsWorkerThatNeedsManyTimesTheCpuTimeDuringABacklog() {
     assertThat(runUntilVerdict(600, createSlowLoad(STEADY_RATE, 10, 0.95), false)).hasValue(30);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "113", message = "seconds until the slow worker is found")
+  void findsWorkerThatIsSlowFromItsStartOnAHalfIdleMachineDuringABacklog() {
+    assertThat(runUntilVerdict(600, createSlowLoad(STEADY_RATE, 1, 0.5), false))
+        .as("seconds until the slow worker is found")
+        .isPresent();
   }
 
   @Test
