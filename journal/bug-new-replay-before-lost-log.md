@@ -10,4 +10,4 @@
 
 **Cost and limits:** The copy stays for another 7 days.
 
-**Test:** `RestoredRecordsTest`. The tester's random run passed with two seeds.
+**Test:** `RestoredRecordsTest`. The tester's random run passed with four seeds.

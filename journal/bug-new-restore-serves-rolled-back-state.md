@@ -10,4 +10,4 @@
 
 **Cost and limits:** Queries are refused until that input is read again. The restore verifies the replaced positions too.
 
-**Test:** `AddedSplitRestoreTest`.
+**Test:** `AddedSplitRestoreTest`. The tester's cases for a partition, a file and a lost log passed, in one run each.

@@ -10,4 +10,4 @@
 
 **Cost and limits:** Such a listing waits up to 1 s for them.
 
-**Test:** `HeldEventRecordsTest`.
+**Test:** `HeldEventRecordsTest`. The tester's case passed, in one run.
