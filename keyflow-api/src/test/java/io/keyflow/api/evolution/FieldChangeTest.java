@@ -109,6 +109,27 @@ class FieldChangeTest {
         .hasMessageContainingAll("state.totals", "suggests a rename");
   }
 
+  sealed interface StatusBefore {
+    record Shipped(String city, String carrier) implements StatusBefore {}
+  }
+
+  sealed interface StatusAfter {
+    record Shipped(String city) implements StatusAfter {}
+  }
+
+  @Test
+  void refusesAMoveIntoAContainerOrOutOfASealedInterface() {
+    record Inside(Map<String, List<StatusBefore>> statuses) {}
+    record Outside(String carrier, Map<String, List<StatusAfter>> statuses) {}
+    Schema inside = Codecs.of(Inside.class).getSchema();
+    Schema outside = Codecs.of(Outside.class).getSchema();
+
+    assertThatThrownBy(() -> ValueConverter.create("state", inside, outside))
+        .hasMessageContainingAll("state.statuses.Shipped.carrier", "suggests a rename");
+    assertThatThrownBy(() -> ValueConverter.create("state", outside, inside))
+        .hasMessageContainingAll("state.carrier", "suggests a rename");
+  }
+
   private static ValueConverter createConverter(Class<?> type) {
     return ValueConverter.create(
         "totals", Codecs.of(Totals.class).getSchema(), Codecs.of(type).getSchema());
