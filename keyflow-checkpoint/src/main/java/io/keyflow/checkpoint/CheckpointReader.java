@@ -68,6 +68,10 @@ public final class CheckpointReader {
     return !omittedKeyGroups.intersects(keyGroups);
   }
 
+  public CheckpointStore getStore() {
+    return store;
+  }
+
   public Manifest getManifest() {
     return manifest;
   }

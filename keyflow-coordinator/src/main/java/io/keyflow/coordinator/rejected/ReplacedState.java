@@ -19,6 +19,9 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record ReplacedState(
     InputPosition input, HeldEventReader heldEvents, HeldEventReader restoredEvents) {
+  /** No split has it, so every restore takes such a record's input for skipped. */
+  private static final String UNKNOWN_IDENTITY = "$unknown";
+
   /** Visits them as if checkpoint {@code checkpointId} had rejected them. Blocks. */
   void visitHeldRecords(long checkpointId, SkippedInput skipped, StoredRecords.Visitor visitor)
       throws IOException {
@@ -37,8 +40,16 @@ public record ReplacedState(
           ReplayRecord record = RecordJson.parseLine(line);
           if (!restoredDigests.removeDigest(DigestMultiset.computeDigest(record))) {
             // A held event has only the name of its split, which another can have taken since.
-            boolean isSplitKnown = !skipped.isOriginAmbiguous(record);
-            visitLine(isSplitKnown ? identities.addIdentity(line) : line, checkpointId, visitor);
+            if (record.getPartition().isEmpty() || skipped.isOriginAmbiguous(record)) {
+              visitLine(line, checkpointId, visitor);
+            } else if (skipped.mayIncludeOrigin(record) || !skipped.mayPrecedeSplit(record)) {
+              visitLine(identities.addIdentity(line), checkpointId, visitor);
+            } else {
+              ObjectNode json =
+                  RecordJson.parseRecord(line, line.length).put("split_identity", UNKNOWN_IDENTITY);
+              RecordJson.markAmbiguous(json, checkpointId);
+              visitor.visitRecord(json, RecordJson.createReplayRecord(json, checkpointId));
+            }
           }
         });
     for (SplitPosition split : input.getSplitsList()) {

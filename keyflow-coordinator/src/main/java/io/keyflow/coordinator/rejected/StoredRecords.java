@@ -193,7 +193,7 @@ public final class StoredRecords {
         List.of());
   }
 
-  public static void skipDamagedObject(String name, IOException failure) throws IOException {
+  private static void skipDamagedObject(String name, IOException failure) throws IOException {
     if (!CorruptCheckpointException.isDataFailure(failure)) {
       throw failure;
     }

@@ -4,6 +4,7 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
+import io.keyflow.checkpoint.DamagedObjects;
 import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
@@ -230,12 +231,10 @@ public final class RestoreProcedure {
 
   /** Returns the default instance if it is damaged: older state may be restored for that reason. */
   private Manifest readReplacedManifest(String name) throws IOException {
-    try {
-      return manifests.readManifest(name);
-    } catch (IOException e) {
-      StoredRecords.skipDamagedObject(name, e);
-      return Manifest.getDefaultInstance();
-    }
+    return DamagedObjects.findDamage(deployment.store(), name, () -> manifests.readManifest(name))
+            .isPresent()
+        ? Manifest.getDefaultInstance()
+        : manifests.readManifest(name);
   }
 
   private boolean hasManifest(String prefix) throws IOException {
@@ -665,6 +664,20 @@ public final class RestoreProcedure {
           keepsState
               && !repair.skippedInput().isEmpty()
               && repair.droppedSplits().stream().anyMatch(split -> split.getNextOffset() > 0);
+      Set<String> identities =
+          manifest.getInput().getSplitsList().stream()
+              .map(SplitPosition::getIdentity)
+              .collect(Collectors.toSet());
+      // A recreated split keeps its position's name, but its data is dropped too.
+      dropsReflectedInput |=
+          !start.request().empty()
+              && !repair.skippedInput().isEmpty()
+              && originalInput.getSplitsList().stream()
+                  .anyMatch(
+                      split ->
+                          split.getNextOffset() > 0
+                              && !identities.contains(split.getIdentity())
+                              && !repair.droppedSplits().contains(split));
       CheckpointObject kept =
           keepsState && isOwn
               ? CheckpointObject.getDefaultInstance()
@@ -765,6 +778,10 @@ public final class RestoreProcedure {
       boolean areDropsUnknown =
           !areRecordsKnown
               || (start.findLostCluster().isPresent() && (isAnySkipped || start.request().empty()));
+      long droppingId = metadata.getDroppedInputCheckpointId();
+      if (isOwn && droppingId <= restored.getCheckpointId()) {
+        droppingId = 0;
+      }
       var skipped =
           new SkippedInput(
               deployment.sources(),
@@ -772,7 +789,7 @@ public final class RestoreProcedure {
               areRecordsKnown ? originalInput : InputPosition.getDefaultInstance(),
               starts,
               isAnySkipped,
-              areDropsUnknown ? Long.MAX_VALUE : metadata.getDroppedInputCheckpointId());
+              areDropsUnknown ? Long.MAX_VALUE : droppingId);
       var records =
           new KeptRecords(
               stored,

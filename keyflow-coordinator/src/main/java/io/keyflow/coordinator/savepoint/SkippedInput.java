@@ -101,8 +101,18 @@ public final class SkippedInput {
     this.isAllSkipped = !isAnyUnskipped;
   }
 
+  /** Empty state also lacks splits that were dropped before a lost log, which nothing reports. */
   public boolean isEmpty() {
-    return !isAnySkipped;
+    return !isAnySkipped && !reflected.bySplitName().isEmpty();
+  }
+
+  /** Returns whether a held event can derive from an earlier split with the name of its origin. */
+  public boolean mayPrecedeSplit(ReplayRecord event) {
+    return (lastDropCheckpointId > 0 && lastDropCheckpointId < Long.MAX_VALUE)
+        || previous
+            .findPosition(event)
+            .filter(position -> event.getOffset() < position.getNextOffset())
+            .isEmpty();
   }
 
   /** Returns whether {@code record} is lost, or can be, unless the restore keeps it. */
@@ -170,7 +180,7 @@ public final class SkippedInput {
       return isAnySkipped && !(record.getSink().isEmpty() && record.getStage().isEmpty());
     }
     if (hasUniqueIdentity(record)
-        && (isAnySkipped || readIdentities.contains(record.getSplitIdentity()))) {
+        && (!isEmpty() || readIdentities.contains(record.getSplitIdentity()))) {
       return record.getOffset() >= findOffsetByIdentity(reflected, record).orElse(0L)
           && record.getOffset() < findOffsetByIdentity(starts, record).orElse(Long.MAX_VALUE);
     }

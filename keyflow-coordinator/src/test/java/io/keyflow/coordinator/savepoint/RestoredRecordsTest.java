@@ -13,6 +13,7 @@ import io.keyflow.coordinator.rejected.RejectedFile;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.Removal;
 import io.keyflow.coordinator.store.OwnerCheck;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -465,6 +466,36 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster.restoreState(EMPTY);
 
     assertOnlyReplayableOffsets(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsTheRecordsAndHeldEventsOfARecreatedTopic(boolean isEmpty) throws Exception {
+    cluster.writeSavepoint("savepoint");
+    recreateTopicOfAHeldEvent();
+
+    cluster.restoreState(isEmpty ? EMPTY : requestSavepoint("savepoint", true));
+
+    assertThat(listRecords())
+        .map(record -> record.path("kind").asString() + " " + record.path("replayable"))
+        .containsExactly("rejected true", "ambiguous false");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "held-event-of-recreated-topic", message = "kept records")
+  void keepsTheHeldEventOfATopicThatWasRecreatedBeforeALostLog() throws IOException {
+    recreateTopicOfAHeldEvent();
+    loseLog();
+
+    assertThat(cluster.restoreState(EMPTY).keptRecordCount()).as("kept records").isEqualTo(2);
+  }
+
+  private void recreateTopicOfAHeldEvent() throws IOException {
+    cluster.heldEventOffsets = List.of(2);
+    rejectOffsets(10, 1);
+    services.splitIdentity = "recreated";
+    cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+    cluster.completeCheckpoint(10, "alerts");
   }
 
   @Test

@@ -3,7 +3,7 @@ package io.keyflow.worker.restore;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.checkpoint.CheckpointReader;
-import io.keyflow.checkpoint.CorruptCheckpointException;
+import io.keyflow.checkpoint.DamagedObjects;
 import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.operators.RecordOrigin;
 import io.keyflow.operators.StateExporter;
@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -73,21 +74,22 @@ public final class HeldEventScanner implements HeldEventReader {
     allKeyGroups.set(0, KeyGroups.COUNT);
     var damaged = new BitSet();
     for (CheckpointReader.ChainLink link : reader.resolveChains(stageName, allKeyGroups)) {
-      try {
-        reader
-            .getObjectReader(link.object())
-            .readStateBlocks(
-                stageName,
-                link.keyGroups(),
-                (_, _, content) -> content.transferTo(OutputStream.nullOutputStream()));
-      } catch (IOException e) {
-        if (!CorruptCheckpointException.isDataFailure(e)) {
-          throw e;
-        }
+      Optional<IOException> damage =
+          DamagedObjects.findDamage(
+              reader.getStore(),
+              link.object().getName(),
+              () ->
+                  reader
+                      .getObjectReader(link.object())
+                      .readStateBlocks(
+                          stageName,
+                          link.keyGroups(),
+                          (_, _, content) -> content.transferTo(OutputStream.nullOutputStream())));
+      if (damage.isPresent()) {
         LOG.warn(
             "Continuing without any held events of the key groups in {}: {}",
             link.object().getName(),
-            Failures.describeFailure(e));
+            Failures.describeFailure(damage.get()));
         damaged.or(link.keyGroups());
       }
     }
