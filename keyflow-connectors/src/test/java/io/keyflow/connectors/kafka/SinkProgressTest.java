@@ -56,7 +56,7 @@ class SinkProgressTest {
     var _ = presentLeader.send(progress.createRecord(2));
     appendRecord("sink", "1");
 
-    assertThat(progress.readLastPublishedId(presentLeader, 1)).isEqualTo(2);
+    assertThat(progress.readLastPublishedId(presentLeader, 1)).hasValue(2);
   }
 
   private void appendRecord(String key, String value) {
