@@ -20,6 +20,7 @@ final class FunctionCaller<O> {
   private final OperatorOutput<O> output;
   private final CallGuard guard;
   private final TimerLoopDetector timerLoops;
+  private final RegisteredTimerTracker timerTracker;
   private final KeyTransaction transaction;
   private final CurrentEvent event = new CurrentEvent();
   private final RecordMetadata metadata = new RecordMetadata();
@@ -34,6 +35,7 @@ final class FunctionCaller<O> {
       TimerLoopDetector timerLoops,
       RegisteredTimerTracker timerTracker) {
     this.timerLoops = timerLoops;
+    this.timerTracker = timerTracker;
     this.stage = stage;
     this.output = output;
     this.guard = guard;
@@ -79,6 +81,7 @@ final class FunctionCaller<O> {
   /** Fires a timer that the transaction deletes. Returns its failure, if any. */
   @Nullable Throwable fireTimer(TimeDomain domain, long timestamp, long sourceTimestamp) {
     context.resetMinRegisteredTimestamps();
+    timerTracker.beginTimerCall(domain, timestamp);
     metadata.set(
         domain == TimeDomain.EVENT_TIME ? timestamp : computeProcessingTimerTimestamp(),
         sourceTimestamp,

@@ -152,7 +152,7 @@ final class FunctionContext<O> implements StageContext<O> {
     transaction.registerTimer(domainId, timestamp);
     minRegisteredTimestamps[domainId] = Math.min(minRegisteredTimestamps[domainId], timestamp);
     if (domain == TimeDomain.PROCESSING_TIME) {
-      timerTracker.addTimer(timestamp, event.isPresent());
+      timerTracker.addTimer(timestamp, event.isPresent(), processingTime);
     }
   }
 

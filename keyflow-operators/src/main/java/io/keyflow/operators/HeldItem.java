@@ -138,7 +138,8 @@ sealed interface HeldItem {
         return payload;
       }
       var output = new ByteWriter();
-      ValueConverter.create("the held event", parseSchema(), JobSchema.decodeSchema(currentSchema))
+      ValueConverter.createForEvent(
+              "the held event", parseSchema(), JobSchema.decodeSchema(currentSchema))
           .convert(new ByteReader(payload), output);
       return output.toByteArray();
     }

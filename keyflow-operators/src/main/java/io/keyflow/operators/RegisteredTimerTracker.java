@@ -1,5 +1,7 @@
 package io.keyflow.operators;
 
+import io.keyflow.api.time.TimeDomain;
+
 /**
  * Finds the latest processing-time timer that the job's code registers up to a limit, so that a
  * fallback can wait for it (R2).
@@ -9,6 +11,8 @@ package io.keyflow.operators;
 public final class RegisteredTimerTracker {
   private long limitMillis = Long.MIN_VALUE;
   private boolean includesEventCalls;
+  private long lostTimeMillis;
+  private long firedTimestamp;
   private long maxTimestamp = Long.MIN_VALUE;
 
   RegisteredTimerTracker() {}
@@ -28,8 +32,23 @@ public final class RegisteredTimerTracker {
     return Math.min(maxTimestamp, limitMillis);
   }
 
-  void addTimer(long timestamp, boolean isEventCall) {
-    if (timestamp <= limitMillis && (includesEventCalls || !isEventCall)) {
+  /** Sets the processing time of the lost checkpoint. */
+  public void setLostTimeMillis(long millis) {
+    lostTimeMillis = millis;
+  }
+
+  void beginTimerCall(TimeDomain domain, long timestamp) {
+    firedTimestamp = domain == TimeDomain.PROCESSING_TIME ? timestamp : Long.MIN_VALUE;
+  }
+
+  void addTimer(long timestamp, boolean isEventCall, long processingTime) {
+    // A timer in the past was not computed from the present. A fired timer after the lost
+    // checkpoint had fired before it only if the replay has postponed it.
+    boolean mayBePostponed =
+        isEventCall || firedTimestamp <= lostTimeMillis
+            ? timestamp >= processingTime
+            : firedTimestamp <= maxTimestamp;
+    if (mayBePostponed && timestamp <= limitMillis && (includesEventCalls || !isEventCall)) {
       maxTimestamp = Math.max(maxTimestamp, timestamp);
     }
   }

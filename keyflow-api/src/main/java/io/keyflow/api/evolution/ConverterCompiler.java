@@ -167,7 +167,6 @@ final class ConverterCompiler {
   }
 
   private static ValueConverter compileRecord(String path, Schema stored, Schema current) {
-    RenamedFields.checkNotRenamed(path, stored, current);
     List<ValueConverter> storedFields = new ArrayList<>();
     for (int index = 0; index < stored.names().size(); index++) {
       String fieldPath = path + "." + stored.names().get(index);

@@ -11,14 +11,41 @@ import java.util.List;
  * indistinguishable from a removal and an addition, which would discard the field's values.
  */
 final class RenamedFields {
+  private record Field(List<String> names, Schema schema) {}
+
   private RenamedFields() {}
+
+  /** Returns whether fields are added, each optional and of another kind than all removed ones. */
+  static boolean addsOnlyUnrelatedOptionalFields(Schema stored, Schema current) {
+    List<Schema.Kind> removedKinds =
+        listMissingFields(List.of(), stored, current).stream()
+            .map(field -> getWidestKind(field.schema()))
+            .toList();
+    List<Field> addedFields = listMissingFields(List.of(), current, stored);
+    return !addedFields.isEmpty()
+        && addedFields.stream()
+            .map(Field::schema)
+            .allMatch(
+                added ->
+                    added.kind() == Schema.Kind.OPTIONAL
+                        && !removedKinds.contains(getWidestKind(added)));
+  }
+
+  private static Schema.Kind getWidestKind(Schema schema) {
+    return switch (schema.kind()) {
+      case OPTIONAL -> getWidestKind(schema.children().getFirst());
+      case INT -> Schema.Kind.LONG;
+      case FLOAT -> Schema.Kind.DOUBLE;
+      default -> schema.kind();
+    };
+  }
 
   /** Throws if {@code stored} and {@code current} each have a field that the other lacks. */
   static void checkNotRenamed(String path, Schema stored, Schema current) {
-    List<List<String>> removedFields = listMissingFields(List.of(), stored, current);
-    List<List<String>> addedFields = listMissingFields(List.of(), current, stored);
+    List<Field> removedFields = listMissingFields(List.of(), stored, current);
+    List<Field> addedFields = listMissingFields(List.of(), current, stored);
     if (!removedFields.isEmpty() && !addedFields.isEmpty()) {
-      List<String> removedNames = removedFields.getFirst();
+      List<String> removedNames = removedFields.getFirst().names();
       throw new IncompatibleSchemaException(
           path + "." + String.join(".", removedNames),
           "removing %s while adding %s suggests a rename. To keep a field's values, keep its record and its type, and annotate it with its stored name, as in @JsonName(\"%s\"). To discard them, remove and add fields in separate upgrades. A held or rejected event needs the removed fields, which may be @Nullable, until it is resolved."
@@ -27,20 +54,21 @@ final class RenamedFields {
     }
   }
 
-  private static String formatFields(List<List<String>> fields) {
-    return fields.stream().map(names -> "'" + String.join(".", names) + "'").collect(joining(", "));
+  private static String formatFields(List<Field> fields) {
+    return fields.stream()
+        .map(field -> "'" + String.join(".", field.names()) + "'")
+        .collect(joining(", "));
   }
 
   /** Lists the fields at every level that {@code other} lacks, by the names that lead to them. */
-  private static List<List<String>> listMissingFields(
-      List<String> names, Schema schema, Schema other) {
+  private static List<Field> listMissingFields(List<String> names, Schema schema, Schema other) {
     if (schema.kind() == Schema.Kind.OPTIONAL) {
       return listMissingFields(names, schema.children().getFirst(), other);
     }
     if (other.kind() == Schema.Kind.OPTIONAL) {
       return listMissingFields(names, schema, other.children().getFirst());
     }
-    List<List<String>> fields = new ArrayList<>();
+    List<Field> fields = new ArrayList<>();
     if (schema.kind() != other.kind()) {
       return fields;
     }
@@ -57,7 +85,7 @@ final class RenamedFields {
             listMissingFields(
                 childNames, schema.children().get(index), other.children().get(otherIndex)));
       } else if (schema.kind() == Schema.Kind.RECORD) {
-        fields.add(childNames);
+        fields.add(new Field(childNames, schema.children().get(index)));
       }
     }
     return fields;

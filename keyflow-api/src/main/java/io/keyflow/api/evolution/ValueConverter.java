@@ -27,6 +27,17 @@ public interface ValueConverter {
       ConverterCompiler.checkConverterNames(path, stored, current);
       return (input, output) -> output.writeBytes(input.readBytes(input.getRemaining()));
     }
+    RenamedFields.checkNotRenamed(path, stored, current);
     return ConverterCompiler.compile(path, stored, current);
+  }
+
+  /**
+   * Like {@link #create}, for an event, which keeps its schema through any number of upgrades.
+   * Beside removed fields, it accepts added optional ones of other types.
+   */
+  static ValueConverter createForEvent(String path, Schema stored, Schema current) {
+    return RenamedFields.addsOnlyUnrelatedOptionalFields(stored, current)
+        ? ConverterCompiler.compile(path, stored, current)
+        : create(path, stored, current);
   }
 }

@@ -109,6 +109,23 @@ class FieldChangeTest {
         .hasMessageContainingAll("state.totals", "suggests a rename");
   }
 
+  @Test
+  void convertsAnEventAfterARemovalOnlyWithUnrelatedOptionalAdditions() {
+    record Unrelated(int orderCount, @Nullable String note) {}
+    record Required(int orderCount, String note) {}
+    record Similar(int orderCount, @Nullable Integer amountCents) {}
+    Schema stored = Codecs.of(Totals.class).getSchema();
+
+    assertThat(
+            ValueConverter.createForEvent("event", stored, Codecs.of(Unrelated.class).getSchema()))
+        .isNotNull();
+    for (Class<?> type : List.of(Required.class, Similar.class)) {
+      assertThatThrownBy(
+              () -> ValueConverter.createForEvent("event", stored, Codecs.of(type).getSchema()))
+          .hasMessageContaining("suggests a rename");
+    }
+  }
+
   sealed interface StatusBefore {
     record Shipped(String city, String carrier) implements StatusBefore {}
   }

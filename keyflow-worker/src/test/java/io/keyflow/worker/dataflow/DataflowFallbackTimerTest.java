@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class DataflowFallbackTimerTest {
   private static final String KEY = TestCluster.KEYS.getFirst();
   private static final String PERIODIC_KEY = TestCluster.KEYS.getLast();
+  private static final String FIXED_RATE_KEY = TestCluster.KEYS.get(1);
   private static final long DELAY_MILLIS = 5000;
   private static final long PERIOD_MILLIS = 900;
   private static final long LOST_DURATION_MILLIS = DELAY_MILLIS + 1000;
@@ -31,6 +32,8 @@ class DataflowFallbackTimerTest {
       context.emit(new Event(context.getKey(), "", timestamp));
       if (context.getKey().equals(PERIODIC_KEY)) {
         context.registerTimer(domain, context.getProcessingTime() + PERIOD_MILLIS);
+      } else if (context.getKey().equals(FIXED_RATE_KEY)) {
+        context.registerTimer(domain, timestamp + PERIOD_MILLIS);
       }
     }
   }
@@ -96,8 +99,38 @@ class DataflowFallbackTimerTest {
     assertThat(isCaughtUp()).isTrue();
   }
 
+  @Test
+  void doesNotWaitForARestoredFixedRateTimerThatHasCaughtUp() {
+    startJob();
+    cluster.source.appendRecord(0, new Event(FIXED_RATE_KEY, "", PERIOD_MILLIS).toJson());
+    cluster.advanceMillis(500);
+    cluster.takeCheckpoint();
+    cluster.advanceMillis(LOST_DURATION_MILLIS);
+    long lostCount = cluster.readCount(1, FIXED_RATE_KEY);
+    setRegainPosition();
+    cluster.advanceMillis(2000);
+
+    cluster.startAttempt(cluster.workers);
+    cluster.advanceMillis(1000);
+
+    assertThat(isCaughtUp()).isTrue();
+    assertThat(cluster.readCount(1, FIXED_RATE_KEY)).isGreaterThan(lostCount);
+  }
+
   /** Returns the number of timers that had fired before the fallback. */
   private long startFallback(String key, long delayMillis) {
+    startJob();
+    cluster.advanceMillis(1000);
+    cluster.takeCheckpoint();
+    cluster.source.appendRecord(0, new Event(key, "", delayMillis).toJson());
+    cluster.advanceMillis(LOST_DURATION_MILLIS);
+    long firedCount = cluster.readCount(1, key);
+    setRegainPosition();
+    cluster.startAttempt(cluster.workers);
+    return firedCount;
+  }
+
+  private void startJob() {
     cluster.startJob(
         job ->
             CountingJob.countEvents(
@@ -108,11 +141,9 @@ class DataflowFallbackTimerTest {
                 Event::key),
         2,
         Map.of());
-    cluster.advanceMillis(1000);
-    cluster.takeCheckpoint();
-    cluster.source.appendRecord(0, new Event(key, "", delayMillis).toJson());
-    cluster.advanceMillis(LOST_DURATION_MILLIS);
-    long firedCount = cluster.readCount(1, key);
+  }
+
+  private void setRegainPosition() {
     cluster.saved.setRegainOffset(1);
     cluster.saved.setRegainTimes(
         RegainTimes.newBuilder()
@@ -120,8 +151,6 @@ class DataflowFallbackTimerTest {
             .setProcessingTimeMillis(cluster.events.getWallMillis())
             .setLostDurationMillis(LOST_DURATION_MILLIS)
             .build());
-    cluster.startAttempt(cluster.workers);
-    return firedCount;
   }
 
   private boolean isCaughtUp() {

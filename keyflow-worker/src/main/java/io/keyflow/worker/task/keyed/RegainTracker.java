@@ -24,6 +24,7 @@ final class RegainTracker {
     this.operator = operator;
     this.times = times;
     timerTracker = operator.getTimerTracker();
+    timerTracker.setLostTimeMillis(times.getProcessingTimeMillis());
     timerTracker.setMaxTimestamp(times.getAwaitedTimerMillis());
   }
 

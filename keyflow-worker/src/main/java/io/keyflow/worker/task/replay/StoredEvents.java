@@ -63,7 +63,7 @@ final class StoredEvents {
     if (record.hasPayload() && !isConvertedAsJson(codec, record)) {
       Schema schema = decodeSchema(record);
       try {
-        ValueConverter.create("the rejected event", schema, codec.getSchema())
+        ValueConverter.createForEvent("the rejected event", schema, codec.getSchema())
             .convert(new ByteReader(record.getPayload().toByteArray()), payload);
       } catch (IncompatibleSchemaException e) {
         if (!preservesJsonValues(schema, codec.getSchema())) {
