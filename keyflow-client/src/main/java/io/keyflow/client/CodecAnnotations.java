@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.keyflow.api.codec.JsonName;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.JsonNames;
@@ -91,14 +92,10 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
         && !annotated.hasAnnotation(JsonSubTypes.class)
         && typeInfo != null
         && typeInfo.use() == JsonTypeInfo.Id.NAME
-        && listed != null) {
-      // Jackson's default name of a nested class starts with that of the outer class.
-      return Stream.concat(
-              listed.stream(),
-              listed.stream()
-                  .map(
-                      subtype ->
-                          new NamedType(subtype.getType(), subtype.getType().getSimpleName())))
+        && listed != null
+        && SealedType.isSupported(annotated.getRawType())) {
+      // Jackson's default names differ from the job's.
+      return Stream.concat(listed.stream(), listed.stream().map(CodecAnnotations::applyJobName))
           .toList();
     }
     return type == null
@@ -108,6 +105,12 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
             .toList();
   }
 
+  private static NamedType applyJobName(NamedType subtype) {
+    JsonName name = subtype.getType().getAnnotation(JsonName.class);
+    return new NamedType(
+        subtype.getType(), name == null ? subtype.getType().getSimpleName() : name.value());
+  }
+
   @Override
   public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
     if (annotated instanceof AnnotatedParameter parameter
@@ -115,7 +118,16 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
       RecordComponent[] components =
           requireNonNull(parameter.getDeclaringClass().getRecordComponents());
       if (parameter.getOwner().getParameterCount() == components.length) {
-        RecordComponent component = components[parameter.getIndex()];
+        JsonProperty property = parameter.getAnnotation(JsonProperty.class);
+        RecordComponent component =
+            Stream.of(components)
+                .filter(
+                    named ->
+                        property != null
+                            && parameter.getOwner() instanceof AnnotatedMethod
+                            && JsonNames.getName(named).equals(property.value()))
+                .findFirst()
+                .orElse(components[parameter.getIndex()]);
         ConvertedField field = ConvertedField.findConverter(component);
         if (field != null) {
           return new WireConverter(

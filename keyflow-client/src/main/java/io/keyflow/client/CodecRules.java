@@ -1,5 +1,6 @@
 package io.keyflow.client;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.JsonNames;
@@ -8,6 +9,7 @@ import java.util.OptionalDouble;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.BeanDescription;
@@ -157,6 +159,11 @@ final class CodecRules {
     @Override
     public KeyDeserializer modifyKeyDeserializer(
         DeserializationConfig config, JavaType type, KeyDeserializer deserializer) {
+      if (type.isEnumType()
+          && Stream.of(type.getRawClass().getDeclaredMethods())
+              .anyMatch(method -> method.isAnnotationPresent(JsonCreator.class))) {
+        return EnumNameDeserializer.wrapKeyDeserializer(type.getRawClass(), deserializer);
+      }
       return ScalarDeserializer.hasCodec(type.getRawClass()) && !type.hasRawClass(Boolean.class)
           ? new ScalarKeyDeserializer(type.getRawClass())
           : deserializer;

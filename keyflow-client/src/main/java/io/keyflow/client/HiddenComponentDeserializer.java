@@ -6,10 +6,10 @@ import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.keyflow.codec.JsonNames;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.lang.reflect.Parameter;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -50,21 +50,26 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
         : new HiddenComponentDeserializer(delegate, hiddenNames);
   }
 
+  /**
+   * A delegating creator gets the whole value, and the canonical constructor renames components.
+   */
   private static boolean omitsComponent(Executable creator, String name) {
-    return creator.isAnnotationPresent(JsonCreator.class)
-        && creator.getParameterCount()
-            < requireNonNull(creator.getDeclaringClass().getRecordComponents()).length
+    JsonCreator annotation = creator.getAnnotation(JsonCreator.class);
+    boolean isCanonical =
+        creator instanceof Constructor<?>
+            && creator.getParameterCount()
+                == requireNonNull(creator.getDeclaringClass().getRecordComponents()).length;
+    return annotation != null
+        && (annotation.mode() == JsonCreator.Mode.DEFAULT
+            || annotation.mode() == JsonCreator.Mode.PROPERTIES)
+        && !isCanonical
         && Stream.of(creator.getParameters())
-            .map(HiddenComponentDeserializer::getJsonName)
-            .noneMatch(name::equals);
-  }
-
-  private static String getJsonName(Parameter parameter) {
-    JsonProperty property = parameter.getAnnotation(JsonProperty.class);
-    return property == null || property.value().isEmpty()
-        ? JsonNames.getName(
-            parameter.getDeclaringExecutable().getDeclaringClass(), parameter.getName())
-        : property.value();
+            .map(parameter -> parameter.getAnnotation(JsonProperty.class))
+            .allMatch(
+                property ->
+                    property != null
+                        && !property.value().isEmpty()
+                        && !property.value().equals(name));
   }
 
   @Override

@@ -485,6 +485,61 @@ class CodecRulesTest {
         .isEqualTo(new WithAnySetter("a", Map.of("b", "c")));
   }
 
+  record WithTextCreator(long x, long y) {
+    @JsonCreator
+    static WithTextCreator parseText(String text) {
+      return new WithTextCreator(text.length(), 0);
+    }
+  }
+
+  record WithReorderedCreator(@ConvertWith(AbsentText.class) String note, @Nullable String id) {
+    @JsonCreator
+    static WithReorderedCreator createRecord(
+        @JsonProperty("id") String id, @JsonProperty("note") String note) {
+      return new WithReorderedCreator(note, id);
+    }
+  }
+
+  record WithMisnamedParameter(String parcelId) {
+    @JsonCreator
+    static WithMisnamedParameter createRecord(@JsonProperty("parcelId") String parcelId) {
+      return new WithMisnamedParameter(parcelId);
+    }
+  }
+
+  @JsonName("moved")
+  record Relocation(String id) implements Mutation {}
+
+  @Test
+  void readsARecordWhoseCreatorIsForText() {
+    assertThat(readValue(WithTextCreator.class, "{\"x\":1,\"y\":2}"))
+        .isEqualTo(new WithTextCreator(1, 2));
+  }
+
+  @Test
+  void findsTheConverterOfACreatorsParameterByName() {
+    assertThat(readValue(WithReorderedCreator.class, "{}"))
+        .isEqualTo(new WithReorderedCreator("", null));
+  }
+
+  @Test
+  void refusesAComponentThatACreatorNamesDifferently() {
+    assertThatThrownBy(() -> readValue(WithMisnamedParameter.class, "{\"parcel_id\":\"a\"}"))
+        .hasMessageContaining("parcel_id");
+  }
+
+  @Test
+  void readsEnumKeysWithoutTheirCreator() {
+    assertThat(readValue(new TypeReference<Map<CreatedLevel, Long>>() {}.getType(), "{\"HIGH\":7}"))
+        .isEqualTo(Map.of(CreatedLevel.HIGH, 7L));
+  }
+
+  @Test
+  void readsAnUnlistedSubtypeByItsJsonName() {
+    assertThat(readValue(Mutation.class, "{\"type\":\"moved\",\"id\":\"7\"}"))
+        .isEqualTo(new Relocation("7"));
+  }
+
   private static Object readValue(Type type, String json) {
     byte[] bytes = json.getBytes(UTF_8);
     return new JsonValueDecoder<>(JsonValueDecoder.createReader(type))

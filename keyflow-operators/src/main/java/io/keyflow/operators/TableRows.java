@@ -11,7 +11,7 @@ import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.format.WholeRecordDecoder;
 import io.keyflow.api.graph.TableNode;
 import java.nio.ByteBuffer;
-import java.time.DateTimeException;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -285,10 +285,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
                           timestamp,
                           visitor -> attributes.visitAttributes(new KeyFilter(visitor))))
               .key();
-    } catch (IllegalArgumentException
-        | IndexOutOfBoundsException
-        | ArithmeticException
-        | DateTimeException e) {
+    } catch (NumberFormatException | DateTimeParseException e) {
       throw new DecodeException(e.toString(), e); // These describe the input, so no retry succeeds.
     }
     if (key == null) {

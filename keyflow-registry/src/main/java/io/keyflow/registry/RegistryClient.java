@@ -168,10 +168,17 @@ final class RegistryClient {
           .header("Content-Type", "application/vnd.schemaregistry.v1+json")
           .POST(HttpRequest.BodyPublishers.ofString(request.body()));
     }
+    try {
+      builder = authenticator.apply(builder);
+    } catch (IllegalArgumentException _) {
+      // Its message can contain the credentials.
+      throw createOutageError(
+          request.path(), "the credentials are unavailable or no valid header value");
+    }
     int nextIndex = (index + 1) % urls.size();
     return client
         .sendAsync(
-            authenticator.apply(builder).build(),
+            builder.build(),
             HttpResponse.BodyHandlers.limiting(
                 HttpResponse.BodyHandlers.ofString(), MAX_REPLY_BYTES))
         .orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)

@@ -84,7 +84,7 @@ public final class SchemaRegistry {
   public SchemaRegistry withBearerToken(Supplier<String> tokenSupplier) {
     return new SchemaRegistry(
         client.withAuthenticator(
-            request -> request.header("Authorization", "Bearer " + tokenSupplier.get())));
+            request -> request.header("Authorization", "Bearer " + tokenSupplier.get().strip())));
   }
 
   /** Returns this registry with a private certificate authority or a client certificate. */

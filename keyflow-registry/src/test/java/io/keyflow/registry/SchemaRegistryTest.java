@@ -17,6 +17,7 @@ import io.keyflow.api.format.SourceFormat;
 import io.keyflow.api.format.ValueEncoder;
 import io.keyflow.testsupport.connector.FakeSchemaRegistry;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -82,6 +83,16 @@ class SchemaRegistryTest {
       server.requireAuthorization("Bearer token");
       waitForSchema(replicated.withBearerToken(() -> "token"));
     }
+  }
+
+  @Test
+  void stripsATokenAndReportsAnInvalidOneWithoutItsValue() {
+    server.requireAuthorization("Bearer token");
+    SchemaRegistry secured = SchemaRegistry.of(server.getUrl());
+    assertThatThrownBy(() -> secured.withBearerToken(() -> "secret\ntoken").fetchSchema(1, "AVRO"))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageNotContaining("secret");
+    waitForSchema(secured.withBearerToken(() -> "token\n"));
   }
 
   @Test

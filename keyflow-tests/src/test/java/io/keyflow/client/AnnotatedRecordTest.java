@@ -1,15 +1,48 @@
 package io.keyflow.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.ConvertWith;
+import io.keyflow.api.codec.FieldConverter;
+import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.Omittable;
 import io.keyflow.testsupport.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class AnnotatedRecordTest {
   record Scan(@JsonProperty(required = true) @Nullable String note) {}
+
+  static final class OmittedText implements FieldConverter<Omittable<String>, String> {
+    @Override
+    public String fromWire(Omittable<String> text) {
+      return text.isPresent() ? "present" : "";
+    }
+
+    @Override
+    public Omittable<String> toWire(String text) {
+      return text.isEmpty() ? Omittable.absent() : Omittable.of(text);
+    }
+  }
+
+  record Change(@ConvertWith(OmittedText.class) String note) {}
+
+  @Test
+  @ExpectedFailure(bug = "omittable-wire-type", message = "the absent wire value")
+  void readsAnAbsentWireValue() {
+    var output = new ByteWriter();
+    Codecs.of(Change.class).writeJson(new Change(""), new JsonWriter(output));
+    var decoder = new JsonValueDecoder<>(JsonValueDecoder.createReader(Change.class));
+
+    assertThat(decoder.decodeValue(output.getArray(), 0, output.getPosition()))
+        .as("the absent wire value")
+        .isEqualTo(new Change(""));
+  }
 
   @Test
   @ExpectedFailure(bug = "client-refuses-annotated-record", message = "reading the job's record")

@@ -18,10 +18,10 @@ record LineSample(
     String firstLine,
     List<String> lines,
     Map<String, Integer> uniqueLines) {
-  /** Unrelated files may share this many lines after the first, as a header. */
+  /** An edit that changes the first line may add or remove this many lines, such as a header. */
   private static final int MAX_HEADER_LINE_COUNT = 4;
 
-  /** The same, if they share no later line. */
+  /** Unrelated files may share this many lines after the first. */
   private static final int MAX_PREAMBLE_LINE_COUNT = 16;
 
   static LineSample parseLines(byte[] firstBytes) {
@@ -55,7 +55,7 @@ record LineSample(
       }
     }
     int comparedCount =
-        sharedCount > MAX_HEADER_LINE_COUNT
+        sharedCount > MAX_PREAMBLE_LINE_COUNT
             ? Math.min(lines.size(), other.lines.size())
             : Math.max(lines.size(), other.lines.size());
     return 2 * sharedCount > comparedCount && !sharesOnlyPreamble(other);

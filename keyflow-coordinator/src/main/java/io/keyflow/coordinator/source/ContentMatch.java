@@ -23,6 +23,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -211,8 +213,12 @@ public final class ContentMatch {
         if (verifier != null && verifier.mayBeEditedCopy(splitName, backupName)) {
           ambiguitiesBySplit.put(
               candidate.split(),
-              "Split %1$s of source %2$s is not read, because it may be an edited copy of split %3$s. If it is, move %3$s back to %1$s. If it is new input, rename it."
-                  .formatted(splitName, sourceName, backupName));
+              "Split %1$s of source %2$s is not read, because it may be an edited copy of split %3$s. If it is new input, rename it. Otherwise %4$s."
+                  .formatted(
+                      splitName,
+                      sourceName,
+                      backupName,
+                      candidate.takesPosition() ? "replace it with " + backupName : "remove it"));
           if (candidate.takesPosition()) {
             editedSplitsByBackup.put(candidate.backup(), candidate.split());
           }
@@ -223,7 +229,8 @@ public final class ContentMatch {
 
   /**
    * Pairs each unread split with the one that takes the position of its name, and with each read
-   * one whose name starts with its own.
+   * one whose name starts with its own. It may also be the backup of any split whose name it
+   * extends.
    */
   private List<EditCandidate> listEditCandidates(List<SplitPosition> positions) {
     Map<SplitId, String> identitiesBySplit = new LinkedHashMap<>();
@@ -246,9 +253,15 @@ public final class ContentMatch {
           String name = split.getSplit();
           if (!readIdsByName.containsKey(name)) {
             SplitId target = targetsByFormerId.get(split);
-            Stream.concat(
+            Stream.of(
+                    IntStream.range(1, name.length())
+                        .filter(length -> !Character.isLetterOrDigit(name.charAt(length)))
+                        .mapToObj(
+                            length -> split.toBuilder().setSplit(name.substring(0, length)).build())
+                        .filter(identitiesBySplit::containsKey),
                     readIdsByName.subMap(name, name + Character.MAX_VALUE).values().stream(),
                     Stream.ofNullable(target))
+                .flatMap(Function.identity())
                 .filter(backup -> !identity.equals(identitiesBySplit.get(backup)))
                 .forEach(
                     backup ->

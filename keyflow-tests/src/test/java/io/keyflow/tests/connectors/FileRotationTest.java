@@ -119,6 +119,26 @@ class FileRotationTest implements RecordHandler {
   }
 
   @Test
+  void readsALongFileAfterARotatedOneThatHasOnlyADatedHeader() throws IOException {
+    for (int eventCount : List.of(0, 1000)) {
+      String header = "[\"day %d\"]\n[1]\n[2]\n[3]\n[4]\n[5]\n[6]\n".formatted(eventCount);
+      writeFile("log", header, eventCount);
+      writtenEvents.addAll(header.lines().toList());
+      assertEventsAreReadOnce();
+      renameFile("log", "log." + eventCount);
+    }
+  }
+
+  @Test
+  void doesNotReadTheBackupOfAFileThatWasEditedBeforeItsDiscovery() throws IOException {
+    writeFile("log", "", 20);
+    Files.writeString(
+        directory.resolve("log.bak"),
+        Files.readString(directory.resolve("log")).replace("10000", "0"));
+    assertEventsAreReadOnce("Split log.bak of source events is not read");
+  }
+
+  @Test
   void tellsARenamedFileFromANewOneWithTheSameFirstLine() throws IOException {
     writeFile("b.open", HEADER, 20);
     readDirectory();

@@ -424,7 +424,7 @@ class DataflowTableTest {
   private static String decodeKey(String text) {
     return switch (text) {
       case "invalid" -> throw new NumberFormatException(text);
-      case "undecodable" -> throw new IllegalStateException("no registry");
+      case "undecodable" -> throw new IllegalArgumentException("no registry");
       default -> text;
     };
   }

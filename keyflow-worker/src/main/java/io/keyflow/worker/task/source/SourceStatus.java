@@ -82,7 +82,7 @@ public final class SourceStatus {
                 WaitCondition.newBuilder()
                     .setKind(WaitCondition.Kind.KIND_SOURCE_LAG)
                     .setMessage(
-                        "Partition '%s' of source '%s' is at offset %d and must reach %d"
+                        "Partition '%s' of source '%s' is at offset %d and must reach %d. If the source has lost those records, `keyflow restore --skip-missing-input` gives them up"
                             .formatted(
                                 split.name(), sourceName, split.offset(), split.targetOffset()))
                     .build());
