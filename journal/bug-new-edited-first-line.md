@@ -13,3 +13,5 @@ Found by the author of [the fix for other edits](bug-new-edit-with-backup.md) (a
 **Test.** `FileRotationTest.doesNotReadAFileAgainAfterAnEditOfItsFirstLineThatLeavesABackup`, which failed without the fix.
 
 **Rerun.** On real processes, counts stayed exact after `sed -i.bak` of all lines and after `sed -i.1 1d`. The cases of bugs 67, 68 and 79 pass.
+
+**A second tester (a model).** A backup that existed before the first discovery, or a second one, was still read. An unread file is now also compared with the files whose names it extends. `doesNotReadTheBackupOfAFileThatWasEditedBeforeItsDiscovery` failed before, and both cases pass. An edit of the last line of 15 with the backup `.old` still counts twice, because a header with one event has the same form.

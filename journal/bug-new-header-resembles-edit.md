@@ -11,3 +11,5 @@ Found by an independent tester (a model). One short file blocked all later ones.
 **Test.** `FileRotationTest.readsFilesThatShareOnlyAHeaderOfSeveralLines`, which failed without the fix.
 
 **Rerun.** The case passes on real processes.
+
+**A second tester (a model).** Headers with a timestamp still blocked files. Up to 16 shared lines must now be over half of both files. `readsALongFileAfterARotatedOneThatHasOnlyADatedHeader` failed before, and both cases pass. Two short files with such a header still wait.

@@ -11,3 +11,5 @@ Found by an independent tester (a model). It did so indefinitely if a line was r
 **Test.** `SplitRenameTest`, which failed without the fix.
 
 **Rerun.** Both cases pass on real processes.
+
+**A second tester (a model).** If all copies of the state are lost before that checkpoint, the line exists nowhere, so keys are still refused. Status now names the remedy, which worked on real processes.

@@ -11,3 +11,5 @@ Found by an independent tester (a model). The new file was never read, and the a
 **Test.** `FileRotationTest.doesNotGiveThePositionOfAnOverwrittenFileToAShortNewOne`, which failed without the fix.
 
 **Rerun.** The case passes on real processes.
+
+**A second tester (a model).** With lines over 4 KiB, no prefix included the second line, so an incomplete copy stopped the live file. A prefix of the full 8 KiB now suffices. `continuesAfterACopyWithLongLinesThatLacksTheLastOne` failed before.

@@ -87,7 +87,7 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
         JsonParser values = object.asParserOnFirstToken(context)) {
       for (String name = names.nextName(); name != null; name = names.nextName()) {
         if (hiddenNames.contains(name)) {
-          return context.reportInputMismatch(
+          context.reportInputMismatch(
               this,
               "@JsonCreator or @JsonAnySetter of %s would discard the component '%s'. Remove that annotation",
               handledType().getSimpleName(),

@@ -97,7 +97,8 @@ final class FilePositionVerifier implements PositionVerifier {
       int comparedBytes = expected.getComparedPrefixBytes(file.getSize());
       String originalId = read.position().splitId();
       return !splitId.equals(originalId)
-              && file.findLineEnd(file.findSecondLineStart()) < comparedBytes
+              && (comparedBytes == FileFingerprint.MAX_PREFIX_BYTES
+                  || file.findLineEnd(file.findSecondLineStart()) < comparedBytes)
               && Files.exists(FileNames.resolveSplit(sourcePath, originalId))
               && !startsWith(getFirstBytes(originalId), file.readRange(0, comparedBytes))
           ? Match.INCOMPLETE

@@ -139,6 +139,18 @@ class FileRotationTest implements RecordHandler {
   }
 
   @Test
+  void continuesAfterACopyWithLongLinesThatLacksTheLastOne() throws IOException {
+    String longLine = "[\"" + "x".repeat(5000) + "\"]";
+    writeFile("log", (longLine + "\n").repeat(2), 1);
+    writtenEvents.addAll(List.of(longLine, longLine));
+    Files.copy(directory.resolve("log"), directory.resolve("log.1"));
+    appendEvents("log", 1);
+    readDirectory();
+    writeFile("log", "", 5);
+    assertEventsAreReadOnce("truncated");
+  }
+
+  @Test
   void tellsARenamedFileFromANewOneWithTheSameFirstLine() throws IOException {
     writeFile("b.open", HEADER, 20);
     readDirectory();
