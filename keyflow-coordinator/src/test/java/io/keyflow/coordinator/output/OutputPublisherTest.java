@@ -130,8 +130,8 @@ class OutputPublisherTest {
             "1-alerts-1 bad 1", "1-alerts-2 bad 2", "1-alerts-3 bad 3", "2-alerts-1 bad 4");
     assertThat(getWaitMessage()).contains("checkpoint 3");
     assertThat(leader.store.listAllObjects("replays/"))
-        .filteredOn(object -> !object.name().endsWith(".started"))
-        .isEmpty();
+        .singleElement()
+        .satisfies(object -> assertThat(object.name()).endsWith(".started"));
   }
 
   private String getWaitMessage() {

@@ -79,9 +79,8 @@ class RejectedRecordStoreTest {
     assertThat(readReplays()).extracting(ReplayRecord::getOffset).containsExactly(1L, 0L);
     assertThat(leader.store.listAllObjects("rejected/")).isEmpty();
     assertThat(leader.store.listAllObjects("replays/"))
-        .filteredOn(object -> !object.name().endsWith(".started"))
-        .as("two replays, a catalog and its marker")
-        .hasSize(4);
+        .map(object -> object.name().substring(object.name().lastIndexOf('.')))
+        .containsExactlyInAnyOrder(".replay", ".replay", ".catalog", ".committed", ".started");
   }
 
   @Test

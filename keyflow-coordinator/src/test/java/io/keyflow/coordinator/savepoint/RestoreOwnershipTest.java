@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** C8 and C1, for restores that overlap with other clusters or leaders. */
@@ -153,10 +154,11 @@ class RestoreOwnershipTest extends RestoreScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void backupKeepsItsWaitingOutputAfterItsIdsHavePassedTheSink(boolean isSinkAvailableAtMoves)
-      throws IOException {
-    RestoreFixture copy = startBackupFromBeforeTwoMoves(false);
+  @CsvSource({"true, true", "false, true", "false, false"})
+  void backupKeepsItsWaitingOutputAfterItsIdsHavePassedTheSink(
+      boolean isSinkAvailableAtStart, boolean isSinkAvailableAtMoves) throws IOException {
+    RestoreFixture copy = startBackupFromBeforeTwoMoves(isSinkAvailableAtStart);
+    long waitingCheckpointId = MetadataQueries.getDurableCheckpointId(copy.getMetadata()).value();
     if (isSinkAvailableAtMoves) {
       services.sinkOutage.deactivate();
     }
@@ -168,8 +170,10 @@ class RestoreOwnershipTest extends RestoreScenario {
     services.sinkOutage.deactivate();
     copy.runForSeconds(20);
 
-    boolean isWaiting = !MetadataQueries.getUnpublishedCheckpoints(copy.getMetadata()).isEmpty();
-    assertThat(isWaiting || services.output.contains("c")).as("output that was waiting").isTrue();
+    boolean isWaiting =
+        MetadataQueries.getUnpublishedCheckpoints(copy.getMetadata()).stream()
+            .anyMatch(checkpoint -> checkpoint.getCheckpointId() == waitingCheckpointId);
+    assertThat(services.output).isEqualTo(isWaiting ? List.of("a", "b") : List.of("a", "b", "c"));
   }
 
   @Test

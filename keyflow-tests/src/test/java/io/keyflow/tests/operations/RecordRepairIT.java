@@ -9,8 +9,10 @@ import io.keyflow.tests.process.KeyflowProgram;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -20,6 +22,8 @@ import tools.jackson.databind.JsonNode;
 /** Two failing records survive every repair, and each command reports what became of them. */
 @Tag("long")
 class RecordRepairIT {
+  private static final Map<String, String> HELD_RECORDS = Map.of("source.max-held-size", "2MiB");
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
 
@@ -39,7 +43,7 @@ class RecordRepairIT {
             {"key":"other","id":3}
             """);
     Path jar = CounterCluster.writeJobJar(directory, DependentCounterJob.class);
-    try (var started = startCluster(jar, input, failureFile, failureFile)) {
+    try (var started = startCluster(jar, input, failureFile, failureFile, HELD_RECORDS)) {
       cluster = started;
       cluster.awaitStatus(
           status ->
@@ -87,7 +91,8 @@ class RecordRepairIT {
             CounterCluster.writeJobJar(directory, DependentCounterJob.class),
             input,
             failureFile,
-            stageFailureFile)) {
+            stageFailureFile,
+            HELD_RECORDS)) {
       cluster = started;
       await()
           .atMost(CounterCluster.TIMEOUT)
@@ -114,12 +119,49 @@ class RecordRepairIT {
     }
   }
 
+  @Test
+  void blocksThePartitionOfAFailingSourceRecordByDefault() throws Exception {
+    Path failureFile = Files.createFile(directory.resolve("failing"));
+    Path input =
+        Files.writeString(
+            directory.resolve("input.jsonl"),
+            """
+            {"key":"ordered","id":0}
+            {"key":"ordered","id":2}
+            {"key":"ordered","id":3}
+            """);
+    Path jar = CounterCluster.writeJobJar(directory, DependentCounterJob.class);
+    try (var started = startCluster(jar, input, failureFile, failureFile, Map.of())) {
+      cluster = started;
+      cluster.awaitStatus(
+          status -> status.path("wait_reasons").toString().contains("The partition waits"));
+
+      JsonNode blocked = waitForAnswer("ordered", answer -> answer.path("lag_ms").asLong() > 5000);
+      assertThat(blocked.path("value").asLong()).as("count after source.hold-delay").isOne();
+
+      Files.delete(failureFile);
+      var _ = waitForAnswer("ordered", answer -> answer.path("value").asLong() == 3);
+      assertThat(cluster.runCommand("rejected", "list", "--kind", "rejected").assertSuccess())
+          .contains("No records.");
+    }
+  }
+
+  private JsonNode waitForAnswer(String key, Predicate<JsonNode> condition) {
+    return await()
+        .atMost(CounterCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(AssertionError.class)
+        .until(() -> Json.MAPPER.readTree(cluster.runCommand("get", key).assertSuccess()), condition);
+  }
+
   private CounterCluster startCluster(
-      Path jar, Path input, Path sourceFailureFile, Path stageFailureFile) throws IOException {
-    return new CounterCluster(
-        directory.resolve("cluster"),
-        1,
-        1,
+      Path jar,
+      Path input,
+      Path sourceFailureFile,
+      Path stageFailureFile,
+      Map<String, String> extraSettings)
+      throws IOException {
+    Map<String, String> settings = new HashMap<>(extraSettings);
+    settings.putAll(
         Map.of(
             "job.jar",
             jar.toString(),
@@ -132,9 +174,8 @@ class RecordRepairIT {
             "sources.events",
             input.toUri().toString(),
             "source.hold-delay",
-            "1s",
-            "source.max-held-size",
-            "2MiB"));
+            "1s"));
+    return new CounterCluster(directory.resolve("cluster"), 1, 1, settings);
   }
 
   private void assertTextIsEscaped() throws Exception {

@@ -21,12 +21,26 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HealthScenarioTest extends SimulationScenario {
   private static final Duration MAX_CHECKPOINT_GAP = Duration.ofSeconds(25);
 
+  /** The default {@code checkpoint.interval} and an upload to the simulated store. */
+  private static final Duration MAX_HEALTHY_CHECKPOINT_GAP = Duration.ofSeconds(12);
+
   @Test
   void drainsSlowWorkerAndReturnsKeyGroupsAfterQuarantine() {
     startCluster(3);
 
     getWorker(1).getSlowdown().activateFor(Duration.ofSeconds(30));
-    assertRemovedAsUnhealthy(getWorker(1), "is slow");
+    Duration removalTime = waitForRemoval(getWorker(1), "is slow");
+    long barrierId = cluster.getMetadata().getHandoff().getCheckpointId();
+    assertThat(barrierId).isGreaterThan(getLatestCheckpointId());
+    Duration uploadTime =
+        driver.waitUntil(() -> "a durable barrier", () -> getLatestCheckpointId() >= barrierId);
+    assertThat(removalTime.plus(uploadTime)).isLessThan(MAX_CHECKPOINT_GAP);
+    assertThat(
+            driver.waitUntil(
+                () -> "a checkpoint of the new owners", () -> getLatestCheckpointId() > barrierId))
+        .isLessThan(MAX_HEALTHY_CHECKPOINT_GAP);
+    assertThat(cluster.getEventCount("checkpoint_aborted")).isZero();
+    assertOneWorkerIsQuarantined();
     runForSeconds(30);
     assertThat(getAssignmentCount()).isEqualTo(2);
     driver.waitUntilServing(3);
@@ -232,10 +246,19 @@ class HealthScenarioTest extends SimulationScenario {
   }
 
   private void assertRemovedAsUnhealthy(SimulatedWorker worker, String expectedCause) {
-    Duration gap =
+    Duration gap = waitForRemoval(worker, expectedCause);
+    assertThat(gap.plus(driver.waitForCheckpoint())).isLessThan(MAX_CHECKPOINT_GAP);
+    assertOneWorkerIsQuarantined();
+  }
+
+  private Duration waitForRemoval(SimulatedWorker worker, String expectedCause) {
+    Duration removalTime =
         driver.waitUntil(() -> "the removal", () -> !cluster.getMembers().contains(worker));
     assertThat(cluster.getAssignmentCause()).contains(worker.getName() + " " + expectedCause);
-    assertThat(gap.plus(driver.waitForCheckpoint())).isLessThan(MAX_CHECKPOINT_GAP);
+    return removalTime;
+  }
+
+  private void assertOneWorkerIsQuarantined() {
     assertThat(cluster.getMembers()).hasSize(cluster.getWorkers().size() - 1);
     assertThat(driver.getStatus().workers().getLast().state())
         .isEqualTo(WorkerStatus.State.QUARANTINED);

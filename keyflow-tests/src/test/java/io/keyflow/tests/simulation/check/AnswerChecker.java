@@ -61,6 +61,7 @@ public final class AnswerChecker {
 
   private long activatedAttempt;
   private long durableCheckpointId;
+  private Map<Integer, Long> durableOffsets = Map.of();
   private long answerCount;
 
   public AnswerChecker(EventQueue events, InputProducer producer, SourceConfig config) {
@@ -112,11 +113,11 @@ public final class AnswerChecker {
         .recordCommit(metadata);
     long previousCheckpointId = durableCheckpointId;
     durableCheckpointId = MetadataQueries.getDurableCheckpointId(metadata).value();
-    if (durableCheckpointId != previousCheckpointId
-        && attempt.getAssignment().getWorkersCount() == 0) {
-      // An operator has restored the latest durable checkpoint, which gives up the later ones (R2).
+    if (durableCheckpointId > Math.max(0, previousCheckpointId)
+        && isRestoreOfLatestState(metadata, latestCheckpoint)) {
       checkpointedOffsets.clear();
     }
+    durableOffsets = latestCheckpoint.offsets();
     latestCheckpoint
         .offsets()
         .forEach((split, offset) -> checkpointedOffsets.merge(split, offset, Math::max));
@@ -191,7 +192,21 @@ public final class AnswerChecker {
         () -> "P3: %s repeats input, expected at most %s".formatted(answer, maximum));
   }
 
-  private long[] computeRequiredOffsets() {
+  /**
+   * Only an operator's restore of the latest durable state gives up later checkpoints (R2). An
+   * imported checkpoint belongs to an attempt without workers.
+   */
+  private boolean isRestoreOfLatestState(ClusterMetadata metadata, CheckpointContent completed) {
+    Attempt attempt = metadata.getAttempt();
+    return attempt.getAssignment().getWorkersCount() == 0
+        && MetadataQueries.getDurableCheckpoint(metadata).getAttempt() == attempt.getNumber()
+        && durableOffsets.entrySet().stream()
+            .allMatch(
+                split -> completed.offsets().getOrDefault(split.getKey(), 0L) >= split.getValue());
+  }
+
+  /** Returns, by split index, the offsets that a new attempt must reach before it answers. */
+  long[] computeRequiredOffsets() {
     long[] offsets = producer.getEndOffsets();
     if (config.serveWhileBehind()) {
       Arrays.setAll(offsets, split -> checkpointedOffsets.getOrDefault(split, 0L));

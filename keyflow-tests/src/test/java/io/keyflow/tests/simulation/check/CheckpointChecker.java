@@ -186,13 +186,20 @@ public final class CheckpointChecker {
     }
   }
 
-  /** The new owners have passed a later barrier, and each worker with unsaved output stays. */
+  /**
+   * The new owners have passed a later barrier, and each worker with unsaved output is retained
+   * until the handoff's barrier is durable.
+   */
   private boolean isReplicatedWithoutLeavingWorkers(Handoff handoff, ClusterMetadata next) {
     ReplicatedCheckpoint replicated = committed.getReplicatedCheckpoint();
     List<Long> leaving =
         handoff.getLeavingWorkersList().stream()
             .map(WorkerDescriptor::getIncarnation)
-            .filter(incarnation -> MetadataQueries.findRetainedWorker(next, incarnation).isEmpty())
+            .filter(
+                incarnation ->
+                    MetadataQueries.findRetainedWorker(next, incarnation)
+                        .filter(retained -> retained.getCheckpointId() >= handoff.getCheckpointId())
+                        .isEmpty())
             .toList();
     return replicated.getCheckpointId() > handoff.getCheckpointId()
         && replicated.getHoldingsList().stream()

@@ -303,8 +303,6 @@ public record FaultInjector(SimulatedCluster cluster) {
   /** Freezes a machine with its clocks. Its wall clock is corrected a second after it resumes. */
   public void pauseVirtualMachine(int machineIndex, Duration duration) {
     freezeMachine(machineIndex, duration);
-
-    cluster.getAnswerChecker().recordWallClockJump();
     for (SimulatedWorker worker : cluster.getWorkers()) {
       if (worker.getMachineIndex() == machineIndex) {
         worker.stopClockFor(duration);
