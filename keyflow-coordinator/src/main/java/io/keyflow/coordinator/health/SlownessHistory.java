@@ -169,13 +169,16 @@ final class SlownessHistory {
 
   /** Returns the greatest throughput of the slow period that does not indicate more input. */
   private double computeMaxSteadyRate(JobSample job, boolean isBeyondSaturation) {
+    // The average is short, so it underestimates uneven input if the period follows a low sample.
+    double upperEstimate =
+        steadyRecordsPerSecond
+            + Math.min(steadyRateDeviation, MAX_INPUT_VARIATION * steadyRecordsPerSecond);
     if (job.isCaughtUp() || isBeyondSaturation) {
-      return MAX_STEADY_THROUGHPUT * steadyRecordsPerSecond;
+      return MAX_STEADY_THROUGHPUT * upperEstimate;
     }
     // A longer average is reliable enough to be compared with the input's ordinary variation.
     return hasLasted(durations.steadyState().multipliedBy(2), job)
-        ? steadyRecordsPerSecond
-            + Math.min(steadyRateDeviation, MAX_INPUT_VARIATION * steadyRecordsPerSecond)
+        ? upperEstimate
         : MIN_BACKLOG_THROUGHPUT * steadyRecordsPerSecond;
   }
 }

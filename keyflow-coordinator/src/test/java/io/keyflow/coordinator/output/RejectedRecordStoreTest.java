@@ -80,7 +80,8 @@ class RejectedRecordStoreTest {
     assertThat(leader.store.listAllObjects("rejected/")).isEmpty();
     assertThat(leader.store.listAllObjects("replays/"))
         .map(object -> object.name().substring(object.name().lastIndexOf('.')))
-        .containsExactlyInAnyOrder(".replay", ".replay", ".catalog", ".committed", ".started");
+        .as("two replays, a catalog, its marker, and a start marker for each sink")
+        .containsExactlyInAnyOrder(".replay", ".replay", ".catalog", ".committed", ".started", ".started");
   }
 
   @Test
