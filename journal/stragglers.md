@@ -31,7 +31,7 @@ Only the last was built.
 
 | Before the slow period | Further evidence | Duration |
 |---|---|---|
-| The job kept up, and the worker was not slow, for 5 s | Its throughput is at most 1.5 times what it was; at most 0.9 times if the job now lags | 5 s |
+| The job kept up, and the worker was not slow, for 5 s | Its throughput is at most 1.5 times what it was, or up to 15% more if the input was uneven; at most 0.9 times if the job now lags | 5 s |
 | The same | The job now lags, and its throughput has not risen | 10 s |
 | Anything | The job keeps up | 30 s |
 | Anything | The workers on its machine get under a quarter of its processors | 30 s |

@@ -81,7 +81,8 @@ class RejectedRecordStoreTest {
     assertThat(leader.store.listAllObjects("replays/"))
         .map(object -> object.name().substring(object.name().lastIndexOf('.')))
         .as("two replays, a catalog, its marker, and a start marker for each sink")
-        .containsExactlyInAnyOrder(".replay", ".replay", ".catalog", ".committed", ".started", ".started");
+        .containsExactlyInAnyOrder(
+            ".replay", ".replay", ".catalog", ".committed", ".started", ".started");
   }
 
   @Test

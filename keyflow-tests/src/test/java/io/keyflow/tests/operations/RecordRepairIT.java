@@ -150,7 +150,8 @@ class RecordRepairIT {
     return await()
         .atMost(CounterCluster.TIMEOUT)
         .ignoreExceptionsInstanceOf(AssertionError.class)
-        .until(() -> Json.MAPPER.readTree(cluster.runCommand("get", key).assertSuccess()), condition);
+        .until(
+            () -> Json.MAPPER.readTree(cluster.runCommand("get", key).assertSuccess()), condition);
   }
 
   private CounterCluster startCluster(
