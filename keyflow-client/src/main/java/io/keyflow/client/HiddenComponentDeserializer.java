@@ -64,12 +64,13 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
             || annotation.mode() == JsonCreator.Mode.PROPERTIES)
         && !isCanonical
         && Stream.of(creator.getParameters())
-            .map(parameter -> parameter.getAnnotation(JsonProperty.class))
             .allMatch(
-                property ->
-                    property != null
-                        && !property.value().isEmpty()
-                        && !property.value().equals(name));
+                parameter -> {
+                  JsonProperty property = parameter.getAnnotation(JsonProperty.class);
+                  return property != null
+                      && !property.value().isEmpty()
+                      && !property.value().equals(name);
+                });
   }
 
   @Override
