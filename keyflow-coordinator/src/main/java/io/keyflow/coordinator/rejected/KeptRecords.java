@@ -196,9 +196,11 @@ public final class KeptRecords {
         || (mayDeriveFromTimer && !RecordJson.isComplete(json))) {
       return false;
     }
+    // Another cluster's savepoint can precede a dropped split, or have all of its records.
+    boolean mayBeInState = mayDeriveFromTimer || (!isOwn && skipped.isSplitDropped(record));
     if (skipped.isOriginAmbiguous(record)
         || repetitions.mayBeRepetition(record)
-        || (mayDeriveFromTimer && !isStateEmpty)) {
+        || (mayBeInState && !isStateEmpty)) {
       RecordJson.markAmbiguous(json, checkpointId);
     }
     return true;

@@ -106,6 +106,17 @@ public final class SkippedInput {
     return !isAnySkipped && !reflected.bySplitName().isEmpty();
   }
 
+  /** Returns whether neither the replaced state nor the restored one has the record's split. */
+  public boolean isSplitDropped(ReplayRecord record) {
+    return !record.getPartition().isEmpty()
+        && Stream.of(previous, reflected)
+            .allMatch(
+                positions ->
+                    record.getSplitIdentity().isEmpty()
+                        ? positions.findPosition(record).isEmpty()
+                        : listByIdentity(positions, record).isEmpty());
+  }
+
   /** Returns whether a held event can derive from an earlier split with the name of its origin. */
   public boolean mayPrecedeSplit(ReplayRecord event) {
     return (lastDropCheckpointId > 0 && lastDropCheckpointId < Long.MAX_VALUE)

@@ -490,6 +490,26 @@ class RestoredRecordsTest extends RestoreScenario {
     assertThat(cluster.restoreState(EMPTY).keptRecordCount()).as("kept records").isEqualTo(2);
   }
 
+  @Test
+  void recordOfASplitThatWasDroppedBeforeAFormerClustersSavepointIsNotReplayable()
+      throws Exception {
+    rejectOffsets(10, 1);
+    replayOffset(1);
+    cluster.completeCheckpoint(10, "alerts");
+    services.splitIdentity = "recreated";
+    cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+    cluster.writeSavepoint("savepoint");
+    loseLog();
+    cluster.restoreState(LATEST);
+    services.source.setStartOffset(0, 5);
+
+    cluster.restoreState(requestSavepoint("savepoint", true));
+
+    assertThat(listRecords())
+        .map(record -> record.path("kind").asString())
+        .containsExactly("ambiguous");
+  }
+
   private void recreateTopicOfAHeldEvent() throws IOException {
     cluster.heldEventOffsets = List.of(2);
     rejectOffsets(10, 1);
