@@ -32,7 +32,8 @@ public interface SinkPublisher extends Closeable {
    * Makes sure that the sink has a durable record of its progress. The caller invokes it before
    * each {@link #publish}.
    *
-   * @param mayBePublished whether an earlier call can have committed {@code checkpointId}. If so, a
+   * @param checkpointId the last checkpoint whose output the caller is about to publish
+   * @param mayBePublished whether an earlier call can have committed any of that output. If so, a
    *     missing record was lost, and this method must throw instead of creating one
    */
   default void preparePublication(long checkpointId, boolean mayBePublished) throws IOException {}

@@ -77,8 +77,8 @@ final class SinkProgress {
 
   IOException createLossException(long checkpointId) {
     return new IOException(
-        ("Kafka topic '%s' has lost the sink's progress, so it is unknown whether the output of checkpoint %d was published."
-                + " Produce a record with the key %s to partition 0 of that topic: the value %2$d skips that output, and the value 0 publishes it")
+        ("Kafka topic '%s' has lost the sink's progress, so it is unknown whether the output up to checkpoint %d was published."
+                + " Produce a record with the key %s to partition 0 of that topic: the value %2$d skips all of it, a lower ID skips only the output up to that checkpoint, and the value 0 publishes all that is unconfirmed")
             .formatted(partition.topic(), checkpointId, transactionalId));
   }
 

@@ -55,7 +55,7 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
     }
     // The stored records must remain listable while the workers restore or are missing.
     MetadataWaiter.waitUntil(operations, RECOVERY_LISTING_TIMEOUT, _ -> page.isDone());
-    return page.exceptionally(_ -> emptyPage).getNow(emptyPage);
+    return page.isDone() ? page.exceptionally(_ -> emptyPage).join() : emptyPage;
   }
 
   @Override

@@ -77,6 +77,7 @@ public final class RemainingOutput {
       if (manifest.getCheckpointId() > publishedIdsBySink.getOrDefault(sinkName, -1L)) {
         publishToSink(
             manifest,
+            last,
             sinkName,
             last.getSinksWithProgressList().contains(sinkName)
                 || new StartMarker(store, last.getClusterId(), sinkName).isPresent());
@@ -84,13 +85,14 @@ public final class RemainingOutput {
     }
   }
 
-  private void publishToSink(Manifest manifest, String sinkName, boolean mayBePublished)
+  private void publishToSink(
+      Manifest manifest, Manifest last, String sinkName, boolean mayBePublished)
       throws IOException {
     String clusterId = manifest.getClusterId();
     long checkpointId = manifest.getCheckpointId();
     try (var writer = new SinkWriter(store, resolver, sinkName)) {
       writer.openPublisher(manifest);
-      writer.preparePublication(checkpointId, mayBePublished);
+      writer.preparePublication(last.getCheckpointId(), mayBePublished);
       SortedMap<Long, String> omitted = objects.readAllRefusals(clusterId, checkpointId, sinkName);
       Optional<Refusal> refusal = writer.publishOutput(manifest, omitted);
       while (refusal.isPresent()) {
@@ -99,7 +101,8 @@ public final class RemainingOutput {
         refusal = writer.publishOutput(manifest, omitted);
       }
     } catch (IOException | RuntimeException e) {
-      throw new IOException("sink '%s' failed: %s".formatted(sinkName, e), e);
+      throw new IOException(
+          "sink '%s' failed at checkpoint %d: %s".formatted(sinkName, checkpointId, e), e);
     }
   }
 }

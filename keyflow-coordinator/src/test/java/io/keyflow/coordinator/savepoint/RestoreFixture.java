@@ -155,7 +155,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
             public void preparePublication(long checkpointId, boolean mayBePublished)
                 throws IOException {
               if (mayBePublished && !publishedIds.containsKey(clusterId + sinkName)) {
-                throw new IOException("the progress is lost");
+                throw new IOException("the progress is lost up to " + checkpointId);
               }
               publishedIds.putIfAbsent(clusterId + sinkName, -1L);
             }

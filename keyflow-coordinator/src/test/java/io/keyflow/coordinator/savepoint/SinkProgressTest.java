@@ -53,7 +53,7 @@ class SinkProgressTest extends RestoreScenario {
     loseLog();
 
     assertThatThrownBy(() -> cluster.restoreState(LATEST))
-        .hasMessageContaining("the progress is lost");
+        .hasMessageContaining("the progress is lost up to " + checkpointCount);
 
     services.publishedIds.putAll(progress);
     cluster.restoreState(LATEST);
