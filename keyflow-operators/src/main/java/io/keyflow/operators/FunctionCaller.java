@@ -81,12 +81,12 @@ final class FunctionCaller<O> {
   /** Fires a timer that the transaction deletes. Returns its failure, if any. */
   @Nullable Throwable fireTimer(TimeDomain domain, long timestamp, long sourceTimestamp) {
     context.resetMinRegisteredTimestamps();
-    timerTracker.beginTimerCall(domain, timestamp);
     metadata.set(
         domain == TimeDomain.EVENT_TIME ? timestamp : computeProcessingTimerTimestamp(),
         sourceTimestamp,
         RecordLayout.NO_SPLIT,
         0);
+    timerTracker.beginTimerCall(domain, timestamp);
     Throwable failure = null;
     guard.beginCall();
     try {

@@ -143,6 +143,7 @@ final class FunctionContext<O> implements StageContext<O> {
 
   @Override
   public long getProcessingTime() {
+    timerTracker.recordProcessingTimeRead();
     return processingTime;
   }
 

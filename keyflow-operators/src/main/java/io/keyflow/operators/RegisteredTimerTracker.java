@@ -13,6 +13,7 @@ public final class RegisteredTimerTracker {
   private boolean includesEventCalls;
   private long lostTimeMillis;
   private long firedTimestamp;
+  private boolean hasReadProcessingTime;
   private long maxTimestamp = Long.MIN_VALUE;
 
   RegisteredTimerTracker() {}
@@ -39,9 +40,19 @@ public final class RegisteredTimerTracker {
 
   void beginTimerCall(TimeDomain domain, long timestamp) {
     firedTimestamp = domain == TimeDomain.PROCESSING_TIME ? timestamp : Long.MIN_VALUE;
+    hasReadProcessingTime = false;
+  }
+
+  void recordProcessingTimeRead() {
+    hasReadProcessingTime = true;
   }
 
   void addTimer(long timestamp, boolean isEventCall, long processingTime) {
+    boolean isRestoredTimerCall =
+        !isEventCall && firedTimestamp != Long.MIN_VALUE && firedTimestamp <= lostTimeMillis;
+    if (isRestoredTimerCall && !hasReadProcessingTime) {
+      return; // It registers the same timer as in the lost checkpoint.
+    }
     // A timer in the past was not computed from the present. A fired timer after the lost
     // checkpoint had fired before it only if the replay has postponed it.
     boolean mayBePostponed =

@@ -108,7 +108,6 @@ class DataflowFallbackTimerTest {
     cluster.advanceMillis(LOST_DURATION_MILLIS);
     long lostCount = cluster.readCount(1, FIXED_RATE_KEY);
     setRegainPosition();
-    cluster.advanceMillis(2000);
 
     cluster.startAttempt(cluster.workers);
     cluster.advanceMillis(1000);
