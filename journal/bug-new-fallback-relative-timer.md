@@ -12,4 +12,4 @@
 
 **Test.** `DataflowFallbackTimerTest` and `ReplicationTransitionsTest`.
 
-**Rerun.** `fallback_timers.py` passed.
+**Rerun.** `fallback_timers.py` passed, and `fallback_waits_for_outage_duration.py` served after 2 s.

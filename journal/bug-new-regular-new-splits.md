@@ -8,6 +8,8 @@
 
 **Cost.** With only such files, event time lags by the jump delay and one file for each source task. If a new split's latest record has a wrong, later time, and the split then pauses, it holds event time only at that sibling's time.
 
+**Open** as `new-splits-delay-event-time`: event time still waits while each new split is its task's first, which a tester showed with 6 workers. `advancesWhileEachNewPartitionIsTheFirstOfItsTask` is expected to fail.
+
 **Test.** `DataflowLatenessTest.advancesWhileSomeNewPartitionIsAlwaysInItsFirstJump`.
 
 **Rerun.** `regular_files_stop_time.py` passed: the first window closed within 35 s.

@@ -10,6 +10,7 @@ import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.api.window.Windows;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.Map;
@@ -53,8 +54,20 @@ class DataflowLatenessTest {
 
   @Test
   void advancesWhileSomeNewPartitionIsAlwaysInItsFirstJump() {
+    assertAdvanceWithNewPartitions(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "new-splits-delay-event-time", message = "watermark after 12 partitions")
+  void advancesWhileEachNewPartitionIsTheFirstOfItsTask() {
+    assertAdvanceWithNewPartitions(12);
+  }
+
+  private void assertAdvanceWithNewPartitions(int workerCount) {
     cluster.startJob(
-        job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)), 1, Map.of());
+        job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)),
+        workerCount,
+        Map.of());
     long startMillis = cluster.events.getWallMillis();
     for (int index = 0; index < 12; index++) {
       cluster.source.appendRecord(index, formatEvent(cluster.events.getWallMillis()));
@@ -67,6 +80,7 @@ class DataflowLatenessTest {
 
     assertThat(cluster.readCount(0, KEY)).isEqualTo(12);
     assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
+        .as("watermark after 12 partitions")
         .isGreaterThan(startMillis + 30_000);
   }
 
