@@ -196,8 +196,12 @@ public final class KeptRecords {
         || (mayDeriveFromTimer && !RecordJson.isComplete(json))) {
       return false;
     }
-    // Another cluster's savepoint can precede a dropped split, or have all of its records.
-    boolean mayBeInState = mayDeriveFromTimer || (!isOwn && skipped.isSplitDropped(record));
+    boolean followsState =
+        isOwn
+            && !repetitions.isSuperseded(ownCheckpoint.getCheckpointId())
+            && !repetitions.isSuperseded(record.getCheckpointId());
+    // Any other state can precede a dropped split, or have all of its records.
+    boolean mayBeInState = mayDeriveFromTimer || (!followsState && skipped.isSplitDropped(record));
     if (skipped.isOriginAmbiguous(record)
         || repetitions.mayBeRepetition(record)
         || (mayBeInState && !isStateEmpty)) {

@@ -75,6 +75,11 @@ public final class RepeatedRejections {
     }
   }
 
+  /** Returns whether the replaced state does not continue {@code checkpointId}. */
+  boolean isSuperseded(long checkpointId) {
+    return Replays.isSuperseded(position, checkpointId);
+  }
+
   boolean isEmpty() {
     return rejectionsByOrigin.isEmpty();
   }

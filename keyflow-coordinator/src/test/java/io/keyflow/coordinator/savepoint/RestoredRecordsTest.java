@@ -510,6 +510,46 @@ class RestoredRecordsTest extends RestoreScenario {
         .containsExactly("ambiguous");
   }
 
+  @Test
+  void newerSavepointDoesNotRepeatWhatAnOlderOneHasListedOfADroppedSplit() throws Exception {
+    cluster.writeSavepoint("older");
+    rejectOffsets(10, 1);
+    replayOffset(1);
+    cluster.completeCheckpoint(10, "alerts");
+    services.splitIdentity = "recreated";
+    cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+    cluster.writeSavepoint("newer");
+    cluster.restoreState(requestSavepoint("older", true));
+    assertOnlyReplayableOffsets(1);
+    services.source.setStartOffset(0, 5);
+
+    cluster.restoreState(requestSavepoint("newer", true));
+
+    assertThat(listRecords())
+        .as("after the newer savepoint")
+        .noneMatch(record -> record.path("replayable").asBoolean());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "repeated-restores-of-dropped-files", message = "replayable records")
+  void keepsOneRecordThatWasRejectedUnderTwoNamesOfADroppedFile() throws Exception {
+    cluster.writeSavepoint("savepoint");
+    for (String name : List.of("a.jsonl", "a.jsonl.1")) {
+      cluster.restoreState(requestSavepoint("savepoint", false));
+      cluster.completeCheckpoint(
+          10,
+          OutputRecords.REJECTED_SINK,
+          createLine(1).replace("\"0\"", "\"%s\",\"split_identity\":\"file\"".formatted(name)));
+    }
+
+    cluster.restoreState(EMPTY);
+
+    assertThat(
+            listRecords().stream().filter(record -> record.path("replayable").asBoolean()).count())
+        .as("replayable records")
+        .isLessThan(2);
+  }
+
   private void recreateTopicOfAHeldEvent() throws IOException {
     cluster.heldEventOffsets = List.of(2);
     rejectOffsets(10, 1);
