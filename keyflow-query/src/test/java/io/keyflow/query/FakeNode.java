@@ -44,6 +44,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private final Set<Runnable> watches = ConcurrentHashMap.newKeySet();
   private final AtomicLong version = new AtomicLong(42);
   private final AtomicLong arrivingQueryCount = new AtomicLong();
+  private final AtomicLong prefetchedKeyCount = new AtomicLong();
   private final QueryServer server;
   private final String host;
   private final WitnessedLease lease;
@@ -236,6 +237,11 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
       }
 
       @Override
+      public void addPrefetchKey(int viewIndex, int keyGroup, byte[] key, int keyLength) {
+        prefetchedKeyCount.incrementAndGet();
+      }
+
+      @Override
       public boolean isArriving(int keyGroup) {
         boolean isArriving = areKeyGroupsArriving;
         if (isArriving) {
@@ -269,6 +275,10 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   /** Returns how often a query has found its key group arriving. */
   public long getArrivingQueryCount() {
     return arrivingQueryCount.get();
+  }
+
+  public long getPrefetchedKeyCount() {
+    return prefetchedKeyCount.get();
   }
 
   public int getWatchCount() {

@@ -46,6 +46,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   private Outcome outcome = Outcome.INVALID;
   private boolean hasExceededSize;
   private long readCount;
+  private long readCostNanos;
   private long clockNanos;
   private @Nullable WorkerLocation owner;
   private String errorMessage = "";
@@ -99,6 +100,11 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
   /** Returns the latest reading of {@link System#nanoTime}. */
   public long getClockNanos() {
     return clockNanos;
+  }
+
+  /** Returns the total CPU time of this executor's small reads. */
+  long getReadCostNanos() {
+    return readCostNanos;
   }
 
   public BackendReader getReader() {
@@ -187,7 +193,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     long elapsedNanos = updateClock() - startNanos;
     // The cost of a larger read follows from its key, not from its view.
     if (maxReadBytes <= ReadLimits.MAX_SMALL_READ_BYTES) {
-      monitor.recordCost(startNanos, clockNanos);
+      readCostNanos += monitor.recordCost(startNanos, clockNanos);
     }
     if (isAnswer() && readCount++ % DURATION_SAMPLE_INTERVAL == 0) {
       metrics.recordReadDuration(elapsedNanos);

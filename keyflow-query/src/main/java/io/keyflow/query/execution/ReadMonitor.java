@@ -88,16 +88,17 @@ final class ReadMonitor {
     return sequence.compareAndSet(readerSequence, ++readerSequence);
   }
 
-  /** Reports the read that has just ended to the detector. */
-  void recordCost(long startNanos, long endNanos) {
+  /** Reports the read that has just ended to the detector, and returns its CPU time. */
+  long recordCost(long startNanos, long endNanos) {
     long elapsedNanos = endNanos - startNanos;
     boolean isFast = elapsedNanos <= SlowViewDetector.MAX_FAST_READ_NANOS;
-    detector.recordRead(
-        query, elapsedNanos, isFast ? elapsedNanos : measureCpuNanos(startNanos, endNanos));
+    long cpuNanos = isFast ? elapsedNanos : Math.max(0, measureCpuNanos(startNanos, endNanos));
+    detector.recordRead(query, elapsedNanos, cpuNanos);
     int viewIndex = query.getViewIndex();
     long changeNanos = isFast ? -SlowViewDetector.LEAK_PER_FAST_READ_NANOS : elapsedNanos;
     suspicionNanosByView[viewIndex] =
         Math.clamp(suspicionNanosByView[viewIndex] + changeNanos, 0, MAX_SUSPICION_NANOS);
+    return cpuNanos;
   }
 
   private boolean isSuspected(Query query) {

@@ -33,8 +33,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: confined to the channel's event loop.
  */
 public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
-  protected static final int MAX_TURN_QUERY_COUNT = 128;
-
+  private static final int MAX_TURN_QUERY_COUNT = 128;
   private static final int MAX_TURN_REPLY_BYTES = 48 * 1024;
   private static final long MAX_TURN_NANOS = 1_000_000;
   private static final int MIN_BULK_PUSH_COUNT = 8;
@@ -62,6 +61,10 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   // The range of the batch that holds the pushes of this turn.
   private int startPushIndex;
   private int endPushIndex;
+
+  private int maxReadAheadCount = MAX_TURN_QUERY_COUNT;
+  private int turnReadCount;
+  private long turnStartCostNanos;
 
   private boolean mayHaveRequest;
   private boolean turnQueued;
@@ -207,12 +210,28 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     return tryRead(query, waitStartNanos, decision == Decision.READ);
   }
 
-  protected final boolean isTurnOver(long startNanos) {
+  /** A wait for a core does not count, or a starved thread would send each reply separately. */
+  protected final boolean isTurnOver() {
     return getUnflushedBytes() >= MAX_TURN_REPLY_BYTES
-        || getExecutor().getClockNanos() - startNanos >= MAX_TURN_NANOS;
+        || getExecutor().getReadCostNanos() - turnStartCostNanos >= MAX_TURN_NANOS;
+  }
+
+  /** Returns the number of queries that a turn may parse and prefetch before it executes them. */
+  protected final int getMaxReadAheadCount() {
+    return maxReadAheadCount;
+  }
+
+  /**
+   * The next turn repeats the read-ahead of the queries that this turn did not reach, so a turn
+   * that ended early limits it to twice its own read count.
+   */
+  private void adaptReadAhead() {
+    int minCount = awaitingResult || isTurnOver() ? 1 : maxReadAheadCount;
+    maxReadAheadCount = Math.clamp(2L * turnReadCount, minCount, MAX_TURN_QUERY_COUNT);
   }
 
   private boolean tryRead(Query query, long waitStartNanos, boolean isLeaseConfirmed) {
+    turnReadCount++;
     QueryExecutor executor = getExecutor();
     if (executor.tryExecuteQuery(query, waitStartNanos, isLeaseConfirmed)) {
       return true;
@@ -292,6 +311,8 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
   }
 
   final void runTurn(QueryBatch batch, long waitStartNanos) {
+    turnStartCostNanos = getExecutor().getReadCostNanos();
+    turnReadCount = 0;
     try {
       if (turnRunning && !closing && turnPushes != null) {
         sendPushes(turnPushes, batch);
@@ -300,6 +321,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
       } else if (sendingRead != null && canTakeTurn()) {
         sendNextChunk(sendingRead);
       }
+      adaptReadAhead();
     } catch (ReadAbandonedError e) {
       throw e;
     } catch (Throwable failure) {
@@ -325,7 +347,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
       collectQueries(batch);
     } else {
       startPushIndex = batch.getSize();
-      turnPushes.collectQueries(batch, MAX_TURN_QUERY_COUNT);
+      turnPushes.collectQueries(batch, maxReadAheadCount);
       endPushIndex = batch.getSize();
     }
   }
@@ -334,7 +356,7 @@ public abstract class ScheduledConnection extends ChannelInboundHandlerAdapter {
     long startNanos = getExecutor().getClockNanos();
     slot.recordActivity(Rank.HAS_READ_STATE, startNanos);
     for (int index = startPushIndex;
-        index < endPushIndex && canAnswer() && !isTurnOver(startNanos);
+        index < endPushIndex && canAnswer() && !isTurnOver();
         index++) {
       queue.takePush();
       if (tryRead(batch.getQuery(index), startNanos, /* isLeaseConfirmed= */ true)) {

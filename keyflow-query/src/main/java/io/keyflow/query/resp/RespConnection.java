@@ -197,7 +197,7 @@ final class RespConnection extends ScheduledConnection
     endQueryIndex = nextQueryIndex;
     try {
       while (multiKeyRead == null
-          && endQueryIndex - nextQueryIndex < MAX_TURN_QUERY_COUNT
+          && endQueryIndex - nextQueryIndex < getMaxReadAheadCount()
           && request.parse(input)
           && collectQuery(batch)) {
         endQueryIndex++;
@@ -210,12 +210,11 @@ final class RespConnection extends ScheduledConnection
 
   @Override
   protected boolean answerRequests(QueryBatch batch, long waitStartNanos) {
-    long startNanos = getExecutor().getClockNanos();
     boolean hasRequest = true;
     try {
-      while (hasRequest && canAnswer() && !isTurnOver(startNanos)) {
+      while (hasRequest && canAnswer() && !isTurnOver()) {
         if (multiKeyRead != null) {
-          continueMultiKeyRead(multiKeyRead, batch, waitStartNanos, startNanos);
+          continueMultiKeyRead(multiKeyRead, batch, waitStartNanos);
         } else if (nextQueryIndex < endQueryIndex) {
           answerNextQuery(batch, waitStartNanos);
         } else {
@@ -330,8 +329,7 @@ final class RespConnection extends ScheduledConnection
   }
 
   /** Answers some keys of {@code read}, or ends it. */
-  private void continueMultiKeyRead(
-      MultiKeyRead read, QueryBatch batch, long waitStartNanos, long startNanos) {
+  private void continueMultiKeyRead(MultiKeyRead read, QueryBatch batch, long waitStartNanos) {
     var reservation = read.getPendingReservation();
     if (reservation != null) {
       awaitResult(reservation, read::applyReservation);
@@ -346,14 +344,14 @@ final class RespConnection extends ScheduledConnection
       return;
     }
     int startIndex = batch.getSize();
-    read.collectQueries(input, batch, PREFETCH_KEY_COUNT);
+    read.collectQueries(input, batch, Math.min(PREFETCH_KEY_COUNT, getMaxReadAheadCount()));
     getExecutor().prefetchKeys(batch, startIndex);
     for (int index = startIndex;
         index < batch.getSize()
             && read.needsResult()
             && read.getPendingReservation() == null
             && canAnswer()
-            && !isTurnOver(startNanos);
+            && !isTurnOver();
         index++) {
       batch.getQuery(index).setReplyReservation(read.hasReservation());
       if (tryExecuteQuery(batch.getQuery(index), waitStartNanos)) {

@@ -4,12 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.query.FakeNode;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -43,6 +49,37 @@ class ConnectionSchedulerTest {
     assertThat(failing.channel.isOpen()).isFalse();
   }
 
+  /** Without a watchdog, a sleep in a read is equivalent to a wait for a core. */
+  @Test
+  void continuesATurnWhoseThreadWasDescheduled() {
+    node.setReadListener(
+        _ -> new CompletableFuture<>().completeOnTimeout(true, 2, TimeUnit.MILLISECONDS).join());
+
+    assertThat(countTurns(200)).isLessThan(200);
+  }
+
+  @Test
+  void endsATurnWhoseReadsHaveUsedItsCpuTime() {
+    ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+    node.setReadListener(
+        _ -> {
+          long endCpuNanos = threads.getCurrentThreadCpuTime() + 1_500_000;
+          while (threads.getCurrentThreadCpuTime() < endCpuNanos) {
+            Thread.onSpinWait();
+          }
+        });
+
+    assertThat(countTurns(3)).isEqualTo(3);
+  }
+
+  private int countTurns(int queryCount) {
+    var connection = new PipelinedConnection();
+    connection.receiveRequests(Collections.nCopies(queryCount, "query").toArray(String[]::new));
+    runUntilIdle();
+    assertThat(answeredRequests).hasSize(queryCount);
+    return connection.turnCount;
+  }
+
   private void runUntilIdle() {
     while (taskRunner.hasPendingTasks()) {
       taskRunner.runPendingTasks();
@@ -65,8 +102,26 @@ class ConnectionSchedulerTest {
         null);
   }
 
+  /** Executes a query for each request, until the turn is over. */
+  private final class PipelinedConnection extends AcceptedConnection {
+    private int turnCount;
+
+    @Override
+    protected boolean answerRequests(QueryBatch batch, long waitStartNanos) {
+      turnCount++;
+      var query = new Query();
+      query.setTarget(0, Unpooled.wrappedBuffer(new byte[] {'k'}), 0, 1);
+      boolean hasRequest = true;
+      while (hasRequest && !isTurnOver()) {
+        assertThat(tryExecuteQuery(query, waitStartNanos)).isTrue();
+        hasRequest = super.answerRequests(batch, waitStartNanos);
+      }
+      return hasRequest;
+    }
+  }
+
   /** Answers one request per turn. */
-  private final class AcceptedConnection extends ScheduledConnection {
+  private class AcceptedConnection extends ScheduledConnection {
     private final Queue<String> requests = new ArrayDeque<>();
 
     AcceptedConnection() {

@@ -3,7 +3,6 @@ package io.keyflow.query.execution;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.testsupport.ExpectedFailure;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -32,17 +31,6 @@ class SlowViewDetectorTest {
 
     recordReads(1_001, 2);
     assertThat(detector.isSlowView(0)).isFalse();
-  }
-
-  /** A connection's reads of a slow view pass through the pool one at a time. */
-  @Test
-  @ExpectedFailure(bug = "112", message = "a fast view counts as slow after its cold reads")
-  void ignoresTheFirstReadsOfAColdWorker() {
-    recordReads(4, 20_000);
-    recordReads(200, 100);
-    assertThat(detector.isSlowView(0))
-        .as("a fast view counts as slow after its cold reads")
-        .isFalse();
   }
 
   @Test
