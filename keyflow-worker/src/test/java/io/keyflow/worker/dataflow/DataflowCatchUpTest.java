@@ -44,6 +44,29 @@ class DataflowCatchUpTest {
     }
   }
 
+  /** The reader delivers the whole backlog of one split before the next split's records. */
+  @Test
+  void replaysASplitBeforeTheSlowBacklogOfAnother() {
+    int splitCount = 12;
+    try (var cluster = new TestCluster(splitCount, 1)) {
+      cluster.source.setPollSize(SPLIT_EVENT_COUNT, /* endsPollsOnRequest= */ true);
+      cluster.startJob(job -> defineSlowJob(job, cluster), 1, Map.of());
+      cluster.takeCheckpoint();
+      cluster.saved.setRegainOffset(1);
+      cluster.startAttempt(cluster.workers);
+      for (int index = 0; index < splitCount + SPLIT_EVENT_COUNT; index++) {
+        appendEvent(cluster, index < splitCount ? index : 0);
+      }
+
+      cluster.waitUntil(() -> cluster.workers.getFirst().caughtUpAttempt == cluster.attempt);
+
+      assertThat(cluster.sumCounts(0)).isLessThan(SPLIT_EVENT_COUNT / 2);
+      cluster.waitUntilCaughtUp();
+      cluster.takeCheckpoint();
+      assertThat(cluster.sumCounts(0)).isEqualTo(splitCount + SPLIT_EVENT_COUNT);
+    }
+  }
+
   @Test
   void waitsForASplitThatReportsAnEndBeforeItsRegainOffset() {
     try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 1, Map.of())) {
@@ -82,6 +105,18 @@ class DataflowCatchUpTest {
         assertThat(worker.dataflow.getLagMillis()).isGreaterThan(5000);
       }
     }
+  }
+
+  private static void defineSlowJob(JobBuilder job, TestCluster cluster) {
+    CountingJob.countEvents(
+        "first",
+        CountingJob.readEvents(job)
+            .map(
+                event -> {
+                  cluster.advanceMillis(10);
+                  return event;
+                }),
+        Event::key);
   }
 
   private static void defineFailingJob(JobBuilder job) {

@@ -87,6 +87,12 @@ final class CatchUpTracker {
         .toArray();
   }
 
+  /** Returns whether a split past its regain offset is not read up to {@code cutoffNanos}. */
+  boolean hasNewInputBacklog(long cutoffNanos) {
+    return splits.stream()
+        .anyMatch(split -> split.hasRegainedPosition() && split.lag.getReadUpToNanos() < cutoffNanos);
+  }
+
   /** Returns whether the task has passed an end of each split that it observed in this epoch. */
   boolean isConfirmed() {
     for (int index = 0; index < splits.size(); index++) {
@@ -136,6 +142,7 @@ final class CatchUpTracker {
   SourceLag measureLag() {
     long readUpToNanos = Progress.NO_INPUT;
     BlockingSplit blockingSplit = null;
+    BlockingSplit regainingSplit = null;
     for (TrackedSplit split : splits) {
       long offset = split.state.getNextOffset();
       long targetOffset = split.hasRegainedPosition() ? split.endOffset : split.regainOffset;
@@ -143,9 +150,16 @@ final class CatchUpTracker {
           && (blockingSplit == null || split.lag.getReadUpToNanos() < readUpToNanos)) {
         blockingSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
       }
+      if (regainingSplit == null && !split.hasRegainedPosition()) {
+        regainingSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
+      }
       readUpToNanos = Math.min(readUpToNanos, split.lag.getReadUpToNanos());
     }
-    return new SourceLag(lagRecordCount, lagRecordCountNanos, readUpToNanos, blockingSplit);
+    return new SourceLag(
+        lagRecordCount,
+        lagRecordCountNanos,
+        readUpToNanos,
+        regainingSplit == null ? blockingSplit : regainingSplit);
   }
 
   /** Returns the splits' positions, with what a later attempt needs to know of their lag. */

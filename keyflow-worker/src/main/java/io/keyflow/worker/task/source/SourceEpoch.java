@@ -48,6 +48,9 @@ final class SourceEpoch<T> {
   /** A task whose splits are all blocked polls only to find records for probes. */
   private static final long BLOCKED_POLL_INTERVAL_NANOS = 50_000_000;
 
+  /** A seek discards fetched records, so a replay that ends within this time causes none. */
+  private static final long MAX_SHARED_REPLAY_NANOS = 1_000_000_000;
+
   private final SourceTask<T> task;
   private final SourceTask.Definition<T> definition;
   private final Clock clock;
@@ -87,6 +90,7 @@ final class SourceEpoch<T> {
   private boolean isBacklogRead;
   private boolean wasLastPollEmpty;
   private boolean isPollingOnSchedule;
+  private long positionedNanos;
   private long nextLagSampleNanos;
   private long nextWatermarkNanos;
 
@@ -169,6 +173,7 @@ final class SourceEpoch<T> {
       reader.resumeSplits(listReaderPositions());
       status.setReadFailure(null);
       isPositioned = true;
+      positionedNanos = clock.getElapsedNanos();
       epoch.listener().onPositioned();
     }
 
@@ -228,7 +233,8 @@ final class SourceEpoch<T> {
   /**
    * Returns the indexes of the only splits that may be read, or null for all. Until the whole job
    * has regained its positions, new input is limited to that of one queue, because its state would
-   * take the memory that the replay needs (R2, L9).
+   * take the memory that the replay needs (R2, L9). A backlog of new input also waits for this
+   * task's own replay, because a reader may deliver all of it before another split's next record.
    */
   private int @Nullable [] selectReplayingSplits() {
     if (output.getPauseRequest() == PauseRequest.NEW_INPUT && deferredSnapshot == null) {
@@ -239,7 +245,13 @@ final class SourceEpoch<T> {
     }
     int[] regainingIndexes = catchUp.listRegainingSplits();
     readsNewInput = regainingIndexes.length < splits.size();
-    return newInputBytes > epoch.memoryQuota().getMaxQueueBytes() / definition.taskCount()
+    long cutoffNanos = clock.getElapsedNanos() - MAX_SHARED_REPLAY_NANOS;
+    boolean isReplayDelayed =
+        regainingIndexes.length > 0
+            && positionedNanos < cutoffNanos
+            && catchUp.hasNewInputBacklog(cutoffNanos);
+    return isReplayDelayed
+            || newInputBytes > epoch.memoryQuota().getMaxQueueBytes() / definition.taskCount()
         ? regainingIndexes
         : null;
   }
