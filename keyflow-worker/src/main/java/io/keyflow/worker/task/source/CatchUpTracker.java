@@ -90,7 +90,8 @@ final class CatchUpTracker {
   /** Returns whether a split past its regain offset is not read up to {@code cutoffNanos}. */
   boolean hasNewInputBacklog(long cutoffNanos) {
     return splits.stream()
-        .anyMatch(split -> split.hasRegainedPosition() && split.lag.getReadUpToNanos() < cutoffNanos);
+        .anyMatch(
+            split -> split.hasRegainedPosition() && split.lag.getReadUpToNanos() < cutoffNanos);
   }
 
   /** Returns whether the task has passed an end of each split that it observed in this epoch. */
