@@ -2,7 +2,7 @@
 
 **Found by:** A tester (a model), in random runs on real processes.
 
-**Symptom:** (1) After a restore of an older savepoint, a newer one listed a record that its state had. (2) A line that was rejected under two names of a file, which was then deleted, is listed twice. (3) Ambiguous copies of one event multiply with each restore. (4) In one run, after two lost logs and 17 restores, `--empty` listed no record for an event that had been replayed.
+**Symptom:** (1) After a restore of an older savepoint, a newer one listed a record that its state had. (2) A line that was rejected under two names of a file, which was then deleted, is listed twice. (3) Ambiguous copies of one event multiply with each restore. (4) In one run, after two lost logs and many restores, `--empty` listed no record for an event that had been replayed.
 
 **Cause:** A dropped file leaves no position, and the event of its replay has no origin. The cause of (4) is not established.
 
