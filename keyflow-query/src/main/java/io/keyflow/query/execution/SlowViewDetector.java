@@ -16,12 +16,18 @@ import java.util.stream.IntStream;
  * it. Each fast read and the passing of time subtract from it. No single read fills the bucket: a
  * key that is very slow is remembered instead, so that the view's other keys are unaffected.
  *
+ * <p>Any view is expensive until its code is compiled, so its first expensive reads do not count.
+ * Reads that block or stall have no such allowance.
+ *
  * <p>Thread-safe.
  */
 public final class SlowViewDetector {
   static final long MAX_FAST_READ_NANOS = 250_000;
   static final long MAX_COST_PER_READ_NANOS = 25_000_000;
   static final long LEAK_PER_FAST_READ_NANOS = 50_000;
+
+  /** With {@link #SLOW_LEVEL_NANOS}, less than the default of {@code query.max-queue-delay}. */
+  private static final long COLD_ALLOWANCE_NANOS = 300_000_000;
 
   private static final long ELAPSED_NANOS_PER_LEAKED_NANO = 200;
   private static final long SLOW_LEVEL_NANOS = 50_000_000;
@@ -36,6 +42,7 @@ public final class SlowViewDetector {
   }
 
   private final AtomicLongArray levelNanosByView;
+  private final AtomicLongArray expensiveReadNanosByView;
   private final Map<ViewKey, Long> expiryNanosBySlowKey = new ConcurrentHashMap<>();
 
   /** Advanced only by the watchdog. */
@@ -43,6 +50,7 @@ public final class SlowViewDetector {
 
   public SlowViewDetector(List<String> viewNames, MeterRegistry registry) {
     levelNanosByView = new AtomicLongArray(viewNames.size());
+    expensiveReadNanosByView = new AtomicLongArray(viewNames.size());
     for (String name : viewNames) {
       int viewIndex = viewNames.indexOf(name);
       Gauge.builder("keyflow.query.view.slow", () -> isSlowView(viewIndex) ? 1 : 0)
@@ -83,7 +91,10 @@ public final class SlowViewDetector {
         expiryNanosBySlowKey.remove(new ViewKey(query));
       }
     } else if (cpuNanos > MAX_FAST_READ_NANOS) {
-      addCost(viewIndex, Math.min(cpuNanos, MAX_COST_PER_READ_NANOS));
+      long costNanos = Math.min(cpuNanos, MAX_COST_PER_READ_NANOS);
+      if (expensiveReadNanosByView.addAndGet(viewIndex, costNanos) > COLD_ALLOWANCE_NANOS) {
+        addCost(viewIndex, costNanos);
+      }
     } else if (levelNanosByView.get(viewIndex) > 0) {
       addCost(viewIndex, -LEAK_PER_FAST_READ_NANOS);
     }

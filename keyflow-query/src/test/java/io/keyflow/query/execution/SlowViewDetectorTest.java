@@ -15,7 +15,7 @@ class SlowViewDetectorTest {
 
   @Test
   void ignoresRarePausesInFastView() {
-    for (int pauseIndex = 0; pauseIndex < 20; pauseIndex++) {
+    for (int pauseIndex = 0; pauseIndex < 40; pauseIndex++) {
       recordReads(1, 30_000);
       assertThat(detector.isSlowView(0)).isFalse();
       recordReads(1_000, 2);
@@ -31,6 +31,28 @@ class SlowViewDetectorTest {
 
     recordReads(1_001, 2);
     assertThat(detector.isSlowView(0)).isFalse();
+  }
+
+  /** A connection's reads of a slow view pass through the pool one at a time. */
+  @Test
+  void ignoresTheFirstReadsOfAColdWorker() {
+    recordReads(4, 20_000);
+    recordReads(200, 100);
+    assertThat(detector.isSlowView(0))
+        .as("a fast view counts as slow after its cold reads")
+        .isFalse();
+  }
+
+  @Test
+  void grantsTheAllowanceForColdReadsOnlyOnce() {
+    recordReads(35, 10_000);
+    assertThat(detector.isSlowView(0)).isTrue();
+    detector.advanceTime(TimeUnit.MINUTES.toNanos(1));
+    assertThat(detector.isSlowView(0)).isFalse();
+
+    recordReads(5, 10_000);
+
+    assertThat(detector.isSlowView(0)).isTrue();
   }
 
   @Test
