@@ -26,3 +26,7 @@ This also applies to a connection whose reads pass through the `ReadPool`.
 
 **What remains.** On 4 saturated cores, most queries of the chaos run's Java clients still miss their timeout of 1 s for the first 5 s, although no view counts as slow.
 Those clients start cold too: in the sampled run, their thread was loading classes with 7% of a core. Their share of the delay was not measured separately.
+
+**Rerun.** `old-coordinator-disk` as the first fault: longest waits of 195 and 470 ms. In two runs of the recorder, no key was unanswered for over 3 s while status said `RUNNING`.
+Both failed another rule. In one, a fallback refused keys for 6.3 s, mostly while it waited for processing-time timers.
+In the other, five answers after the loss of every coordinator's log and a `keyflow restore` had less than a replicated checkpoint, but not less than the saved one.

@@ -11,3 +11,5 @@
 **Cost.** In such a replay, one seek for each split that reaches its offset. A task that has ended its replay still reports its backlog as a wait reason, beside the others' reasons.
 
 **Test.** `DataflowCatchUpTest.replaysASplitBeforeTheSlowBacklogOfAnother`.
+
+**Rerun.** The tester's case refused keys for 7.6 s, on 4 cores.
