@@ -1,0 +1,54 @@
+# The cost of the fixes in 0.2.1
+
+## Method
+
+Version 0.2.0 (472c5287) and commit 9ea2fb9e ran alternately, three times each, on a new guest with 32 AMD EPYC vCPUs (family 25) that ran nothing else. Files were on ext4.
+Each commit used its own generator and client. There was no warm-up run and no `keyflow train`. A run is these two commands, each with a new cluster:
+
+```sh
+bin/keyflow bench --profile dense --parcels 500000 --seed 7 --drain --backlog 45000000 --json r.json
+bin/keyflow bench --profile dense --parcels 500000 --seed 7 --duration 20s --json r.json
+```
+
+## Runs
+
+Rows are in the order of execution. All 12 reports were valid, with 500,000 verified parcels, no violation, no needless rollback and no query that was not good.
+
+| `--drain` | Scans/s | Scans per CPU-second | Worker cores | Query p50 / p99 / p99.9, ms | Resident memory, GB |
+|---|---|---|---|---|---|
+| 0.2.0 | 3,368,011 | 439,115 | 7.670 | 0.567 / 26.5 / 39.9 | 8.55 |
+| 9ea2fb9e | 3,289,474 | 433,968 | 7.580 | 0.599 / 30.3 / 47.4 | 8.21 |
+| 0.2.0 | 3,534,402 | 468,009 | 7.552 | 0.555 / 25.2 / 39.7 | 7.73 |
+| 9ea2fb9e | 3,184,263 | 420,365 | 7.575 | 0.547 / 26.4 / 44.3 | 8.11 |
+| 0.2.0 | 3,652,597 | 479,847 | 7.612 | 0.563 / 22.9 / 38.7 | 7.47 |
+| 9ea2fb9e | 3,093,209 | 405,029 | 7.637 | 0.579 / 26.6 / 42.5 | 8.25 |
+
+| 400,000 scans/s | Query p50 / p99 / p99.9, ms | Scan to queryable, p99, ms | Worker cores | Resident memory, GB |
+|---|---|---|---|---|
+| 0.2.0 | 0.263 / 2.367 / 8.127 | 27.1 | 4.332 | 5.64 |
+| 9ea2fb9e | 0.277 / 2.431 / 7.615 | 27.4 | 4.405 | 5.83 |
+| 0.2.0 | 0.271 / 2.239 / 7.391 | 26.6 | 4.325 | 5.79 |
+| 9ea2fb9e | 0.251 / 2.175 / 6.687 | 25.0 | 4.143 | 5.84 |
+| 0.2.0 | 0.255 / 2.095 / 7.839 | 26.8 | 4.156 | 5.85 |
+| 9ea2fb9e | 0.252 / 2.111 / 6.847 | 24.8 | 4.168 | 5.78 |
+
+## Result
+
+The median maximum rate fell by 9.9%, and the scans per CPU-second by 10.2%. Every drain of 9ea2fb9e was slower than every drain of 0.2.0, but the size of the loss is uncertain:
+the three pairs differ by 2%, 10% and 15%. No profile was taken, so the cause is unknown. The runs at the steady rate show no cost.
+
+Commits after 9ea2fb9e were not measured. They include feebba38, which limits a connection's turn by CPU time, and e039da61, which replays a task's splits before new input.
+
+## An earlier series
+
+Three alternating runs of 0.2.0 and of the earlier commit 4d63b9b1, with the same options, showed no loss of maximum rate. Only their medians and ranges were recorded.
+The median of 0.2.0 itself differs by 6% between the two series, so they do not prove that the loss arose after 4d63b9b1.
+
+| | 0.2.0 | 4d63b9b1 |
+|---|---|---|
+| Maximum scans/s | 3.33M (2.86-3.42) | 3.35M (3.29-3.42) |
+| Scans per CPU-second | 440k (375-450) | 439k (433-450) |
+| Query p50, ms | 0.259 (0.254-0.259) | 0.269 (0.242-0.271) |
+| Query p99, ms | 2.11 (2.06-2.11) | 2.26 (1.99-2.48) |
+| Scan to queryable, p99, ms | 26.4 (26.0-26.8) | 26.5 (25.5-26.9) |
+| Cores of all workers | 4.16 (4.12-4.31) | 4.35 (3.90-4.50) |
