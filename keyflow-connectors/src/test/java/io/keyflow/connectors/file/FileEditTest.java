@@ -91,6 +91,24 @@ class FileEditTest {
     assertThat(source.createPositionVerifier().verifyPosition(expected)).isEmpty();
   }
 
+  /** The positions of an upgraded job can already fill a checkpoint's log entry. */
+  @ParameterizedTest
+  @CsvSource({"20, 0", "20, 3000", "3000, 0", "3000, 1"})
+  void keepsTheSizeOfAFingerprintOfFormatV1(int lineCount, int appendedLineCount)
+      throws IOException {
+    readNumberedLines(lineCount);
+    ResumePosition stored = convertToFormatV1(reader.getResumePosition(0));
+    Files.writeString(file, "[0]\n".repeat(appendedLineCount), StandardOpenOption.APPEND);
+    assertThat(readToEnd()).hasSize(appendedLineCount);
+    ResumePosition expected = convertToFormatV1(reader.getResumePosition(0));
+
+    resumeOnNewReader(stored);
+
+    assertThat(readToEnd()).hasSize(appendedLineCount);
+    assertThat(reader.getResumePosition(0)).isEqualTo(expected);
+    assertThat(source.createPositionVerifier().verifyPosition(expected)).isEmpty();
+  }
+
   @Test
   void readsOtherFilesWhileOneIsMissing() throws IOException {
     readNumberedLines(1);
@@ -104,6 +122,11 @@ class FileEditTest {
     assertThat(handler.getValues()).containsExactly("[1]");
     assertThat(reader.getSplitFailure(0)).hasMessageContaining("does not exist");
     assertThat(reader.estimateLagRecords(0)).isEqualTo(-1);
+  }
+
+  private static ResumePosition convertToFormatV1(ResumePosition position) {
+    return new ResumePosition(
+        position.position(), position.fingerprint().replaceFirst("v2(.*) prefixes=.*", "v1$1"));
   }
 
   private String readNumberedLines(int lineCount) throws IOException {
