@@ -12,4 +12,4 @@ Found by an independent tester (a model). An enum's creator changed a constant, 
 
 **Rerun.** The job now refuses two of the tester's types at its start, so one was removed and one corrected. Of the 21 records, 15 are equal and 6 give an error, so the case still fails.
 
-**A second tester (a model).** The first version refused records with a delegating or disabled creator. It also missed enums as map keys, a factory with other names or another order, and subtypes with `@JsonName`. Five tests in `CodecRulesTest` failed before their fixes. Of that tester's 20 records, 17 are equal and 2 give an error. **`omittable-wire-type` is open,** and no fix was tried: the job writes null for a converter's absent `Omittable`.
+**A second tester (a model).** The first version refused records with a delegating or disabled creator. It also missed enums as map keys, a factory with other names or another order, and subtypes with `@JsonName`. Five tests in `CodecRulesTest` failed before their fixes. Of that tester's 20 records, 17 are equal and 2 give an error. The wrong one is [`omittable-wire-type`](bug-new-omittable-wire-type.md).

@@ -219,7 +219,14 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
       return field.converter().fromWire(context.readValue(parser, getWireType(context)));
     }
 
-    /** Jackson also calls this for an absent property, which is how a job writes an empty value. */
+    /** A job writes an empty value as an absent property. */
+    @Override
+    public @Nullable Object getAbsentValue(DeserializationContext context) {
+      return !isNullable && getWireType(context).hasRawClass(Omittable.class)
+          ? field.converter().fromWire(Omittable.absent())
+          : getNullValue(context);
+    }
+
     @Override
     public @Nullable Object getNullValue(DeserializationContext context) {
       Object emptyValue =

@@ -9,11 +9,14 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.ConvertWith;
 import io.keyflow.api.codec.FieldConverter;
+import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.testsupport.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AnnotatedRecordTest {
   record Scan(@JsonProperty(required = true) @Nullable String note) {}
@@ -32,8 +35,14 @@ class AnnotatedRecordTest {
 
   record Change(@ConvertWith(OmittedText.class) String note) {}
 
+  record NullableChange(@ConvertWith(OmittedText.class) @Nullable String note) {}
+
+  record Changes(
+      @ConvertWith(OmittedText.class) String first,
+      int count,
+      @ConvertWith(OmittedText.class) String last) {}
+
   @Test
-  @ExpectedFailure(bug = "omittable-wire-type", message = "the absent wire value")
   void readsAnAbsentWireValue() {
     var output = new ByteWriter();
     Codecs.of(Change.class).writeJson(new Change(""), new JsonWriter(output));
@@ -42,6 +51,33 @@ class AnnotatedRecordTest {
     assertThat(decoder.decodeValue(output.getArray(), 0, output.getPosition()))
         .as("the absent wire value")
         .isEqualTo(new Change(""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', ''", "present, ''", "'', present", "present, present"})
+  void jobAndClientReadEachCombinationOfAbsentWireValues(String first, String last) {
+    var expected = new Changes(first, 1, last);
+    var output = new ByteWriter();
+    Codecs.of(Changes.class).writeJson(expected, new JsonWriter(output));
+    var decoder = new JsonValueDecoder<>(JsonValueDecoder.createReader(Changes.class));
+
+    assertThat(decoder.decodeValue(output.getArray(), 0, output.getPosition())).isEqualTo(expected);
+    assertThat(
+            new JsonReader()
+                .readDocument(Codecs.of(Changes.class), output.getArray(), 0, output.getPosition()))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "omittable-wire-type", message = "the absent wire value")
+  void readsAnAbsentWireValueOfANullableComponent() {
+    var output = new ByteWriter();
+    Codecs.of(NullableChange.class).writeJson(new NullableChange(""), new JsonWriter(output));
+    var decoder = new JsonValueDecoder<>(JsonValueDecoder.createReader(NullableChange.class));
+
+    assertThat(decoder.decodeValue(output.getArray(), 0, output.getPosition()))
+        .as("the absent wire value")
+        .isEqualTo(new NullableChange(""));
   }
 
   @Test

@@ -79,6 +79,11 @@ final class FieldEmitter {
       emitComponent(code);
       emitCall(code, OptionalCodec.class, "isEmpty");
       code.ifne(end);
+    } else if (field.hasOmittableWireType()) {
+      builder.emitConstant(code, ConvertingCodec.class, (ConvertingCodec<?, ?>) field.codec());
+      emitComponent(code);
+      emitCall(code, ConvertingCodec.class, "isAbsent");
+      code.ifne(end);
     }
     emitName(code.aload(OUTPUT_SLOT), prefix);
     emitCall(code, JsonWriter.class, prefix.isEmpty() ? "writeEncodedName" : "writeLiteral");
@@ -104,6 +109,18 @@ final class FieldEmitter {
     int slot = code.allocateLocal(getKind());
     code.storeLocal(getKind(), slot);
     return slot;
+  }
+
+  /** Makes {@code constructor} convert this field, its argument {@code index}, if it is absent. */
+  MethodHandle filterAbsentValue(MethodHandle constructor, int index)
+      throws ReflectiveOperationException {
+    return field.hasOmittableWireType()
+        ? MethodHandles.filterArguments(
+            constructor,
+            index,
+            MethodHandles.lookup()
+                .bind(field.codec(), "convertIfAbsent", MethodType.genericMethodType(1)))
+        : constructor;
   }
 
   /** Begins an object, and pushes whether the field's name came first and has been read. */

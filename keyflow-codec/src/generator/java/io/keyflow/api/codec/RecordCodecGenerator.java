@@ -40,7 +40,7 @@ final class RecordCodecGenerator {
                 .map(field -> field.component().getType())
                 .toArray(Class<?>[]::new));
     canonicalConstructor.setAccessible(true);
-    constructor =
+    MethodHandle handle =
         MethodHandles.lookup()
             .unreflectConstructor(canonicalConstructor)
             .asType(
@@ -48,8 +48,11 @@ final class RecordCodecGenerator {
                     Object.class,
                     recordFields.stream().<Class<?>>map(RecordField::getValueType).toList()));
     for (RecordField field : recordFields) {
-      fields.add(new FieldEmitter(builder, field));
+      var emitter = new FieldEmitter(builder, field);
+      handle = emitter.filterAbsentValue(handle, fields.size());
+      fields.add(emitter);
     }
+    constructor = handle;
   }
 
   /** Instantiated by {@link RecordCodecFactory#load}. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Represents the type {@code T} as the type {@code S}.
@@ -49,6 +50,21 @@ record ConvertingCodec<T, S>(
     return converterName.isEmpty()
         ? new Schema(scalar.kind(), List.of(typeName), List.of())
         : new Schema(scalar.kind(), scalar.names(), scalar.children(), converterName);
+  }
+
+  /** Returns whether {@code S} is {@link Omittable}. */
+  boolean isOmittable() {
+    return scalarCodec instanceof OptionalCodec optional && optional.isEmpty(Omittable.absent());
+  }
+
+  boolean isAbsent(T value) {
+    return toScalar.apply(value) instanceof Omittable<?> wireValue && !wireValue.isPresent();
+  }
+
+  /** Requires {@link #isOmittable}. {@code value} is null if the JSON input lacks the field. */
+  @SuppressWarnings("unchecked")
+  T convertIfAbsent(@Nullable T value) {
+    return value != null ? value : convertScalar((S) Omittable.absent());
   }
 
   private T convertScalar(S scalar) {

@@ -24,7 +24,11 @@ record RecordField(RecordComponent component, Codec<Object> codec) {
   }
 
   boolean isRequired() {
-    return !(codec instanceof OptionalCodec);
+    return !(codec instanceof OptionalCodec) && !hasOmittableWireType();
+  }
+
+  boolean hasOmittableWireType() {
+    return codec instanceof ConvertingCodec<?, ?> converting && converting.isOmittable();
   }
 
   /** Returns the value of an optional field that is absent from JSON input. */
