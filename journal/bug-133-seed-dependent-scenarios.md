@@ -25,4 +25,4 @@ Six of about 5,000 runs failed, none on an invariant.
 The product's fix has a cost: with uneven input, a rise of up to 1.725 times, instead of 1.5, does not excuse a delay. A deeper decrease before a fault still leads to the 60 s.
 
 The hot key's scenario still fails with three of the seeds 1-30. With 30, the skew is below 1.25 from the start. With 14, the planned move gains 14%, and a rebalancing needs 15%.
-With 12, a recipient ends at 1.26 times the mean and another worker at 0.76, and the planner finds no further move. That one is open.
+With 12, a recipient ends at 1.26 times the mean and another worker at 0.76, and the planner finds no further move. That one is [open](bug-new-hot-key-imbalance.md).

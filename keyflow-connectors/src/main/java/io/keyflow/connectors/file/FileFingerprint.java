@@ -24,8 +24,8 @@ import java.util.zip.CRC32C;
  * @param lineChecksum the {@link #hashLine} of the last line that is not blank, by which a repair
  *     finds that line again
  * @param prefixChecksums cover the first 32, 64, 128 and so on up to {@link #MAX_PREFIX_BYTES}
- *     bytes, so that a shorter file can be compared too. Format v1 has none, and gains none
- *     when it is extended: the positions of an upgraded job can already fill a log entry
+ *     bytes, so that a shorter file can be compared too. Format v1 has none, and gains none when it
+ *     is extended: the positions of an upgraded job can already fill a log entry
  */
 record FileFingerprint(
     long endOffset,
@@ -161,7 +161,9 @@ record FileFingerprint(
         head,
         computeCrc(bytes, tailIndex, endIndex),
         hashLine(bytes, tailIndex, endIndex),
-        getTailStart() == 0 && !isFormatV1() ? computePrefixChecksums(bytes, endIndex) : prefixChecksums);
+        getTailStart() == 0 && !isFormatV1()
+            ? computePrefixChecksums(bytes, endIndex)
+            : prefixChecksums);
   }
 
   private static List<Integer> computePrefixChecksums(byte[] bytes, int endIndex) {

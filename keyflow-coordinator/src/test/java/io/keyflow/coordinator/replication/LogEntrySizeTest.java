@@ -6,9 +6,11 @@ import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.LogKeepAlive;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.AddSplits;
 import io.keyflow.protocol.metadata.MetadataCommand;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -19,6 +21,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LogEntrySizeTest {
+  private static final int LARGE_SPLIT_COUNT = 24_000;
+
   private final LeaderFixture leader = new LeaderFixture(2, Map.of());
 
   @Test
@@ -35,11 +39,50 @@ class LogEntrySizeTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "file-count-limit", message = "admitted splits")
+  void addsAllSplitsWhoseActualPositionsFitInOneEntry() {
+    IntStream.range(2, LARGE_SPLIT_COUNT).forEach(_ -> leader.source.addSplit());
+
+    leader.waitUntil(() -> leader.getMetadata().getInput().getSplitsCount() > 2);
+
+    assertThat(leader.getMetadata().getInput().getSplitsCount())
+        .as("admitted splits")
+        .isEqualTo(LARGE_SPLIT_COUNT);
+  }
+
+  /** Release 0.2.0 added splits without a limit. */
+  @Test
+  void checkpointsAllStoredSplitsAlthoughTheyExceedTheLimit() {
+    AddSplits.Builder added = AddSplits.newBuilder();
+    for (int index = 2; index < LARGE_SPLIT_COUNT; index++) {
+      leader.source.addSplit();
+      added.addSplits(
+          SplitPosition.newBuilder()
+              .setId(SplitId.newBuilder().setSource("input").setSplit(Integer.toString(index)))
+              .setIdentity(LeaderFixture.SPLIT_IDENTITY));
+    }
+    new CommandWriter(createContext())
+        .proposeCommand(MetadataCommand.newBuilder().setAddSplits(added));
+    leader.waitUntil(() -> leader.getMetadata().getInput().getSplitsCount() > 2);
+
+    leader.changeLeader();
+    leader.workers.getLast().process.killProcess();
+    leader.waitUntil(() -> leader.getMetadata().getAttempt().getNumber() > 1);
+    for (int checkpointCount = 0; checkpointCount < 2; checkpointCount++) {
+      long previousId = leader.getDurableId();
+      leader.waitUntil(() -> leader.getDurableId() > previousId);
+    }
+
+    assertThat(
+            leader.getMetadata().getInput().getSplitsList().stream()
+                .filter(split -> split.getNextOffset() == leader.getDurableId())
+                .count())
+        .isEqualTo(LARGE_SPLIT_COUNT);
+  }
+
+  @Test
   void namesACommandThatExceedsTheLimitAndDoesNotAppendIt() {
-    var process =
-        new SimulatedProcess(leader.events, new SimulatedNetwork(leader.events), "writer");
-    var context =
-        new LeaderContext(1, null, null, process, leader, process.createScheduler("control"));
+    LeaderContext context = createContext();
     var split = SplitPosition.newBuilder().setIdentity("x".repeat(5 << 20));
 
     new CommandWriter(context)
@@ -52,6 +95,12 @@ class LogEntrySizeTest {
         .anyMatch(reason -> reason.message().contains("ADD_SPLITS"));
     leader.events.runFor(Duration.ofSeconds(5));
     assertThat(listWaitReasons(context)).isEmpty();
+  }
+
+  private LeaderContext createContext() {
+    var process =
+        new SimulatedProcess(leader.events, new SimulatedNetwork(leader.events), "writer");
+    return new LeaderContext(1, null, null, process, leader, process.createScheduler("control"));
   }
 
   private static List<WaitReason> listWaitReasons(LeaderContext context) {

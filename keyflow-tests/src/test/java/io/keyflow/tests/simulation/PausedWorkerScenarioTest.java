@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,6 +108,32 @@ class PausedWorkerScenarioTest extends SimulationScenario {
     // The first worker to resume permits a promotion, which needs no input.
     runForSeconds(3);
     assertThat(cluster.isServing()).isTrue();
+  }
+
+  /** The first member reads the first split. */
+  @Test
+  @ExpectedFailure(bug = "offline-partition-fallback", message = "the attempt during the pause")
+  void waitsForPausedCopiesThatIncludeTheReaderOfAnOfflinePartition() {
+    startCluster(6);
+    runForSeconds(6);
+    cluster.getSource().getFirstSplitOutage().activateFor(PERMANENT);
+
+    pauseOwnerAndBackup();
+    events.runFor(LIMIT);
+
+    assertThat(getAttempt()).as("the attempt during the pause").isOne();
+  }
+
+  @Test
+  void waitsForPausedCopiesIfAnOfflinePartitionWasReportedBeforeThePause() {
+    startCluster(6);
+    cluster.getSource().getFirstSplitOutage().activateFor(PERMANENT);
+    runForSeconds(6);
+
+    pauseOwnerAndBackup();
+    events.runFor(LIMIT);
+
+    assertNoRollback();
   }
 
   @Test

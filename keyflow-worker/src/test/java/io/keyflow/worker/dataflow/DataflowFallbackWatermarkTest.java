@@ -10,6 +10,7 @@ import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.Map;
@@ -51,6 +52,32 @@ class DataflowFallbackWatermarkTest {
   void regainsTheWatermarkUpToAHeldEventWithoutMakingItLate(
       long heldMillis, long expectedFiredCount) {
     var isFailing = new AtomicBoolean(true);
+    prepareFallbackWithAHeldEvent(heldMillis, isFailing);
+
+    assertFallbackEnds();
+
+    assertThat(cluster.readCount(2, KEY)).isEqualTo(expectedFiredCount);
+    isFailing.set(false);
+    cluster.source.appendRecord(0, new Event(KEY, "", 5200).toJson());
+    cluster.advanceMillis(30_000);
+    assertThat(cluster.readCount(2, OTHER_KEY)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "fallback-held-key-timers", message = "fired timers in the answer")
+  void servesOnlyWithAllTimersBeforeTheLostWatermark() {
+    prepareFallbackWithAHeldEvent(2000, new AtomicBoolean(true));
+
+    cluster.startAttempt(cluster.workers);
+    cluster.advanceMillis(1000);
+
+    // A refusal would be correct too.
+    if (cluster.workers.stream().allMatch(worker -> worker.caughtUpAttempt == cluster.attempt)) {
+      assertThat(cluster.readCount(2, KEY)).as("fired timers in the answer").isEqualTo(2);
+    }
+  }
+
+  private void prepareFallbackWithAHeldEvent(long heldMillis, AtomicBoolean isFailing) {
     cluster.startJob(
         job ->
             countFiredTimers(
@@ -74,14 +101,6 @@ class DataflowFallbackWatermarkTest {
     cluster.source.appendRecord(0, new Event(OTHER_KEY, "", heldMillis).toJson());
     cluster.saved.setRegainOffset(3);
     cluster.saved.setRegainEventTime(4000);
-
-    assertFallbackEnds();
-
-    assertThat(cluster.readCount(2, KEY)).isEqualTo(expectedFiredCount);
-    isFailing.set(false);
-    cluster.source.appendRecord(0, new Event(KEY, "", 5200).toJson());
-    cluster.advanceMillis(30_000);
-    assertThat(cluster.readCount(2, OTHER_KEY)).isEqualTo(1);
   }
 
   @Test
