@@ -56,7 +56,7 @@ public final class RegisteredTimerTracker {
     // A timer in the past was not computed from the present. A fired timer after the lost
     // checkpoint had fired before it only if the replay has postponed it.
     boolean mayBePostponed =
-        isEventCall || firedTimestamp <= lostTimeMillis
+        (isEventCall || firedTimestamp <= lostTimeMillis)
             ? timestamp >= processingTime
             : firedTimestamp <= maxTimestamp;
     if (mayBePostponed && timestamp <= limitMillis && (includesEventCalls || !isEventCall)) {
