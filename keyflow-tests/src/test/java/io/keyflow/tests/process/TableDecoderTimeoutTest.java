@@ -116,7 +116,7 @@ class TableDecoderTimeoutTest implements Source {
 
       @Override
       public long estimateLagRecords(int splitIndex) {
-        return ROWS.size() - position;
+        return (long) ROWS.size() - position;
       }
 
       @Override
