@@ -60,6 +60,22 @@ class SinkProgressTest extends RestoreScenario {
     assertThat(services.output).hasSize(checkpointCount);
   }
 
+  @Test
+  void namesEveryCheckpointOfAPublishedBacklog() throws IOException {
+    services.sinkOutage.activate();
+    for (String value : new String[] {"a", "b", "c"}) {
+      cluster.completeCheckpoint(10, "alerts", value);
+    }
+    services.sinkOutage.deactivate();
+    cluster.runForSeconds(10);
+    assertThat(services.output).containsExactly("a", "b", "c");
+    services.publishedIds.clear();
+    loseLog();
+
+    assertThatThrownBy(() -> cluster.restoreState(LATEST))
+        .hasMessageContainingAll("at checkpoint 1", "the progress is lost up to 3");
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {2, 3})
   void skipsNoOutputWhoseIdAnOriginalInTheSameLocationHasUsed(long originalId) throws IOException {
