@@ -8,6 +8,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 |---|---|---|
 | Results | [roofline-measurements](roofline-measurements.md) | Commit 6b98f0d, the baseline and the peers on one machine |
 | | [final-measurements](final-measurements.md) | Version 0.1.0, and the recovery of the peers |
+| | [cost-of-0.2.1](cost-of-0.2.1.md) | The throughput and latency of 0.2.1 against 0.2.0 |
 | | [fleet](fleet.md) | From 10 to 1,000 workers on separate machines |
 | | [fleet-0.2.0](fleet-0.2.0.md) | Every fleet run of 0.2.0, what each broke, and today's bottlenecks |
 | | [figures-before-0.2.0](figures-before-0.2.0.md) | Moves and fleet figures of the two builds of 0.1.0 |
