@@ -26,6 +26,12 @@ final class ReadSection {
   private static final int SPINNING_ATTEMPTS = 256;
   private static final int MAX_ATTEMPTS = 20_000;
 
+  /**
+   * How long a read goes on after {@link #MAX_ATTEMPTS}. On a free core those take a few
+   * milliseconds, which a writer that was preempted in its section can wait for another core.
+   */
+  private static final long WRITER_TIMEOUT_NANOS = 500_000_000;
+
   /** An attempt that copies more holds up the writer noticeably, so few of them may fail. */
   private static final int LARGE_COPY_BYTES = 1 << 20;
 
@@ -79,9 +85,13 @@ final class ReadSection {
    */
   Outcome runCopy(Runnable copy) {
     int largeAttemptCount = 0;
-    for (int attempt = 0;
-        attempt < MAX_ATTEMPTS && largeAttemptCount < MAX_LARGE_ATTEMPTS;
-        attempt++) {
+    long deadlineNanos = 0;
+    for (int attempt = 0; largeAttemptCount < MAX_LARGE_ATTEMPTS; attempt++) {
+      if (attempt == MAX_ATTEMPTS) {
+        deadlineNanos = System.nanoTime() + WRITER_TIMEOUT_NANOS;
+      } else if (attempt > MAX_ATTEMPTS && System.nanoTime() - deadlineNanos >= 0) {
+        break;
+      }
       copiedBytes = 0;
       mapPauseBytes = 0;
       KeyGroup currentGroup = groups.findGroup(keyGroupId);

@@ -6,6 +6,7 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.ReadPrefetcher;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +83,21 @@ class KeyReaderTest {
     assertThat(test.readKey(groupReader, "key", () -> {})).isEqualTo(KeyReader.Result.BUSY);
     group.getLock().endWrite();
     assertThat(test.readKey(groupReader, "key", () -> {})).isEqualTo(KeyReader.Result.ABSENT);
+  }
+
+  @Test
+  void readWaitsForAWriterThatIsPreemptedInItsWriteSection() {
+    var group = new KeyGroup(0, test.factory.getSchema());
+    var groupReader =
+        new KeyReader(group.getSchema(), _ -> group, new ExpiryClock(TestStore.LAYOUT), null);
+    group.getLock().beginWrite();
+    long startNanos = System.nanoTime();
+
+    assertThat(test.readKey(groupReader, "key", () -> {})).isEqualTo(KeyReader.Result.BUSY);
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .as("the time for which the read was retried")
+        .isGreaterThanOrEqualTo(Duration.ofMillis(500));
   }
 
   @Test
