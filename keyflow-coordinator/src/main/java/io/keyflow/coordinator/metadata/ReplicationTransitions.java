@@ -1,9 +1,11 @@
 package io.keyflow.coordinator.metadata;
 
+import io.keyflow.protocol.assignment.BarrierHistories;
 import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteReplication;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.protocol.metadata.StartAttempt;
@@ -12,6 +14,11 @@ import io.keyflow.protocol.metadata.StartAttempt;
 record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder next) {
   /** Timers fire between a checkpoint's trigger and its snapshots. */
   private static final long ALIGNMENT_MARGIN_MILLIS = 1000;
+
+  private static final int MAX_HISTORY_BYTES = 256 << 10;
+
+  /** In a fallback, the leader sends the barrier history to every member. */
+  private static final int MAX_SENT_HISTORY_BYTES = 64 << 20;
 
   /** Returns whether the command has an effect. */
   boolean completeReplication(CompleteReplication command) {
@@ -24,12 +31,31 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       return false;
     }
     next.setReplicatedCheckpoint(CheckpointDifferences.applyCompletion(base, command));
+    recordBarrier(next.getReplicatedCheckpoint());
     if (command.getCheckpointId() == current.getLastCheckpointId()
         && current.getHandoff().getPhase() != Handoff.Phase.PHASE_COMMITTED) {
       next.setLastCheckpointId(command.getCheckpointId() + 1)
           .setReservedCheckpointId(command.getCheckpointId() + 1);
     }
     return true;
+  }
+
+  private void recordBarrier(ReplicatedCheckpoint replicated) {
+    CompletedCheckpoint durable = MetadataQueries.getDurableCheckpoint(current);
+    int memberCount = Math.max(1, current.getAttempt().getAssignment().getWorkersCount());
+    next.setBarrierHistory(
+        BarrierHistories.addCheckpoint(
+            current.getBarrierHistory(),
+            new BarrierHistories.Checkpoint(
+                durable.getCheckpointId(), durable.getTriggerTimeMillis(), current.getInput()),
+            new BarrierHistories.Checkpoint(
+                replicated.getCheckpointId(),
+                replicated.getTriggerTimeMillis(),
+                replicated.getInput()),
+            Math.min(MAX_HISTORY_BYTES, MAX_SENT_HISTORY_BYTES / memberCount)));
+    if (next.getBarrierHistory().getBarriersCount() == 0) {
+      next.clearBarrierHistory();
+    }
   }
 
   /** Selects the checkpoint of the attempt that {@code next} has, and cancels all later ones. */
@@ -68,6 +94,9 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
     if (command.hasJob()) {
       // Another job may compute other watermarks from the same input.
       next.setInput(InputPositions.clearRegainTimes(next.getInput()));
+    }
+    if (command.hasJob() || command.hasSplitChanges()) {
+      next.clearBarrierHistory();
     }
     next.clearReservedCheckpointId();
     if (current.getPendingCheckpointId() > 0 && current.getPendingCheckpointId() <= restoredId) {

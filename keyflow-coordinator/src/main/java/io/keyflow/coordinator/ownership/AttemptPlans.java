@@ -8,12 +8,12 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.protocol.assignment.BarrierHistories;
 import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,7 +51,12 @@ final class AttemptPlans {
     this.membership = membership;
     ClusterMetadata metadata = context.getMetadata();
 
-    startInput = MetadataQueries.getRestorableInput(metadata);
+    InputPosition input = MetadataQueries.getRestorableInput(metadata);
+    boolean hasTimesToRegain = BarrierHistories.isRegaining(input);
+    startInput =
+        hasTimesToRegain
+            ? input.toBuilder().setBarrierHistory(metadata.getBarrierHistory()).build()
+            : input;
     replicatedRestores = new ReplicatedRestores(metadata);
     startPositions = MetadataQueries.indexBySplit(startInput);
     assignedSplitsBySource =
@@ -62,7 +67,7 @@ final class AttemptPlans {
     hasOffsetsToRegain =
         startPositions.values().stream().anyMatch(SplitPosition::hasRegainOffset)
             || startInput.getReplay().getRegainSequence() > 0
-            || startInput.getWatermarksList().stream().anyMatch(StageWatermark::hasRegainTimes);
+            || hasTimesToRegain;
     // Every attempt from one checkpoint starts at the same job time, on every leader.
     startJobMillis =
         metadata.getCheckpointsCount() == 0

@@ -123,6 +123,21 @@ class ReplicationTransitionsTest {
   }
 
   @Test
+  void keepsTheBarrierHistoryInAFallbackButNotInAnUpgrade() {
+    ReplicatedCheckpoint.Builder lost = createCheckpoint(allocateId(true)).toBuilder();
+    lost.getInputBuilder().addWatermarksBuilder().getSnapshotTimesBuilder().setMaxJobTimeMillis(1);
+    assertThat(completeReplication(lost.build())).isTrue();
+
+    startAttempt(assignKeyGroups(3, 2, 3));
+    assertThat(metadata.getBarrierHistory().getSplits(0).getOffsetsList()).containsExactly(100L);
+
+    applyCommand(
+        MetadataCommand.newBuilder()
+            .setStartAttempt(createStart(INITIAL).setJob(metadata.getJob())));
+    assertThat(metadata.hasBarrierHistory()).isFalse();
+  }
+
+  @Test
   void fallsBackAfterAMissingCopy() {
     replicate();
 
