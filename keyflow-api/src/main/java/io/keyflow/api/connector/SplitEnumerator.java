@@ -46,6 +46,15 @@ public interface SplitEnumerator extends Closeable {
   }
 
   /**
+   * Returns whether the latest {@link #discoverSplits} has found a split that cannot be read at
+   * present, such as a partition without a leader. The leader then waits longer for paused workers,
+   * because it could not replay their input.
+   */
+  default boolean hasUnavailableSplit() {
+    return false;
+  }
+
+  /**
    * Returns the offset of the first record that a discovered split ever had. A split that is added
    * to a source that the job already reads starts there, so that the reader reports records that
    * were deleted before the discovery.

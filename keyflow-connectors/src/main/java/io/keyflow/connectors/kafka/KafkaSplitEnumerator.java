@@ -20,6 +20,7 @@ final class KafkaSplitEnumerator implements SplitEnumerator {
   private final TopicClient topic;
   private final Optional<String> groupId;
   private Map<String, Long> startOffsetsBySplit = Map.of();
+  private int partitionCount;
 
   KafkaSplitEnumerator(TopicClient topic, Optional<String> groupId) {
     this.topic = topic;
@@ -39,6 +40,7 @@ final class KafkaSplitEnumerator implements SplitEnumerator {
     startOffsetsBySplit =
         topic.fetchAvailableStartOffsets(onlinePartitions).entrySet().stream()
             .collect(toMap(entry -> TopicClient.getSplitId(entry.getKey()), Map.Entry::getValue));
+    partitionCount = description.partitions().size();
     String topicId = description.topicId().toString();
     return description.partitions().stream()
         .map(toPartition.andThen(TopicClient::getSplitId))
@@ -53,6 +55,11 @@ final class KafkaSplitEnumerator implements SplitEnumerator {
     return startOffsetsBySplit.containsKey(discovered.splitId())
         ? ""
         : LogFingerprint.UNKNOWN_START;
+  }
+
+  @Override
+  public boolean hasUnavailableSplit() {
+    return startOffsetsBySplit.size() < partitionCount;
   }
 
   @Override

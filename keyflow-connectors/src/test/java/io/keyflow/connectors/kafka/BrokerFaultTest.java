@@ -97,6 +97,7 @@ class BrokerFaultTest {
         SourceReader reader = cluster.createSource().createReader()) {
       List<SplitPosition> splits = enumerator.discoverSplits();
       assertThat(splits).extracting(SplitPosition::splitId).containsExactly("scans-0", "scans-1");
+      assertThat(enumerator.hasUnavailableSplit()).isTrue();
       var start =
           new ResumePosition(splits.getFirst(), enumerator.getStartFingerprint(splits.getFirst()));
       reader.resumeSplits(List.of(start));
@@ -104,6 +105,8 @@ class BrokerFaultTest {
 
       partition.electLeader(0, 2, 2);
       handler.pollUntil(reader, 1, () -> reader.getPosition(0) == 2);
+      enumerator.discoverSplits();
+      assertThat(enumerator.hasUnavailableSplit()).isFalse();
     }
     assertThat(handler.getValues()).containsExactly("b");
   }

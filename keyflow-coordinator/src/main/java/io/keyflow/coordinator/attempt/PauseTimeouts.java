@@ -110,7 +110,7 @@ final class PauseTimeouts {
    */
   private boolean hasSourceFailure() {
     return discoveries.stream()
-            .anyMatch(discovery -> !discovery.hasSucceededWithin(MAX_SOURCE_CHECK_AGE))
+            .anyMatch(discovery -> !discovery.hasFoundInputWithin(MAX_SOURCE_CHECK_AGE))
         || membership.getMembers().stream()
             .filter(member -> membership.getAssignment(member).getSplitsCount() > 0)
             .flatMap(member -> member.getAttemptReport().getWaitConditionsList().stream())

@@ -94,6 +94,10 @@ public final class SourceEnumerator {
     return enumerator == null ? List.of() : enumerator.describeOmittedSplits();
   }
 
+  synchronized boolean hasUnavailableSplit() {
+    return enumerator != null && enumerator.hasUnavailableSplit();
+  }
+
   synchronized void close() {
     isClosed = true;
     closeEnumerator();

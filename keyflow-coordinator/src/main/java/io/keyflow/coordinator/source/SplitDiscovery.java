@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,8 @@ public final class SplitDiscovery implements LeaderComponent {
       ContentMatch contentMatch,
       List<SplitPosition> splits,
       Map<SplitId, Long> firstOffsets,
-      List<String> omissions) {}
+      List<String> omissions,
+ boolean hasUnavailableSplit) {}
 
   /** The discovery that first found a split to be new, and the last checkpoint ID after it. */
   private record FirstDiscovery(long number, long lastCheckpointId) {}
@@ -100,9 +102,15 @@ public final class SplitDiscovery implements LeaderComponent {
     nextDiscoveryNanos = Math.min(nextDiscoveryNanos, context.getNowNanos() + maxDelay.toNanos());
   }
 
-  /** Returns whether the latest finished discovery succeeded, and began within {@code maxAge}. */
-  public boolean hasSucceededWithin(Duration maxAge) {
+  /**
+   * Returns whether the latest finished discovery began within {@code maxAge}, and has found the
+   * input that a fallback would replay.
+   */
+  public boolean hasFoundInputWithin(Duration maxAge) {
     return caller.getFailure().isEmpty()
+        && discovery != null
+        && !discovery.hasUnavailableSplit()
+        && !hasUnsavedMoves()
         && !context.getLoop().hasElapsed(discoveryStartNanos, maxAge);
   }
 
@@ -208,13 +216,17 @@ public final class SplitDiscovery implements LeaderComponent {
         || MetadataQueries.getDurableCheckpointId(metadata).value() > lastCheckpointIdBeforeMoves) {
       return false;
     }
-    Map<SplitId, SplitPosition> durable = MetadataQueries.indexBySplit(metadata.getInput());
     Set<SplitId> movedIds = moves.stream().map(SplitMove::getFrom).collect(Collectors.toSet());
+    return streamUnsavedSplitIds(metadata).anyMatch(movedIds::contains);
+  }
+
+  private static Stream<SplitId> streamUnsavedSplitIds(ClusterMetadata metadata) {
+    Map<SplitId, SplitPosition> durable = MetadataQueries.indexBySplit(metadata.getInput());
     return MetadataQueries.getRestorableInput(metadata).getSplitsList().stream()
-        .filter(read -> movedIds.contains(read.getId()))
-        .anyMatch(
+        .filter(
             read ->
-                read.getNextOffset() > durable.getOrDefault(read.getId(), read).getNextOffset());
+                read.getNextOffset() > durable.getOrDefault(read.getId(), read).getNextOffset())
+.map(SplitPosition::getId);
   }
 
   private Optional<String> describeExcessSplits() {
@@ -250,7 +262,15 @@ public final class SplitDiscovery implements LeaderComponent {
         contentMatch,
         contentMatch.listIdentifiedSplits(),
         enumerator.getFirstOffsets(splits),
-        omissions);
+        omissions,
+        enumerator.hasUnavailableSplit() || lacksUnsavedSplit(metadata, splits));
+  }
+
+  /** Returns whether {@code splits} lacks one that was read since the durable checkpoint. */
+  private boolean lacksUnsavedSplit(ClusterMetadata metadata, List<SplitPosition> splits) {
+    Set<SplitId> listedIds = splits.stream().map(SplitPosition::getId).collect(Collectors.toSet());
+    return streamUnsavedSplitIds(metadata)
+        .anyMatch(id -> id.getSource().equals(sourceName) && !listedIds.contains(id));
   }
 
   /** The positions of a first checkpoint decide where an added split starts. */

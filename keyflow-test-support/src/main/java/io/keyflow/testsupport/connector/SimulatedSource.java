@@ -225,6 +225,11 @@ public final class SimulatedSource {
           }
 
           @Override
+          public boolean hasUnavailableSplit() {
+            return firstSplitOutage.isActive();
+          }
+
+          @Override
           public boolean isPrefixOf(SplitPosition split, SplitPosition other) {
             return copySplitIds.contains(split.splitId());
           }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,7 +111,6 @@ class PausedWorkerScenarioTest extends SimulationScenario {
 
   /** The first member reads the first split. */
   @Test
-  @ExpectedFailure(bug = "offline-partition-fallback", message = "the attempt during the pause")
   void waitsForPausedCopiesThatIncludeTheReaderOfAnOfflinePartition() {
     startCluster(6);
     runForSeconds(6);

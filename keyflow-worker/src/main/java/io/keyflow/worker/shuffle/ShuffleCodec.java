@@ -28,7 +28,7 @@ import java.util.List;
  * credit    = channel:u16 limit:i64 pauseRequest:u8
  * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
  *           | 3 watermark caughtUp:u8 readUpTo:i64
- * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 heldLimit:i64
+ * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 heldLimit:i64 firstJump:i64
  * </pre>
  */
 final class ShuffleCodec {
@@ -43,7 +43,7 @@ final class ShuffleCodec {
   private static final byte PROGRESS = 3;
 
   /** No header, credit or element has more bytes than this apart from its records. */
-  private static final int MAX_FIELD_BYTES = 48;
+  private static final int MAX_FIELD_BYTES = 56;
 
   private static final List<PauseRequest> PAUSE_REQUESTS = List.of(PauseRequest.values());
 
@@ -198,13 +198,15 @@ final class ShuffleCodec {
         .writeBoolean(watermark.isIdle())
         .writeLong(watermark.idleReadUpToNanos())
         .writeLong(watermark.timerLimitMillis())
-        .writeLong(watermark.heldLimitMillis());
+        .writeLong(watermark.heldLimitMillis())
+.writeLong(watermark.firstJumpMillis());
   }
 
   private static Watermark decodeWatermark(ByteBuf frame) {
     return new Watermark(
         frame.readLong(),
         frame.readBoolean(),
+        frame.readLong(),
         frame.readLong(),
         frame.readLong(),
         frame.readLong());

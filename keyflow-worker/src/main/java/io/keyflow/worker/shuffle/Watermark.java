@@ -10,13 +10,18 @@ package io.keyflow.worker.shuffle;
  *     whose output must not become late, or {@link #NO_TIMER_LIMIT}
  * @param heldLimitMillis the greatest watermark at which the output of no held event upstream is
  *     late, or {@code Long.MAX_VALUE}. Only a fallback advances beyond {@code millis} (R2)
+ * @param firstJumpMillis the least watermark that a split in its first jump would have if that were
+ *     trusted, or {@link #NO_FIRST_JUMP}. The other components omit such splits until {@link
+ *     #applyFirstJumps}
  */
 public record Watermark(
     long millis,
     boolean isIdle,
     long idleReadUpToNanos,
     long timerLimitMillis,
-    long heldLimitMillis) {
+    long heldLimitMillis,
+    long firstJumpMillis) {
+  public static final long NO_FIRST_JUMP = Long.MAX_VALUE;
   public static final long NO_TIMER_LIMIT = Long.MAX_VALUE;
   public static final long NO_IDLE_SPLIT = Long.MAX_VALUE;
 
@@ -31,12 +36,42 @@ public record Watermark(
     this(millis, isIdle, idleReadUpToNanos, NO_TIMER_LIMIT, Long.MAX_VALUE);
   }
 
+  public Watermark(
+      long millis, boolean isIdle, long idleReadUpToNanos, long timerLimitMillis, long heldLimitMillis) {
+    this(millis, isIdle, idleReadUpToNanos, timerLimitMillis, heldLimitMillis, NO_FIRST_JUMP);
+  }
+
+  /** Returns the watermark of an active split whose first jump, to {@code millis}, is pending. */
+  public static Watermark ofFirstJump(long millis) {
+    return new Watermark(Long.MIN_VALUE, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, Long.MAX_VALUE, millis);
+  }
+
+  public boolean hasFirstJump() {
+    return firstJumpMillis != NO_FIRST_JUMP;
+  }
+
+  /**
+   * Follows the first jumps as far as the other splits have advanced. Otherwise, a series of new
+   * splits would stop event time. Call it once all input of a stage is merged.
+   */
+  public Watermark applyFirstJumps() {
+    return hasFirstJump()
+        ? new Watermark(
+            Math.min(millis, firstJumpMillis), false, idleReadUpToNanos, timerLimitMillis, heldLimitMillis)
+        : this;
+  }
+
   /** Returns this watermark with a time of at most {@link #timerLimitMillis}. */
   public Watermark applyTimerLimit() {
-    return millis <= timerLimitMillis
+    return limitTime(timerLimitMillis);
+  }
+
+  /** Returns this watermark with a time of at most {@code maxMillis}. */
+  public Watermark limitTime(long maxMillis) {
+    return millis <= maxMillis
         ? this
         : new Watermark(
-            timerLimitMillis, isIdle, idleReadUpToNanos, timerLimitMillis, heldLimitMillis);
+            maxMillis, isIdle, idleReadUpToNanos, timerLimitMillis, heldLimitMillis, firstJumpMillis);
   }
 
   /**
@@ -50,7 +85,8 @@ public record Watermark(
         isIdle && other.isIdle,
         Math.min(idleReadUpToNanos, other.idleReadUpToNanos),
         Math.min(timerLimitMillis, other.timerLimitMillis),
-        Math.min(heldLimitMillis, other.heldLimitMillis));
+        Math.min(heldLimitMillis, other.heldLimitMillis),
+ Math.min(firstJumpMillis, other.firstJumpMillis));
   }
 
   /** Returns this watermark for a monotonic clock that is {@code offsetNanos} ahead. */
@@ -58,6 +94,6 @@ public record Watermark(
     return idleReadUpToNanos == NO_IDLE_SPLIT
         ? this
         : new Watermark(
-            millis, isIdle, idleReadUpToNanos + offsetNanos, timerLimitMillis, heldLimitMillis);
+            millis, isIdle, idleReadUpToNanos + offsetNanos, timerLimitMillis, heldLimitMillis, firstJumpMillis);
   }
 }

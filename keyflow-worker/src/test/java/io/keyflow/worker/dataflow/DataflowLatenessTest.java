@@ -10,7 +10,6 @@ import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.api.window.Windows;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.Map;
@@ -54,23 +53,29 @@ class DataflowLatenessTest {
 
   @Test
   void advancesWhileSomeNewPartitionIsAlwaysInItsFirstJump() {
-    assertAdvanceWithNewPartitions(1);
+    assertAdvanceWithNewPartitions(1, /* staysActive= */ false);
   }
 
   @Test
-  @ExpectedFailure(bug = "new-splits-delay-event-time", message = "watermark after 12 partitions")
   void advancesWhileEachNewPartitionIsTheFirstOfItsTask() {
-    assertAdvanceWithNewPartitions(12);
+    assertAdvanceWithNewPartitions(12, /* staysActive= */ false);
   }
 
-  private void assertAdvanceWithNewPartitions(int workerCount) {
+  @Test
+  void advancesWhileNewPartitionsAreAddedAndNoneBecomesIdle() {
+    assertAdvanceWithNewPartitions(3, /* staysActive= */ true);
+  }
+
+  private void assertAdvanceWithNewPartitions(int workerCount, boolean staysActive) {
     cluster.startJob(
         job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)),
         workerCount,
         Map.of());
     long startMillis = cluster.events.getWallMillis();
     for (int index = 0; index < 12; index++) {
-      cluster.source.appendRecord(index, formatEvent(cluster.events.getWallMillis()));
+      for (int split = staysActive ? 0 : index; split <= index; split++) {
+        cluster.source.appendRecord(split, formatEvent(cluster.events.getWallMillis()));
+      }
       cluster.advanceMillis(8000);
       cluster.takeCheckpoint();
       cluster.source.addSplit();
@@ -78,7 +83,7 @@ class DataflowLatenessTest {
     }
     cluster.advanceMillis(1000);
 
-    assertThat(cluster.readCount(0, KEY)).isEqualTo(12);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(staysActive ? 12 * 13 / 2 : 12);
     assertThat(cluster.saved.getClocks("punctual").getEventTimeMillis())
         .as("watermark after 12 partitions")
         .isGreaterThan(startMillis + 30_000);

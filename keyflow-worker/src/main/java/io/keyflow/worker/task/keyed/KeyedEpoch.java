@@ -366,13 +366,9 @@ final class KeyedEpoch<O> {
     }
     heldEventDriver.setReadUpToNanos(readUpToNanos);
     isProgressPending = true;
-    timerWaits.recordWatermark(progress.eventTime(), clock.getElapsedNanos());
+    timerWaits.recordWatermark(progress.eventTime().applyFirstJumps(), clock.getElapsedNanos());
     inputWatermark =
-        definition.eventTime().limitIdleAdvance(progress.eventTime().applyTimerLimit(), clock);
-    if (readUpToNanos == Progress.UNKNOWN_TIME && progress.eventTime().millis() == Long.MIN_VALUE) {
-      return; // A sender that has not reported in this epoch must not cancel the pending
-      // watermarks.
-    }
+        definition.eventTime().limitIdleAdvance(progress.eventTime().applyTimerLimit(), clock).applyFirstJumps();
     advanceEventTime(watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos()));
   }
 

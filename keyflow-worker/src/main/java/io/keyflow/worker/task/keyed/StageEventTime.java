@@ -55,13 +55,7 @@ public record StageEventTime(
     long idleUntilMillis =
         clock.getWallMillis()
             - Progress.computeLagMillis(watermark.idleReadUpToNanos(), clock.getElapsedNanos());
-    return new Watermark(
-        Math.min(
-            watermark.millis(), Math.max(0, idleUntilMillis) - idleDisorderMillis.getAsLong() - 1),
-        true,
-        watermark.idleReadUpToNanos(),
-        watermark.timerLimitMillis(),
-        watermark.heldLimitMillis());
+    return watermark.limitTime(Math.max(0, idleUntilMillis) - idleDisorderMillis.getAsLong() - 1);
   }
 
   private static boolean meetsOtherSources(

@@ -26,6 +26,10 @@ final class WatermarkGate {
 
   /** Returns the time to which the stage may advance, or {@code Long.MIN_VALUE}. */
   long admitWatermark(Watermark watermark, long nowNanos) {
+    // A sender or a new split that has no time yet must not cancel the pending watermarks.
+    if (watermark.millis() == Long.MIN_VALUE) {
+      return Long.MIN_VALUE;
+    }
     if (watermark.idleReadUpToNanos() == Watermark.NO_IDLE_SPLIT) {
       pending.clear();
       return watermark.millis();

@@ -46,6 +46,11 @@ final class EventTimeline {
     return jumpCount == 0 ? headMillis : origins[0];
   }
 
+  /** Returns the time that will be trusted with the oldest pending jump, or {@link #NONE}. */
+  long getNextTrustedMillis() {
+    return jumpCount <= 1 ? headMillis : origins[1];
+  }
+
   /** Returns the time that will be trusted unless a timestamp contradicts it, or {@link #NONE}. */
   long getHeadMillis() {
     return headMillis;

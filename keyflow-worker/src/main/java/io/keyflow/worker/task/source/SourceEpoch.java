@@ -494,20 +494,16 @@ final class SourceEpoch<T> {
   }
 
   private Watermark computeEventTime() {
-    long idleMillis = Long.MIN_VALUE;
-    for (SplitState split : splits) {
-      Watermark sibling = split.getWatermark();
-      idleMillis = sibling.isIdle() ? Math.max(idleMillis, sibling.millis()) : idleMillis;
-    }
     Watermark watermark = Watermark.NONE;
     for (SplitState split : splits) {
-      watermark = watermark.mergeWith(split.getWatermark(idleMillis));
+      watermark = watermark.mergeWith(split.getWatermark());
     }
     EventTime<T> declaration = definition.node().eventTime();
     // Splits that have never had an event may be waiting for a backfill.
     if (declaration == null
         || !declaration.advancesWhileIdle()
         || !watermark.isIdle()
+        || watermark.hasFirstJump()
         || watermark.millis() == Long.MIN_VALUE) {
       return watermark;
     }

@@ -168,12 +168,7 @@ final class SplitState {
   }
 
   Watermark getWatermark() {
-    return watermark == null ? Watermark.NONE : watermark.getWatermark();
-  }
-
-  /** See {@link SplitWatermark#getWatermark(long)}. */
-  Watermark getWatermark(long siblingMillis) {
-    return watermark == null ? Watermark.NONE : watermark.getWatermark(siblingMillis);
+    return watermark == null ? Watermark.NONE : watermark.getMergeableWatermark();
   }
 
   /** Returns the job time up to which the split has been read (K6), or {@code Long.MIN_VALUE}. */

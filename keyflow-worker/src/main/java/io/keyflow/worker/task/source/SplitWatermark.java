@@ -154,15 +154,16 @@ final class SplitWatermark {
         : new Watermark(millis, false);
   }
 
-  /**
-   * Returns the watermark, but follows the split's first jump up to {@code siblingMillis}, which
-   * another split has reached. Otherwise, a series of new splits would stop event time.
-   */
-  Watermark getWatermark(long siblingMillis) {
+  /** Returns the watermark in the form that {@link Watermark#applyFirstJumps} needs. */
+  Watermark getMergeableWatermark() {
     Watermark watermark = getWatermark();
-    return watermark.isIdle() || watermark.millis() != Long.MIN_VALUE
-        ? watermark
-        : new Watermark(Math.min(siblingMillis, subtractDisorder(timeline.getHeadMillis())), false);
+    if (watermark.isIdle() || watermark.millis() != Long.MIN_VALUE) {
+      return watermark;
+    }
+    // A file's header can precede its first event.
+    long firstMillis = timeline.getNextTrustedMillis();
+    return Watermark.ofFirstJump(
+        subtractDisorder(isUnsetOrInSeconds(firstMillis) ? timeline.getHeadMillis() : firstMillis));
   }
 
   /** Continues from a checkpoint, or from the end of a replayed segment. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.time.EventTime;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.worker.shuffle.Watermark;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
@@ -53,6 +54,21 @@ class SplitWatermarkTest {
     }
 
     assertThat(getWatermark()).isGreaterThan(trueTime - 3 * DISORDER);
+  }
+
+  @Test
+  void followsOnlyItsFirstJumpAndOnlyAsFarAsAnotherSplit() {
+    addEvent(BACKLOG_START);
+    pollFor(5000, _ -> {});
+    addEvent(BACKLOG_START + HOUR);
+    finishPoll();
+
+    Watermark watermark = split.getMergeableWatermark();
+    assertThat(watermark.applyFirstJumps()).isEqualTo(new Watermark(Long.MIN_VALUE, false));
+    assertThat(watermark.mergeWith(new Watermark(7, true)).applyFirstJumps())
+        .isEqualTo(new Watermark(7, false));
+    assertThat(watermark.mergeWith(new Watermark(START, false)).applyFirstJumps())
+        .isEqualTo(new Watermark(BACKLOG_START - DISORDER - 1, false));
   }
 
   @Test
