@@ -17,6 +17,9 @@ public final class WorkerConnection {
   private final HeartbeatSession heartbeats;
   private boolean isOpen = true;
 
+  /** One plan with many splits can exceed {@link #MAX_QUEUED_BYTES}. */
+  private long largestMessageBytes;
+
   WorkerConnection(Connection connection, Hello hello, HeartbeatSession heartbeats) {
     this.heartbeats = heartbeats;
     this.connection = connection;
@@ -40,9 +43,10 @@ public final class WorkerConnection {
   }
 
   public void sendMessage(CoordinatorMessage message) {
-    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
+    if (connection.getQueuedBytes() > MAX_QUEUED_BYTES + 2 * largestMessageBytes) {
       close();
     } else {
+      largestMessageBytes = Math.max(largestMessageBytes, message.getSerializedSize());
       connection.sendMessage(message);
     }
   }

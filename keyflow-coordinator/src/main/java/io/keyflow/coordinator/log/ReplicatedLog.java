@@ -10,8 +10,10 @@ import java.util.concurrent.CompletableFuture;
  * whose appends do not commit step down.
  */
 public interface ReplicatedLog {
-  /** An entry of over 4 MiB, with its header, makes a Ratis leader step down. */
-  int MAX_COMMAND_BYTES = (4 << 20) - 1024;
+  /** A larger entry, with its header, makes a Ratis leader step down. */
+  int MAX_ENTRY_BYTES = 16 << 20;
+
+  int MAX_COMMAND_BYTES = MAX_ENTRY_BYTES - 1024;
 
   /**
    * Appends {@code command} on this member, without blocking and without forwarding it to another

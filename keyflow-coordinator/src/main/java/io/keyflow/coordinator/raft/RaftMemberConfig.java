@@ -2,6 +2,7 @@ package io.keyflow.coordinator.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.config.ClusterConfig;
 import io.keyflow.runtime.config.SecurityConfig;
@@ -107,6 +108,10 @@ public record RaftMemberConfig(
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, convertMillis(500));
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
     RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,10, 100ms,2000000000");
+
+    // A checkpoint's entry has the positions of all splits. The buffer adds a length and a checksum.
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(ReplicatedLog.MAX_ENTRY_BYTES));
+    RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(ReplicatedLog.MAX_ENTRY_BYTES + 8L));
 
     RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
     RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);

@@ -11,7 +11,7 @@ final class SplitBudget {
   static final int MAX_POSITION_BYTES = ReplicatedLog.MAX_COMMAND_BYTES / 4 * 3;
 
   /** What a position gains once its split is read: an offset, times and a fingerprint. */
-  private static final int PROGRESS_BYTES = 128;
+  private static final int PROGRESS_BYTES = 256;
 
   private SplitBudget() {}
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.testsupport.runtime.SilentConnections;
 import java.io.IOException;
@@ -44,6 +45,20 @@ class RatisLogTest extends RaftGroupFixture {
     members.getFirst().startMember();
 
     awaitAllCommittedValues();
+  }
+
+  /** A sole member has no timeout after which it steps down. */
+  @Test
+  void recoversACommandOfTheMaximumSize() throws IOException {
+    startGroup(1);
+    String value = "x".repeat(ReplicatedLog.MAX_COMMAND_BYTES);
+    TestMember member = awaitLeader();
+    member.tryAppend(value);
+    await().atMost(TIMEOUT).until(() -> member.getValues().contains(value));
+
+    stopMembers();
+    member.startMember();
+    await().atMost(TIMEOUT).until(() -> member.getValues().contains(value));
   }
 
   /** A backup of files, as in object storage, omits the empty directory of snapshots. */

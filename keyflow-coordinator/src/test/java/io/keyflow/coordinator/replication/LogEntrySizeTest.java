@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.LogKeepAlive;
+import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.AddSplits;
 import io.keyflow.protocol.metadata.MetadataCommand;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
 import io.keyflow.testsupport.runtime.SimulatedProcess;
 import java.time.Duration;
@@ -27,11 +27,11 @@ class LogEntrySizeTest {
 
   @Test
   void addsOnlyTheSplitsThatFitInOneEntryAndNamesTheRest() {
-    IntStream.range(0, 30_000).forEach(_ -> leader.source.addSplit());
+    IntStream.range(0, 50_000).forEach(_ -> leader.source.addSplit());
 
     leader.waitUntil(() -> leader.getMetadata().getInput().getSplitsCount() > 2);
 
-    int omittedCount = 30_002 - leader.getMetadata().getInput().getSplitsCount();
+    int omittedCount = 50_002 - leader.getMetadata().getInput().getSplitsCount();
     assertThat(omittedCount).isBetween(1, 15_000);
     assertThat(leader.getStatus().waitReasons())
         .anyMatch(
@@ -39,7 +39,6 @@ class LogEntrySizeTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "file-count-limit", message = "admitted splits")
   void addsAllSplitsWhoseActualPositionsFitInOneEntry() {
     IntStream.range(2, LARGE_SPLIT_COUNT).forEach(_ -> leader.source.addSplit());
 
@@ -83,7 +82,7 @@ class LogEntrySizeTest {
   @Test
   void namesACommandThatExceedsTheLimitAndDoesNotAppendIt() {
     LeaderContext context = createContext();
-    var split = SplitPosition.newBuilder().setIdentity("x".repeat(5 << 20));
+    var split = SplitPosition.newBuilder().setIdentity("x".repeat(ReplicatedLog.MAX_COMMAND_BYTES));
 
     new CommandWriter(context)
         .proposeCommand(
