@@ -19,12 +19,18 @@ final class FilePositionVerifier implements PositionVerifier {
   private static final Pattern BACKUP_SUFFIX =
       Pattern.compile("(?i)~|\\.~\\d+~|-e|[._-]?(bak|bk|bkp|back|backup|orig|original|save)");
 
+  private static final int BACKUP_TAIL_BYTES = 128 << 10;
+  private static final int EDITED_SAMPLE_BYTES = 1 << 20;
+
   private final Path sourcePath;
 
   /** Each new file is compared with all others, and most differ within these bytes. */
   private final Map<String, byte[]> firstBytesBySplit = new HashMap<>();
 
   private final Map<String, LineSample> samplesBySplit = new HashMap<>();
+
+  /** Has only the latest file, which is compared with each of its rotated predecessors. */
+  private final Map<String, LineSequence> sequencesBySplit = new HashMap<>();
 
   FilePositionVerifier(Path sourcePath) {
     this.sourcePath = sourcePath;
@@ -133,7 +139,35 @@ final class FilePositionVerifier implements PositionVerifier {
     return isBackupName(splitId, otherId)
         || isBackupName(otherId, splitId)
         || (sample.leadingBlankLineCount() == otherSample.leadingBlankLineCount()
-            && sample.sharesMostLines(otherSample));
+            && (sample.sharesMostLines(otherSample)
+                || hasEventsOfBackup(splitId, otherId)
+                || hasEventsOfBackup(otherId, splitId)));
+  }
+
+  /** Compares only a file whose name is that of {@code editedId} with a suffix. */
+  private boolean hasEventsOfBackup(String editedId, String backupId) throws IOException {
+    if (backupId.length() <= editedId.length()
+        || !backupId.startsWith(editedId)
+        || Character.isDigit(backupId.charAt(editedId.length()))) {
+      return false;
+    }
+    LineSequence backup = readLines(backupId, 0, BACKUP_TAIL_BYTES);
+    if (backup.uniqueLines().size() < LineSequence.MIN_RUN_LENGTH) {
+      return false;
+    }
+    LineSequence edited = sequencesBySplit.get(editedId);
+    if (edited == null) {
+      edited = readLines(editedId, EDITED_SAMPLE_BYTES, EDITED_SAMPLE_BYTES);
+      sequencesBySplit.clear();
+      sequencesBySplit.put(editedId, edited);
+    }
+    return backup.hasEventsIn(edited);
+  }
+
+  private LineSequence readLines(String splitId, int headBytes, int tailBytes) throws IOException {
+    try (JsonLinesFile file = JsonLinesFile.openSplit(sourcePath, splitId)) {
+      return LineSequence.readLines(file, headBytes, tailBytes);
+    }
   }
 
   private static boolean isBackupName(String name, String originalName) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -29,6 +30,10 @@ import java.util.stream.Stream;
  * and a record's offset is the byte offset of its line.
  */
 public final class JsonLinesSource implements Source {
+  /** GNU {@code sed -i} writes to a name with six random characters, which is rarely a word. */
+  private static final Pattern SED_TEMPORARY_NAME =
+      Pattern.compile("sed(?![a-z]*[0-9]*$)[A-Za-z0-9]{6}");
+
   private final Path path;
 
   public JsonLinesSource(Path path) {
@@ -108,6 +113,12 @@ public final class JsonLinesSource implements Source {
     List<SplitPosition> splits = new ArrayList<>();
     Set<Object> fileKeys = new HashSet<>();
     for (Path filePath : listFiles()) {
+      if (!filePath.equals(path) && SED_TEMPORARY_NAME.matcher(getFileName(filePath)).matches()) {
+        omissions.add(
+            "File %s is not read, because it may be the temporary file of `sed -i`. If it is new input, rename it."
+                .formatted(filePath));
+        continue;
+      }
       try (var file = new JsonLinesFile(filePath)) {
         Object fileKey = requireNonNullElse(file.getVersion().fileKey(), filePath);
         if (!fileKeys.add(fileKey)) {

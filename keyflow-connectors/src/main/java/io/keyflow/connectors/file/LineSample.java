@@ -22,21 +22,25 @@ record LineSample(
   private static final int MAX_HEADER_LINE_COUNT = 4;
 
   /** Unrelated files may share this many lines after the first. */
-  private static final int MAX_PREAMBLE_LINE_COUNT = 16;
+  static final int MAX_PREAMBLE_LINE_COUNT = 16;
 
   static LineSample parseLines(byte[] firstBytes) {
     String text = new String(firstBytes, ISO_8859_1);
     List<String> lines = text.lines().filter(line -> !line.isBlank()).skip(1).toList();
+    return new LineSample(
+        text.lines().takeWhile(String::isBlank).count(),
+        text.lines().dropWhile(String::isBlank).findFirst().orElse(""),
+        lines,
+        indexUniqueLines(lines));
+  }
+
+  static Map<String, Integer> indexUniqueLines(List<String> lines) {
     Map<String, Integer> indexesByLine = new HashMap<>();
     for (int index = 0; index < lines.size(); index++) {
       indexesByLine.merge(lines.get(index), index, (_, _) -> -1);
     }
     indexesByLine.values().removeIf(index -> index < 0);
-    return new LineSample(
-        text.lines().takeWhile(String::isBlank).count(),
-        text.lines().dropWhile(String::isBlank).findFirst().orElse(""),
-        lines,
-        indexesByLine);
+    return indexesByLine;
   }
 
   /**

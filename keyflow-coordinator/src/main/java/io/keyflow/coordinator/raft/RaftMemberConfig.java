@@ -109,9 +109,12 @@ public record RaftMemberConfig(
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
     RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,10, 100ms,2000000000");
 
-    // A checkpoint's entry has the positions of all splits. The buffer adds a length and a checksum.
-    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(ReplicatedLog.MAX_ENTRY_BYTES));
-    RaftServerConfigKeys.Log.setWriteBufferSize(properties, SizeInBytes.valueOf(ReplicatedLog.MAX_ENTRY_BYTES + 8L));
+    // A checkpoint's entry has the positions of all splits. The buffer adds a length and a
+    // checksum.
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
+        properties, SizeInBytes.valueOf(ReplicatedLog.MAX_ENTRY_BYTES));
+    RaftServerConfigKeys.Log.setWriteBufferSize(
+        properties, SizeInBytes.valueOf(ReplicatedLog.MAX_ENTRY_BYTES + 8L));
 
     RaftServerConfigKeys.setStorageDir(properties, List.of(storageDirectory.toFile()));
     RaftServerConfigKeys.Log.setUnsafeFlushEnabled(properties, false);

@@ -44,7 +44,7 @@ public final class SplitDiscovery implements LeaderComponent {
       List<SplitPosition> splits,
       Map<SplitId, Long> firstOffsets,
       List<String> omissions,
- boolean hasUnavailableSplit) {}
+      boolean hasUnavailableSplit) {}
 
   /** The discovery that first found a split to be new, and the last checkpoint ID after it. */
   private record FirstDiscovery(long number, long lastCheckpointId) {}
@@ -224,9 +224,8 @@ public final class SplitDiscovery implements LeaderComponent {
     Map<SplitId, SplitPosition> durable = MetadataQueries.indexBySplit(metadata.getInput());
     return MetadataQueries.getRestorableInput(metadata).getSplitsList().stream()
         .filter(
-            read ->
-                read.getNextOffset() > durable.getOrDefault(read.getId(), read).getNextOffset())
-.map(SplitPosition::getId);
+            read -> read.getNextOffset() > durable.getOrDefault(read.getId(), read).getNextOffset())
+        .map(SplitPosition::getId);
   }
 
   private Optional<String> describeExcessSplits() {

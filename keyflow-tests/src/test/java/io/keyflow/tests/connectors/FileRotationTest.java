@@ -7,6 +7,7 @@ import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.connectors.file.JsonLinesSource;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -25,11 +26,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the leader's matching of splits and the file reader on a directory that is rotated. */
@@ -287,6 +290,81 @@ class FileRotationTest implements RecordHandler {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void doesNotReadAFileAgainAfterARandomEditThatKeepsSomeEvents(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    String header = random.nextBoolean() ? HEADER : "";
+    int eventCount = random.nextInt(8, random.nextBoolean() ? 20 : 10_000);
+    writeFile("log", header, eventCount);
+    readDirectory();
+
+    List<String> events = new ArrayList<>(writtenEvents);
+    List<String> replaced =
+        random.nextBoolean()
+            ? events.subList(0, random.nextInt(1, eventCount - 3))
+            : events.subList(random.nextInt(eventCount / 2 + 1, eventCount), eventCount);
+    replaced.clear();
+    // Without a new line, a shortened file is a copy that lacks the last lines.
+    int minInsertedCount = events.getFirst().equals(writtenEvents.getFirst()) ? 1 : 0;
+    IntStream.range(0, random.nextBoolean() ? minInsertedCount : random.nextInt(1, 1000))
+        .forEach(index -> replaced.add("{\"event_id\":%d}".formatted(index)));
+    renameFile("log", random.nextBoolean() ? "log.1" : "log.old");
+    Files.writeString(directory.resolve("log"), header + String.join("\n", events) + "\n");
+
+    readDirectory();
+    readDirectory();
+    assertThat(readEvents).hasSameSizeAs(writtenEvents);
+    assertThat(waitCauses).anyMatch(cause -> cause.contains("edited copy"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void readsRandomRotationsWithHeadersFootersAndRecurringEvents(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    int headerLineCount = random.nextBoolean() ? 0 : random.nextInt(30);
+    int footerLineCount = random.nextBoolean() ? 0 : random.nextInt(10);
+    int valueCount = random.nextBoolean() ? Integer.MAX_VALUE : random.nextInt(50, 1000);
+    for (int rotation = 1; rotation <= 4; rotation++) {
+      List<String> lines = new ArrayList<>();
+      IntStream.range(0, headerLineCount).forEach(index -> lines.add("{\"column\":" + index + "}"));
+      random
+          .ints(random.nextInt(100, 300), 0, valueCount)
+          .forEach(value -> lines.add("{\"value\":" + value + "}"));
+      IntStream.range(0, footerLineCount).forEach(index -> lines.add("{\"end\":" + index + "}"));
+      Files.write(directory.resolve("log"), lines);
+      writtenEvents.addAll(lines);
+
+      readDirectory();
+      assertThat(waitCauses).isEmpty();
+      assertThat(readEvents).isEqualTo(writtenEvents);
+      renameFile("log", "log." + rotation);
+    }
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, 100);
+  }
+
+  @Test
+  void doesNotReadTheTemporaryFileOfAnEditInProgress() throws IOException {
+    writeFile("sediments", "", 20);
+    Files.writeString(
+        directory.resolve("sedk3Zq0a"),
+        Files.readString(directory.resolve("sediments")).replace(":1", ":2"));
+    assertEventsAreReadOnce("temporary file of `sed -i`");
+  }
+
+  /** Performs the same file operations as the next test, with the opposite expectation. */
+  @Test
+  void readsARotatedFileWhoseEventsDifferFromTheOldOnesInOneDigit() throws IOException {
+    writeFile("log", "", 20);
+    readDirectory();
+    editFile("log", "log.1", ":1", ":2");
+    writtenEvents.addAll(Files.readAllLines(directory.resolve("log")));
+    assertEventsAreReadOnce();
+  }
+
   /** A rotation whose new file has other events leaves the same bytes under the same names. */
   @Test
   @ExpectedFailure(bug = "edit-resembles-rotation", message = "events after the edit")
@@ -329,18 +407,20 @@ class FileRotationTest implements RecordHandler {
   private void readDirectory() throws IOException {
     Source source = new JsonLinesSource(directory);
     Map<String, Source> sources = Map.of("events", source);
+    SplitEnumerator enumerator = source.createEnumerator();
     ContentMatch content =
         ContentMatch.compareSplits(
             sources,
             "events",
             input.getSplitsList(),
-            SourceEnumerator.discoverSplits("events", source.createEnumerator()));
+            SourceEnumerator.discoverSplits("events", enumerator));
     var match =
         new SplitMatch(
             input.getSplitsList(), sources, content.listIdentifiedSplits(), List.of(content));
     assertThat(match.getConflicts()).isEmpty();
     waitCauses.clear();
     waitCauses.addAll(content.describeAmbiguities());
+    waitCauses.addAll(enumerator.describeOmittedSplits());
     InputPosition.Builder next =
         MetadataQueries.applySplitChanges(input, match.getChanges()).toBuilder();
     for (SplitPosition.Builder split : next.getSplitsBuilderList()) {

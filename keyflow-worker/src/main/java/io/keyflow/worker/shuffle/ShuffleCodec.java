@@ -199,7 +199,7 @@ final class ShuffleCodec {
         .writeLong(watermark.idleReadUpToNanos())
         .writeLong(watermark.timerLimitMillis())
         .writeLong(watermark.heldLimitMillis())
-.writeLong(watermark.firstJumpMillis());
+        .writeLong(watermark.firstJumpMillis());
   }
 
   private static Watermark decodeWatermark(ByteBuf frame) {

@@ -37,13 +37,18 @@ public record Watermark(
   }
 
   public Watermark(
-      long millis, boolean isIdle, long idleReadUpToNanos, long timerLimitMillis, long heldLimitMillis) {
+      long millis,
+      boolean isIdle,
+      long idleReadUpToNanos,
+      long timerLimitMillis,
+      long heldLimitMillis) {
     this(millis, isIdle, idleReadUpToNanos, timerLimitMillis, heldLimitMillis, NO_FIRST_JUMP);
   }
 
   /** Returns the watermark of an active split whose first jump, to {@code millis}, is pending. */
   public static Watermark ofFirstJump(long millis) {
-    return new Watermark(Long.MIN_VALUE, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, Long.MAX_VALUE, millis);
+    return new Watermark(
+        Long.MIN_VALUE, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, Long.MAX_VALUE, millis);
   }
 
   public boolean hasFirstJump() {
@@ -57,7 +62,11 @@ public record Watermark(
   public Watermark applyFirstJumps() {
     return hasFirstJump()
         ? new Watermark(
-            Math.min(millis, firstJumpMillis), false, idleReadUpToNanos, timerLimitMillis, heldLimitMillis)
+            Math.min(millis, firstJumpMillis),
+            false,
+            idleReadUpToNanos,
+            timerLimitMillis,
+            heldLimitMillis)
         : this;
   }
 
@@ -71,7 +80,12 @@ public record Watermark(
     return millis <= maxMillis
         ? this
         : new Watermark(
-            maxMillis, isIdle, idleReadUpToNanos, timerLimitMillis, heldLimitMillis, firstJumpMillis);
+            maxMillis,
+            isIdle,
+            idleReadUpToNanos,
+            timerLimitMillis,
+            heldLimitMillis,
+            firstJumpMillis);
   }
 
   /**
@@ -86,7 +100,7 @@ public record Watermark(
         Math.min(idleReadUpToNanos, other.idleReadUpToNanos),
         Math.min(timerLimitMillis, other.timerLimitMillis),
         Math.min(heldLimitMillis, other.heldLimitMillis),
- Math.min(firstJumpMillis, other.firstJumpMillis));
+        Math.min(firstJumpMillis, other.firstJumpMillis));
   }
 
   /** Returns this watermark for a monotonic clock that is {@code offsetNanos} ahead. */
@@ -94,6 +108,11 @@ public record Watermark(
     return idleReadUpToNanos == NO_IDLE_SPLIT
         ? this
         : new Watermark(
-            millis, isIdle, idleReadUpToNanos + offsetNanos, timerLimitMillis, heldLimitMillis, firstJumpMillis);
+            millis,
+            isIdle,
+            idleReadUpToNanos + offsetNanos,
+            timerLimitMillis,
+            heldLimitMillis,
+            firstJumpMillis);
   }
 }

@@ -368,7 +368,10 @@ final class KeyedEpoch<O> {
     isProgressPending = true;
     timerWaits.recordWatermark(progress.eventTime().applyFirstJumps(), clock.getElapsedNanos());
     inputWatermark =
-        definition.eventTime().limitIdleAdvance(progress.eventTime().applyTimerLimit(), clock).applyFirstJumps();
+        definition
+            .eventTime()
+            .limitIdleAdvance(progress.eventTime().applyTimerLimit(), clock)
+            .applyFirstJumps();
     advanceEventTime(watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos()));
   }
 

@@ -1,0 +1,91 @@
+package io.keyflow.connectors.file;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The lines of a file that are not blank, for finding those that an edit has kept at any offset. A
+ * rotation's new file repeats at most the header and the footer of the old one.
+ *
+ * @param uniqueLines see {@link LineSample#uniqueLines}
+ */
+record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
+  /** Fewer events without an ID can recur in the same order by chance. */
+  static final int MIN_RUN_LENGTH = 4;
+
+  private static final int MAX_HEADER_LINE_COUNT = LineSample.MAX_PREAMBLE_LINE_COUNT + 1;
+
+  /** The lines of two files' headers can differ in index by this many. */
+  private static final int MAX_HEADER_SHIFT = 4;
+
+  private static final Pattern FIELD_NAME = Pattern.compile("\"[^\"]*+\"(?=\\s*+:)");
+
+  /**
+   * Reads the whole lines in the first {@code headBytes} and the last {@code tailBytes} of {@code
+   * file}.
+   */
+  static LineSequence readLines(JsonLinesFile file, int headBytes, int tailBytes)
+      throws IOException {
+    long endOffset = file.findReadableEnd();
+    long headEnd = Math.min(endOffset, headBytes);
+    long tailStart = Math.max(headEnd, endOffset - tailBytes);
+    String head = new String(file.readRange(0, headEnd), ISO_8859_1);
+    String tail = new String(file.readRange(tailStart, endOffset), ISO_8859_1);
+    String text =
+        headEnd == tailStart
+            ? head + tail
+            : head.substring(0, head.lastIndexOf('\n') + 1)
+                + tail.substring(tail.indexOf('\n') + 1);
+    List<String> lines = text.lines().filter(line -> !line.isBlank()).toList();
+    return new LineSequence(lines, LineSample.indexUniqueLines(lines));
+  }
+
+  /** Returns whether {@code edited} has a run of these lines that is no header or footer. */
+  boolean hasEventsIn(LineSequence edited) {
+    boolean hasAmbiguousRun = false;
+    int runLength = 0;
+    int previousIndex = -1;
+    for (int index = 0; index < lines.size(); index++) {
+      String line = lines.get(index);
+      int editedIndex =
+          uniqueLines.containsKey(line) ? edited.uniqueLines.getOrDefault(line, -1) : -1;
+      if (editedIndex < 0) {
+        runLength = 0;
+      } else {
+        runLength = editedIndex == previousIndex + 1 ? runLength + 1 : 1;
+      }
+      previousIndex = editedIndex;
+      boolean mayBeHeader =
+          index + 1 - runLength < MAX_HEADER_LINE_COUNT
+              && Math.abs(index - editedIndex) <= MAX_HEADER_SHIFT;
+      boolean isLong = runLength > MAX_HEADER_LINE_COUNT;
+      if (isLong && !mayBeHeader) {
+        return true;
+      }
+      hasAmbiguousRun |=
+          isLong
+              || (runLength >= MIN_RUN_LENGTH
+                  && (2 * runLength > lines.size() || index == lines.size() - 1));
+    }
+    return hasAmbiguousRun && haveSameFields(edited);
+  }
+
+  /**
+   * Returns whether no line after the first differs from the others as a header or footer would.
+   */
+  private boolean haveSameFields(LineSequence other) {
+    List<String> expectedNames = listFieldNames(lines.getLast());
+    return Stream.concat(lines.stream().skip(1), other.lines.stream().skip(1))
+        .allMatch(line -> listFieldNames(line).equals(expectedNames));
+  }
+
+  private static List<String> listFieldNames(String line) {
+    return FIELD_NAME.matcher(line).results().map(MatchResult::group).toList();
+  }
+}
