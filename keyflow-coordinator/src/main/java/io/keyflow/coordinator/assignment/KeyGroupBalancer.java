@@ -21,6 +21,12 @@ final class KeyGroupBalancer {
    */
   static final int TRANSFER_PARALLELISM = 8;
 
+  /** Up to this usage, a rebalancing prefers whole ranges to a more even load. */
+  private static final double MAX_UNCORRECTED_USAGE = 1.15;
+
+  /** A key group leaves its range only if that lowers the greater usage by this much. */
+  private static final double MIN_CORRECTION_GAIN = 0.05;
+
   private final Weights weights;
   private final List<WorkerAllocation> allocations;
   private final BitSet unowned = new BitSet();
@@ -91,7 +97,43 @@ final class KeyGroupBalancer {
     allocations.stream()
         .filter(isDonor.or(WorkerAllocation::hasGainedLoad))
         .forEach(releaser::releaseExcess);
-    return placeRanges(isDonor);
+    if (!placeRanges(isDonor)) {
+      return false;
+    }
+    allocations.stream()
+        .filter(isDonor.or(WorkerAllocation::hasGainedLoad))
+        .sorted(WorkerAllocation.LEAST_USED_FIRST.reversed())
+        .toList()
+        .forEach(this::moveHeavyKeyGroups);
+    return true;
+  }
+
+  /** Corrects a worker that stays above its target because its ranges have heavy key groups. */
+  private void moveHeavyKeyGroups(WorkerAllocation donor) {
+    while (donor.getUsage() > MAX_UNCORRECTED_USAGE && donor.keyGroupCount > 1) {
+      WorkerAllocation recipient = Collections.min(allocations, WorkerAllocation.LEAST_USED_FIRST);
+      int bestKeyGroup = -1;
+      double bestUsage = donor.getUsage() - MIN_CORRECTION_GAIN;
+      for (int keyGroup : donor.keyGroups.stream().toArray()) {
+        double load = weights.getLoad(keyGroup);
+        double bytes = weights.getBytes(keyGroup);
+        double usage =
+            Math.max(
+                donor.computeUsage(donor.load - load, donor.bytes - bytes),
+                recipient.computeUsage(recipient.load + load, recipient.bytes + bytes));
+        if (usage < bestUsage
+            && !weights.isLarge(keyGroup)
+            && recipient.bytes + bytes <= recipient.limitBytes) {
+          bestKeyGroup = keyGroup;
+          bestUsage = usage;
+        }
+      }
+      if (bestKeyGroup < 0) {
+        return;
+      }
+      donor.removeKeyGroup(bestKeyGroup);
+      recipient.addKeyGroup(bestKeyGroup);
+    }
   }
 
   /** Places the unowned key groups without regard to ranges, which wastes the least capacity. */

@@ -31,7 +31,10 @@ final class ImbalanceDetector {
   /** The latest interval must confirm the average, which stays high for a while after a burst. */
   private static final double MAX_LATEST_USAGE = 1.15;
 
-  /** A move must reduce the usage to this fraction, or to {@link #MAX_BALANCED_USAGE}. */
+  /**
+   * A move must reduce the usage to this fraction or to {@link #MAX_BALANCED_USAGE}, or the load to
+   * {@link #computeToleratedLoad}.
+   */
   private static final double MAX_REMAINING_FRACTION = 0.85;
 
   private static final double MAX_BALANCED_USAGE = 1.05;
@@ -98,8 +101,8 @@ final class ImbalanceDetector {
               overloadCounts.getOrDefault(incarnation, 0) + (isOverloaded ? 1 : -RELIEF_WEIGHT);
           overloadCounts.put(incarnation, Math.clamp(count, 0, getRequiredCount()));
         });
+    State even = average.profile().hasLoads() ? State.BALANCED : State.LOW_LOAD;
     if (!overloadCounts.containsValue(getRequiredCount())) {
-      State even = average.profile().hasLoads() ? State.BALANCED : State.LOW_LOAD;
       boolean isObserving = overloadCounts.values().stream().anyMatch(count -> count > 0);
       return new Evaluation(isObserving ? State.OBSERVING : even, Optional.empty());
     }
@@ -131,7 +134,14 @@ final class ImbalanceDetector {
       }
       failedPlanCount++;
     }
-    return new Evaluation(State.INDIVISIBLE, Optional.empty());
+    // The even share excludes a hot key's owner, so its usage overstates the imbalance.
+    double toleratedLoad = computeToleratedLoad(usages);
+    boolean isTolerated =
+        donorGroups.stream()
+            .flatMap(List::stream)
+            .map(incarnation -> requireNonNull(usages.get(incarnation)))
+            .allMatch(usage -> usage.load() <= toleratedLoad && usage.sizeUsage() <= MAX_SIZE_USAGE);
+    return new Evaluation(isTolerated ? even : State.INDIVISIBLE, Optional.empty());
   }
 
   /** Records that the handoff of a {@link Move} has started, whatever its outcome. */
@@ -158,6 +168,7 @@ final class ImbalanceDetector {
     Optional<Move> move = Optional.empty();
     double relievedUsage = 0;
     double burdenedUsage = 0;
+    double toleratedLoad = computeToleratedLoad(usages);
     for (Map.Entry<Long, WorkerUsage> entry : usages.entrySet()) {
       WorkerUsage usage = entry.getValue();
       WorkerUsage planned = requireNonNull(plannedUsages.get(entry.getKey()));
@@ -169,7 +180,8 @@ final class ImbalanceDetector {
       if (plannedUsage > usage.getUsage() * (1 + 1e-9)) {
         burdenedUsage = Math.max(burdenedUsage, plannedUsage);
       } else if (overloadCounts.getOrDefault(entry.getKey(), 0) == getRequiredCount()
-          && plannedUsage <= computeRelievedUsage(usage.getUsage())
+          && (plannedUsage <= computeRelievedUsage(usage.getUsage())
+              || (usage.load() > toleratedLoad && planned.load() <= toleratedLoad))
           && usage.getUsage() > relievedUsage) {
         relievedUsage = usage.getUsage();
         move = Optional.of(new Move(target, entry.getKey(), usage));
@@ -181,6 +193,11 @@ final class ImbalanceDetector {
     double maxBurdenedUsage =
         Math.max(relievesMemory ? MAX_USAGE : 0, computeRelievedUsage(relievedUsage));
     return burdenedUsage <= maxBurdenedUsage ? move : Optional.empty();
+  }
+
+  /** Returns the greatest load of a worker in a balanced cluster, whether or not it is divisible. */
+  private static double computeToleratedLoad(Map<Long, WorkerUsage> usages) {
+    return MAX_USAGE * usages.values().stream().mapToDouble(WorkerUsage::load).average().orElse(0);
   }
 
   private static double computeRelievedUsage(double usage) {

@@ -66,6 +66,7 @@ final class BarrierSchedule {
   private long lastReplayNanos;
   private long lastBarrierNanos;
   private long lastHandoffEpoch;
+  private boolean isFirstHandoffBarrierPending;
   private long nextBarrierNanos;
   private long alignmentTimeoutNanos = MIN_ALIGNMENT_TIMEOUT.toNanos();
   private long lastUploadNanos;
@@ -106,6 +107,7 @@ final class BarrierSchedule {
     }
     if (context.getMetadata().getHandoff().getEpoch() > lastHandoffEpoch) {
       lastHandoffEpoch = context.getMetadata().getHandoff().getEpoch();
+      isFirstHandoffBarrierPending = true;
       nextBarrierNanos =
           Math.min(nextBarrierNanos, context.getNowNanos() + MAX_HANDOFF_INTERVAL.toNanos());
     }
@@ -145,7 +147,17 @@ final class BarrierSchedule {
         && (isRequested
             || (isReplayOver
                 && (uploadFailureCount > 0
-                    || loop.hasElapsed(lastUploadNanos, config.interval()))));
+                    || loop.hasElapsed(lastUploadNanos, computeUploadInterval()))));
+  }
+
+  /**
+   * The first barrier of a handoff seeds the new owners. If alignments are so slow that the next
+   * upload would supersede it, that upload starts early and seeds them instead.
+   */
+  private Duration computeUploadInterval() {
+    return isFirstHandoffBarrierPending && alignmentTimeoutNanos > MIN_ALIGNMENT_TIMEOUT.toNanos()
+        ? config.interval().minusNanos(alignmentTimeoutNanos)
+        : config.interval();
   }
 
   Duration getAlignmentTimeout() {
@@ -174,6 +186,7 @@ final class BarrierSchedule {
   }
 
   void recordBarrier() {
+    isFirstHandoffBarrierPending = false;
     lastBarrierNanos = context.getNowNanos();
     nextBarrierNanos = lastBarrierNanos + getReplicationInterval().toNanos();
   }

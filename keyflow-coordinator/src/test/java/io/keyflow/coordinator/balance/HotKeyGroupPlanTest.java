@@ -8,7 +8,6 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Set;
@@ -21,7 +20,6 @@ class HotKeyGroupPlanTest {
   };
 
   @Test
-  @ExpectedFailure(bug = "hot-key-imbalance", message = "usages after the rebalancing")
   void relievesAWorkerWithSeveralHeavyKeyGroups() {
     int[] owners = {1, 1, 1, 1, 1, 2, 1, 1, 3, 2, 3, 3, 3, 3, 3, 3};
     Assignment current = createAssignment(owners);

@@ -1,14 +1,10 @@
 package io.keyflow.tests.simulation;
 
-import static java.util.Comparator.comparingDouble;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.BalanceStatus;
 import io.keyflow.coordinator.status.BalanceStatus.State;
-import io.keyflow.coordinator.status.ClusterStatus;
-import io.keyflow.coordinator.status.WorkerStatus;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,7 +28,7 @@ class BalanceScenarioTest extends SimulationScenario {
     assertThat(getBalance().loadRatio()).isGreaterThan(1.25);
     driver.waitUntilServing(2);
     assertThat(cluster.getAssignmentCause()).startsWith("rebalance: ");
-    driver.waitUntil(() -> "a balance", this::isRebalancingComplete);
+    driver.waitUntil(() -> "a balance", () -> getBalance().state() == State.BALANCED);
 
     assertThat(getBalance().loadRatio()).isLessThan(1.25);
     driver.verifyFinalState();
@@ -69,16 +65,6 @@ class BalanceScenarioTest extends SimulationScenario {
     assertThat(getAssignmentCount()).isEqualTo(10);
     assertThat(ratios.getMax()).isGreaterThan(1.25);
     assertNoRollback();
-  }
-
-  /** The owner of a hot key keeps that key group and its last split, whatever their load. */
-  private boolean isRebalancingComplete() {
-    ClusterStatus status = driver.getStatus();
-    WorkerStatus busiest = Collections.max(status.workers(), comparingDouble(WorkerStatus::load));
-    return status.balance().state() == State.BALANCED
-        || (status.balance().state() == State.INDIVISIBLE
-            && busiest.keyGroupCount() == 1
-            && busiest.splitCount() == 1);
   }
 
   private BalanceStatus getBalance() {

@@ -31,14 +31,16 @@ class HealthScenarioTest extends SimulationScenario {
     getWorker(1).getSlowdown().activateFor(Duration.ofSeconds(30));
     Duration removalTime = waitForRemoval(getWorker(1), "is slow");
     long barrierId = cluster.getMetadata().getHandoff().getCheckpointId();
+    long allocatedId = cluster.getMetadata().getLastCheckpointId();
     assertThat(barrierId).isGreaterThan(getLatestCheckpointId());
     Duration uploadTime =
         driver.waitUntil(() -> "a durable barrier", () -> getLatestCheckpointId() >= barrierId);
     assertThat(removalTime.plus(uploadTime)).isLessThan(MAX_CHECKPOINT_GAP);
-    assertThat(
-            driver.waitUntil(
-                () -> "a checkpoint of the new owners", () -> getLatestCheckpointId() > barrierId))
-        .isLessThan(MAX_HEALTHY_CHECKPOINT_GAP);
+    Duration nextCheckpointTime =
+        driver.waitUntil(
+            () -> "a checkpoint of the new owners", () -> getLatestCheckpointId() > allocatedId);
+    assertThat(nextCheckpointTime).isLessThan(MAX_HEALTHY_CHECKPOINT_GAP);
+    assertThat(removalTime.plus(uploadTime).plus(nextCheckpointTime)).isLessThan(MAX_CHECKPOINT_GAP);
     assertThat(cluster.getEventCount("checkpoint_aborted")).isZero();
     assertOneWorkerIsQuarantined();
     runForSeconds(30);
