@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.balance;
 
+import java.util.stream.IntStream;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.assignment.AssignmentPlanner;
@@ -36,6 +38,29 @@ class HotKeyGroupPlanTest {
     assertThat(planner.measureUsage(planned).values())
         .as("usages after the rebalancing")
         .allMatch(usage -> usage.loadUsage() < 1.25);
+  }
+
+  @Test
+  void balancesRandomHeavyKeyGroups() {
+    var random = new Random(1);
+    for (int run = 0; run < 500; run++) {
+      double[] loads = random.doubles(LOADS.length, 20, 300).toArray();
+      int[] owners = random.ints(LOADS.length, 1, WORKER_COUNT + 1).toArray();
+      IntStream.range(0, WORKER_COUNT).forEach(index -> owners[index] = index + 1);
+      Assignment current = createAssignment(owners);
+      var profile = new LoadProfile(loads, new double[0], Map.of());
+      var planner =
+          new AssignmentPlanner(loads.length, current, current, 0, Map.of(), Map.of(), profile);
+
+      Assignment planned = planner.planRebalancing(Set.of(1L, 2L, 3L), Map.of()).orElseThrow();
+
+      assertThat(planned.getWorkersList())
+          .flatMap(worker -> KeyGroupSets.decode(worker.getKeyGroups()).stream().boxed().toList())
+          .containsExactlyInAnyOrderElementsOf(IntStream.range(0, loads.length).boxed().toList());
+      assertThat(planner.measureUsage(planned).values())
+          .as("usages in run %d", run)
+          .allMatch(usage -> usage.loadUsage() <= 1.15);
+    }
   }
 
   private static Assignment createAssignment(int[] incarnationByKeyGroup) {

@@ -141,6 +141,21 @@ class ImbalanceDetectorTest {
     assertThat(state).isEqualTo(State.INDIVISIBLE);
   }
 
+  /** The hot key alone has 1.2 times the mean load, so the move gains less than 15%. */
+  @Test
+  void reachesABalanceByMovingTheOtherKeyGroupsOfAHotKeysOwner() {
+    Arrays.fill(cluster.bytes, 100);
+    Arrays.fill(cluster.splitLoads, 0);
+    Arrays.fill(cluster.loads, 0, SHARE, 0.2 * EVEN_LOAD);
+    cluster.loads[7] = 1.37 * SHARE * EVEN_LOAD;
+    assertThat(cluster.computeGreatestRatio(cluster::getLoad)).isGreaterThan(1.35);
+
+    assertThat(runIntervals(100, _ -> {})).containsExactly(5);
+
+    assertThat(cluster.computeGreatestRatio(cluster::getLoad)).isLessThan(1.25);
+    assertThat(state).isEqualTo(State.BALANCED);
+  }
+
   @Test
   void movesNothingForAHotSplit() {
     cluster.splitLoads[2] = 2_000_000;

@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation;
 
+import io.keyflow.runtime.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -30,7 +31,10 @@ class StragglerDeadlineScenarioTest extends SimulationScenario {
         .isBetween(Duration.ofSeconds(74), Duration.ofSeconds(90));
   }
 
-  /** Slows worker 1 down, and measures from the moment at which status reports that. */
+  /**
+   * Slows worker 1 down, and measures from the moment at which status reports that. It uses the
+   * leader's clock, as the timeout does, because a clock's rate errs by up to 2.4%.
+   */
   private Duration measureTimeUntilEviction() {
     getWorker(1).getSlowdown().activateFor(PERMANENT);
     driver.waitUntil(
@@ -40,8 +44,10 @@ class StragglerDeadlineScenarioTest extends SimulationScenario {
                 || driver.getStatus().waitReasons().stream()
                     .anyMatch(reason -> reason.message().contains("worker-1 is slow")));
     cluster.getProducer().raiseRate();
-    Duration elapsed = driver.waitUntil(() -> "the eviction", () -> getAttempt() > 1);
+    Clock leaderClock = cluster.getLeader().getProcess().getClock();
+    long startNanos = leaderClock.getElapsedNanos();
+    driver.waitUntil(() -> "the eviction", () -> getAttempt() > 1);
     assertThat(cluster.getMetadata().getAttempt().getCause()).contains("worker-1 is slow");
-    return elapsed;
+    return Duration.ofNanos(leaderClock.getElapsedNanos() - startNanos);
   }
 }

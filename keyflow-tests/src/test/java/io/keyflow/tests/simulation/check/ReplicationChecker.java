@@ -213,6 +213,7 @@ public final class ReplicationChecker {
     boolean isStruck = attemptsWithMissingCopy.contains(committed.getAttempt().getNumber());
     boolean isRestorable =
         replicatedId >= Math.max(1, durableId)
+            && !isStruck
             && next.getJob().equals(committed.getJob())
             && copies.canRestore(getMembers(next), durableId);
     long restoredId = attempt.getReplicatedCheckpointId();
@@ -229,12 +230,7 @@ public final class ReplicationChecker {
       copies.applyRestore(attempt.getAssignment());
     } else {
       events.checkInvariant(
-          !isRestorable
-              || replicatedId == durableId
-              || isStruck
-              || isPlannedMove(attempt)
-              || !new Reported(replicatedId, durableId)
-                  .equals(reportedAtProposal.get(attempt.getNumber())),
+          !isRestorable,
           () ->
               "M4: attempt %d (%s) restores checkpoint %d, although its members hold %s"
                   .formatted(attempt.getNumber(), attempt.getCause(), durableId, copies));
