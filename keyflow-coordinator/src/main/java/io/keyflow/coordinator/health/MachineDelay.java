@@ -32,7 +32,7 @@ record MachineDelay(Measure measure, double value) {
   private static final double MIN_BOTTLENECK_UTILIZATION = 0.7;
 
   /** Workers that use more of their processors wait for each other, not for a neighbor. */
-  private static final double MAX_DENIED_MACHINE_UTILIZATION = 0.65;
+  static final double MAX_DENIED_MACHINE_UTILIZATION = 0.65;
 
   static MachineDelay measureDelay(
       MemberLoad machine, double slowWorkerFraction, boolean isCaughtUp) {

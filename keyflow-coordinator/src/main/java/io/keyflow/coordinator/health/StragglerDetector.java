@@ -53,6 +53,12 @@ final class StragglerDetector {
   /** Workers with a greater multiple of the median CPU time per record are still compiling. */
   private static final double MAX_WARM_CPU_COST = 2;
 
+  /** Slowness is isolated if it affects one member, or at most one in this many. */
+  private static final int MEMBERS_PER_ISOLATED_MEMBER = 10;
+
+  /** Isolated slowness must last this many long periods, which outlast the warm-up under load. */
+  private static final int ISOLATED_PERIOD_COUNT = 3;
+
   /** A member, or its whole machine, that has been slow since {@code sinceNanos}. */
   record Straggler(long incarnation, boolean isWholeMachine, String evidence, long sinceNanos) {}
 
@@ -69,6 +75,7 @@ final class StragglerDetector {
   private final Set<String> lateMachines = new HashSet<>();
   private long lastUpdateNanos;
   private long caughtUpSinceNanos;
+  private long isolatedSinceNanos;
 
   StragglerDetector(Duration timeout, long nowNanos) {
     // By default, the long periods outlast the JIT compiler's warm-up.
@@ -81,6 +88,7 @@ final class StragglerDetector {
             Duration.ofNanos((long) (MAX_MACHINE_GAP_TIMEOUT_COUNT * timeout.toNanos())));
     lastUpdateNanos = nowNanos;
     caughtUpSinceNanos = nowNanos;
+    isolatedSinceNanos = nowNanos;
   }
 
   /** Returns the degraded machines, then the slow workers, each with the longest-lasting first. */
@@ -103,6 +111,9 @@ final class StragglerDetector {
     for (MemberLoad load : members) {
       describeSlowness(load, medianCost, medianStallRate)
           .ifPresent(evidence -> evidenceByWorker.put(load.incarnation(), evidence));
+    }
+    if (evidenceByWorker.size() > Math.max(1, members.size() / MEMBERS_PER_ISOLATED_MEMBER)) {
+      isolatedSinceNanos = nowNanos;
     }
     List<Machine> machines = groupByMachine(members, evidenceByWorker.keySet(), isCaughtUp);
     workerHistories
@@ -173,8 +184,17 @@ final class StragglerDetector {
         .filter(
             _ ->
                 history.isConclusive(
-                    job, load.nanosPerRecord() > MAX_SATURATION_SLOWDOWN * medianCost))
+                    job, load.nanosPerRecord() > MAX_SATURATION_SLOWDOWN * medianCost)
+ || isLastingIsolatedSlowness(history, job))
         .map(text -> new Straggler(load.incarnation(), false, text, history.getPeriodStartNanos()));
+  }
+
+  /** Needs no steady state, so it also finds a worker that has been slow throughout a backlog. */
+  private boolean isLastingIsolatedSlowness(SlownessHistory history, JobSample job) {
+    Duration duration = workerDurations.longPeriod().multipliedBy(ISOLATED_PERIOD_COUNT);
+    return history.hasLasted(duration, job)
+        && history.hasUnusedProcessors()
+        && job.nowNanos() - isolatedSinceNanos >= duration.toNanos();
   }
 
   private SlownessHistory recordMachine(Machine machine, double medianSeverity, JobSample job) {

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.membership;
 
+import java.util.Comparator;
 import io.keyflow.coordinator.control.WorkerConnection;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -164,6 +165,7 @@ public final class Membership implements LeaderComponent {
     return sessions.values().stream()
         .filter(worker -> worker.getDescriptor().getMachine().equals(machine))
         .filter(worker -> isMember(worker) || worker.getTerminationEvidence().isEmpty())
+        .sorted(Comparator.comparing(WorkerSession::getName))
         .toList();
   }
 

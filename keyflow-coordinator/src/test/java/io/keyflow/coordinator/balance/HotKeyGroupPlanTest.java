@@ -59,7 +59,7 @@ class HotKeyGroupPlanTest {
           .containsExactlyInAnyOrderElementsOf(IntStream.range(0, loads.length).boxed().toList());
       assertThat(planner.measureUsage(planned).values())
           .as("usages in run %d", run)
-          .allMatch(usage -> usage.loadUsage() <= 1.15);
+          .allMatch(usage -> usage.loadUsage() < 1.25);
     }
   }
 

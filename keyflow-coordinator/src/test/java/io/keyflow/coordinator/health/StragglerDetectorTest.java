@@ -1,9 +1,10 @@
 package io.keyflow.coordinator.health;
 
+import java.util.stream.LongStream;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.runtime.CpuContention;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -63,11 +64,29 @@ class StragglerDetectorTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "113", message = "seconds until the slow worker is found")
   void findsWorkerThatIsSlowFromItsStartOnAHalfIdleMachineDuringABacklog() {
     assertThat(runUntilVerdict(600, createSlowLoad(STEADY_RATE, 1, 0.5), false))
         .as("seconds until the slow worker is found")
-        .isPresent();
+        .hasValue(90);
+  }
+
+  /** A cold start slows many workers, on machines whose other processes use the rest of the cores. */
+  @Test
+  void keepsManySlowWorkersOnHalfIdleMachinesThroughoutABacklog() {
+    var random = new Random(1);
+    for (int step = 0; step < 6000; step++) {
+      List<MemberLoad> members =
+          LongStream.range(0, 16)
+              .mapToObj(
+                  incarnation ->
+                      incarnation < 6 && random.nextDouble() < 0.7
+                          ? createSlowLoad(incarnation, STEADY_RATE, 1, 0.5)
+                          : createNormalLoad(incarnation))
+              .toList();
+      nowNanos += STEP.toNanos();
+
+      assertThat(detector.findStragglers(members, false, nowNanos)).isEmpty();
+    }
   }
 
   @Test
@@ -140,8 +159,13 @@ class StragglerDetectorTest {
 
   private static MemberLoad createSlowLoad(
       double recordsPerSecond, double cpuCostFactor, double machineUtilization) {
+    return createSlowLoad(0, recordsPerSecond, cpuCostFactor, machineUtilization);
+  }
+
+  private static MemberLoad createSlowLoad(
+      long incarnation, double recordsPerSecond, double cpuCostFactor, double machineUtilization) {
     return new MemberLoad(
-        0,
+        incarnation,
         recordsPerSecond,
         INFLATED_COST_NANOS,
         cpuCostFactor * CPU_COST_NANOS,

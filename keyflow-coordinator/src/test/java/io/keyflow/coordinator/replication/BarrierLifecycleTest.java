@@ -109,6 +109,22 @@ class BarrierLifecycleTest {
     assertThat(leader.getReplicatedId() - firstId).isBetween(expectedCount * 9 / 10, expectedCount);
   }
 
+  @ParameterizedTest
+  @CsvSource({"10, false", "2000, true"})
+  void seedsAHandoffWithAnUploadThatWouldSupersedeItsBarrier(long alignmentMillis, boolean isUploadExpected) {
+    var leader = new LeaderFixture(3, Map.of());
+    ScriptedWorker worker = leader.workers.getFirst();
+    worker.alignmentTime = Duration.ofMillis(alignmentMillis);
+    leader.events.runFor(Duration.ofSeconds(6));
+
+    var _ = leader.coordinator.drainWorker("worker-0");
+    leader.waitUntil(() -> leader.getMetadata().hasHandoff());
+    leader.events.runFor(Duration.ofSeconds(1));
+
+    assertThat(worker.listTriggers().stream().anyMatch(trigger -> trigger.hasBaseCheckpointId() && trigger.getHandoffEpoch() == 0))
+        .isEqualTo(isUploadExpected);
+  }
+
   @Test
   void endsTheAlignmentOnceAWorkerIsSuspected() {
     var leader = new LeaderFixture(3, Map.of());

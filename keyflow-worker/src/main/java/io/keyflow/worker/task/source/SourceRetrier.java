@@ -26,7 +26,7 @@ final class SourceRetrier<T> {
   private static final long MAX_BLOCKED_DELAY_NANOS = 2_000_000_000;
 
   /** While queries wait for the blocked split (R2). */
-  private static final long MAX_REPLAY_DELAY_NANOS = 500_000_000;
+  private static final long MAX_REPLAY_DELAY_NANOS = 200_000_000;
 
   private static final long MAX_HELD_DELAY_NANOS = 60_000_000_000L;
   private static final int MAX_PROBE_COUNT = 32;
