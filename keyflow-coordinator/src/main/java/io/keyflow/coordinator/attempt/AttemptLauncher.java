@@ -232,6 +232,12 @@ final class AttemptLauncher {
     if (!job.equals(context.getMetadata().getJob())) {
       command.setJob(job);
     }
+    if (assignment.getWorkersCount() > 0) {
+      command
+          .setPlannedReplicatedCheckpointId(
+              context.getMetadata().getReplicatedCheckpoint().getCheckpointId())
+          .setPlannedDurableCheckpointId(getLatestCheckpoint().getCheckpointId());
+    }
     tracker.recordProposal(cause);
     writer.proposeCommand(MetadataCommand.newBuilder().setStartAttempt(command));
   }

@@ -69,6 +69,7 @@ final class Rebalancer {
   private List<WorkerSession> stragglers = List.of();
   private long stragglerStartNanos;
   private OptionalLong moveStartNanos = OptionalLong.empty();
+  private boolean hasProposedAttempt;
 
   Rebalancer(
       LeaderContext context,
@@ -90,6 +91,11 @@ final class Rebalancer {
   }
 
   Decision decideMove() {
+    // The log can refuse the proposal, which must not restart the move's timeouts.
+    if (hasProposedAttempt && !attempt.equals(context.getAttemptNumber())) {
+      hasProposedAttempt = false;
+      moveStartNanos = OptionalLong.empty();
+    }
     Optional<WorkerFault> straggler = health.getRemovalCause();
     List<WorkerSession> previousStragglers = stragglers;
     stragglers = straggler.map(WorkerFault::workers).orElse(stragglers);
@@ -150,7 +156,7 @@ final class Rebalancer {
           : new Decision.HandOver(target.get(), description);
     }
     var cause = new AttemptCause(description, moveStartNanos.getAsLong());
-    moveStartNanos = OptionalLong.empty();
+    hasProposedAttempt = true;
     return new Decision.Start(target.get(), job, cause);
   }
 

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.checkpoint;
 
+import io.keyflow.coordinator.membership.MemoryPressure;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -311,6 +312,7 @@ final class BarrierLifecycle implements LeaderComponent {
                 Manifests.createCompletion(manifest, Manifests.getName(manifest), durationMillis);
             command
                 .getCheckpointBuilder()
+                .setHasNearlyFullMember(MemoryPressure.hasNearlyFullMember(membership.getMembers()))
                 .setWorkerCount(upload.getObjects().listReceived().size());
             completion = command.build();
             barrier.changePhase(BarrierPhase.COMMITTING);

@@ -58,6 +58,9 @@ record AttemptTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
     if (assignment == null || (current.getSuspended() && assignment.getWorkersCount() > 0)) {
       return false;
     }
+    if (isPlanOutdated(command) && !new ReplicaIndex(current).canRestore(assignment)) {
+      return false; // A plan for the present copies may need no fallback (M4).
+    }
     long epoch = MetadataQueries.getNextAttemptEpoch(current).value();
     next.clearHandoff()
         .clearRetainedWorkers()
@@ -81,6 +84,14 @@ record AttemptTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
     unregistered.set(0, assignment.getWorkersCount());
     updateRegistry(unregistered);
     return true;
+  }
+
+  private boolean isPlanOutdated(StartAttempt command) {
+    return command.hasPlannedReplicatedCheckpointId()
+        && (command.getPlannedReplicatedCheckpointId()
+                != current.getReplicatedCheckpoint().getCheckpointId()
+            || command.getPlannedDurableCheckpointId()
+                != MetadataQueries.getDurableCheckpointId(current).value());
   }
 
   boolean registerWorkers(RegisterWorkers command) {

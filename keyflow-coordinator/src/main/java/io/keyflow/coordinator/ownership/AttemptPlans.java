@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.ownership;
 
+import io.keyflow.coordinator.membership.MemoryPressure;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -26,9 +27,6 @@ import java.util.TreeMap;
  * its plan, so the positions are those of the restored one.
  */
 final class AttemptPlans {
-  /** Below the share at which a worker pauses the input, because workers' states differ. */
-  private static final double MEMORY_CHECK_CAPACITY_SHARE = 0.8;
-
   private final LeaderContext context;
   private final Membership membership;
   private final InputPosition startInput;
@@ -75,16 +73,10 @@ final class AttemptPlans {
             : JobTime.selectStartMillis(
                 startInput, MetadataQueries.getRestorableTimeMillis(metadata));
     startNanos = context.getNowNanos();
-    var capacities =
-        membership.getMembers().stream()
-            .mapToDouble(WorkerSession::getStateCapacityBytes)
-            .summaryStatistics();
     awaitsMemoryCheck =
         metadata.getCheckpointsCount() > 0
-            && capacities.getCount() > 0
-            && capacities.getMin() > 0
-            && MetadataQueries.getDurableCheckpoint(metadata).getStateBytes()
-                >= MEMORY_CHECK_CAPACITY_SHARE * capacities.getSum();
+            && MemoryPressure.mayPauseInput(
+                membership.getMembers(), MetadataQueries.getDurableCheckpoint(metadata));
   }
 
   /** Returns the worker's plan without the assignment. */

@@ -99,6 +99,28 @@ class ReplicationTransitionsTest {
   }
 
   @Test
+  void refusesOnlyAFallbackThatWasPlannedBeforeTheLatestReplicatedCheckpoint() {
+    long plannedId = replicate();
+    long latestId = replicate();
+
+    assertThat(startPlannedAttempt(assignKeyGroups(3, 2, 3), plannedId, 0)).isFalse();
+    assertThat(startPlannedAttempt(assignKeyGroups(2, 2, 3), plannedId, 0)).isTrue();
+    assertThat(getRestoredId()).isEqualTo(latestId);
+    assertThat(startPlannedAttempt(assignKeyGroups(3, 3, 3), latestId, 0)).isTrue();
+    assertFallback(0);
+  }
+
+  @Test
+  void refusesAFallbackThatWasPlannedBeforeTheLatestDurableCheckpoint() {
+    long checkpointId = allocateId(false);
+    assertThat(completeReplication(createCheckpoint(checkpointId))).isTrue();
+    assertThat(completeStored(1, checkpointId)).isTrue();
+
+    assertThat(startPlannedAttempt(assignKeyGroups(3, 2, 3), checkpointId, 0)).isFalse();
+    assertThat(startPlannedAttempt(assignKeyGroups(3, 2, 3), checkpointId, checkpointId)).isTrue();
+  }
+
+  @Test
   void countsRecoveriesButNoDowntimeInTheLostDuration() {
     long restartMillis = 3_600_000;
     applyCommand(
@@ -331,6 +353,15 @@ class ReplicationTransitionsTest {
   private void startAttempt(Assignment assignment) {
     assertThat(applyCommand(MetadataCommand.newBuilder().setStartAttempt(createStart(assignment))))
         .isTrue();
+  }
+
+  private boolean startPlannedAttempt(Assignment assignment, long replicatedId, long durableId) {
+    return applyCommand(
+        MetadataCommand.newBuilder()
+            .setStartAttempt(
+                createStart(assignment)
+                    .setPlannedReplicatedCheckpointId(replicatedId)
+                    .setPlannedDurableCheckpointId(durableId)));
   }
 
   private StartAttempt.Builder createStart(Assignment assignment) {

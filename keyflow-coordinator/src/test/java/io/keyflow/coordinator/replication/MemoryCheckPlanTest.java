@@ -21,4 +21,22 @@ class MemoryCheckPlanTest {
 
     assertThat(worker.getLatestPlan().getInput().getAwaitsMemoryCheck()).isEqualTo(isCheckExpected);
   }
+
+  @ParameterizedTest
+  @CsvSource({"136, 136", "1, 136", "136, 1"})
+  void delaysNewInputIfOneMemberIsFull(long savedKeyGroupMib, long reportedKeyGroupMib) {
+    var leader = new LeaderFixture(2, Map.of());
+    leader.workers.forEach(member -> member.keyGroupBytes = 1 << 20);
+    ScriptedWorker worker = leader.workers.getFirst();
+    // An earlier change would start a rebalancing.
+    leader.waitUntil(() -> !leader.listEvents("checkpoint_triggered").isEmpty());
+    worker.keyGroupBytes = savedKeyGroupMib << 20;
+    leader.waitUntil(() -> leader.getDurableId() > 0);
+
+    worker.keyGroupBytes = reportedKeyGroupMib << 20;
+    worker.report.getFailureBuilder().setMessage("A connection was reset");
+    leader.waitUntil(() -> worker.getLatestPlan().getAttempt() == 2);
+
+    assertThat(worker.getLatestPlan().getInput().getAwaitsMemoryCheck()).isTrue();
+  }
 }

@@ -27,19 +27,14 @@ import java.util.Set;
  * against its own model of the surviving copies.
  */
 public final class ReplicationChecker {
-  /** The latest checkpoints that a leader has logged an event for. */
-  private record Reported(long replicatedId, long durableId) {}
-
   private final EventQueue events;
   private final ProtectionChecker protection;
   private final Map<ReplicationCase, Long> caseCounts = new EnumMap<>(ReplicationCase.class);
   private final Map<Long, Assignment> assignmentsByEpoch = new HashMap<>();
   private final Set<Long> skippedIds = new HashSet<>();
   private final Set<Long> attemptsWithMissingCopy = new HashSet<>();
-  private final Map<Long, Reported> reportedAtProposal = new HashMap<>();
   private ClusterMetadata committed = ClusterMetadata.getDefaultInstance();
   private SurvivingCopies copies = new SurvivingCopies(ReplicatedCheckpoint.getDefaultInstance());
-  private Reported reported = new Reported(0, 0);
   private boolean mayLackCopies;
   private long maxReplicatedId;
   private boolean isPromoting;
@@ -79,13 +74,6 @@ public final class ReplicationChecker {
     mayLackCopies = true;
   }
 
-  /** A plan cannot follow a checkpoint that commits after the plan was proposed. */
-  public void recordProposal(MetadataCommand command) {
-    if (command.hasStartAttempt()) {
-      reportedAtProposal.putIfAbsent(command.getStartAttempt().getAttempt(), reported);
-    }
-  }
-
   /** Records that a worker has read a checkpoint from the store. */
   public void recordStoreRead() {
     hasReadStore = true;
@@ -113,9 +101,6 @@ public final class ReplicationChecker {
       events.checkInvariant(
           (Long) fields.get("checkpoint_id") <= maxReplicatedId,
           () -> "M1: %s was reported before it committed".formatted(fields));
-      reported = new Reported((Long) fields.get("checkpoint_id"), reported.durableId());
-    } else if (type.equals("checkpoint_completed")) {
-      reported = new Reported(reported.replicatedId(), (Long) fields.get("checkpoint_id"));
     } else if (type.equals("replication_skipped")) {
       skippedIds.add((Long) fields.get("checkpoint_id"));
     }
@@ -279,14 +264,6 @@ public final class ReplicationChecker {
     if (condition) {
       caseCounts.merge(replicationCase, 1L, Long::sum);
     }
-  }
-
-  /**
-   * While the job refuses queries anyway, an attempt replaces a handoff, and new owners read the
-   * store.
-   */
-  private static boolean isPlannedMove(Attempt attempt) {
-    return attempt.getCause().matches("(join|drain|new splits:) .*");
   }
 
   private static Set<Long> getMembers(ClusterMetadata metadata) {

@@ -80,7 +80,6 @@ public final class SimulatedCluster implements AutoCloseable {
     answerChecker = new AnswerChecker(events, producer, sections.source());
     outputChecker = new OutputChecker(events, sink, checkpointChecker::isDurable);
     replicationChecker = new ReplicationChecker(events);
-    consensus.setProposalListener(replicationChecker::recordProposal);
     store.setDeletionListener(checkpointChecker::checkDeletion);
     consensus.getCommittedState().addListener(this::checkCommit);
     coordinatorEventListeners.add(checkpointChecker::checkEvent);

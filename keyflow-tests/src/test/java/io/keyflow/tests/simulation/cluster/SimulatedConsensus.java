@@ -50,7 +50,6 @@ public final class SimulatedConsensus {
   private final FaultPeriod lateStepDown;
   private final Map<MetadataCommand.BodyCase, Long> delayEndNanos =
       new EnumMap<>(MetadataCommand.BodyCase.class);
-  private Consumer<MetadataCommand> proposalListener = _ -> {};
   private @Nullable Member leader;
   private long term;
   private long electionNanos;
@@ -124,10 +123,6 @@ public final class SimulatedConsensus {
     electionNanos = events.getNowNanos() + events.drawMillis(200, 1100).toNanos();
   }
 
-  void setProposalListener(Consumer<MetadataCommand> listener) {
-    proposalListener = listener;
-  }
-
   private long getEarliestAppendNanos(MetadataCommand command) {
     return Math.max(events.getNowNanos(), delayEndNanos.getOrDefault(command.getBodyCase(), 0L));
   }
@@ -186,7 +181,6 @@ public final class SimulatedConsensus {
       CompletableFuture<Void> result = new CompletableFuture<>();
       Entry entry = new Entry(leaderTerm, ByteString.copyFrom(command));
       MetadataCommand decoded = decodeCommand(command);
-      proposalListener.accept(decoded);
       boolean failsEarly = unknownOutcomes.drawFailure(0.4);
       if (failsEarly) {
         result.completeExceptionally(new IOException("Injected fault: the outcome is unknown"));
