@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.replication;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.metadata.LogEntries;
@@ -88,13 +90,14 @@ class ReplicatedRecoveryTest {
     leader.waitUntil(() -> leader.getStatus().unprotectedKeyGroupCount() == 0);
   }
 
-  @Test
-  void promotesTheBackupsOfACheckpointThatIsStillCommitting() {
+  @ParameterizedTest
+  @ValueSource(longs = {900, 1500})
+  void promotesTheBackupsOfACheckpointThatIsStillCommitting(long commitMillis) {
     lost.hasSeededBackups = false;
     leader.waitUntil(() -> leader.getStatus().unprotectedKeyGroupCount() > 0);
     long committingId = leader.getReplicatedId() + 1;
     lost.hasSeededBackups = true;
-    leader.commitDelay = Duration.ofMillis(900);
+    leader.commitDelay = Duration.ofMillis(commitMillis);
     leader.waitUntil(() -> lost.listTriggers().getLast().getCheckpointId() == committingId);
     leader.events.runFor(Duration.ofMillis(50));
 
