@@ -19,10 +19,14 @@ import java.util.function.BooleanSupplier;
  * <p>Thread ownership: the control thread.
  */
 final class PauseTimeouts {
-  private static final Duration PROMOTION_TIMEOUT = Duration.ofMillis(4200);
+  /** On a starved machine, shorter stalls extend the silence before and after a stall of 4 s. */
+  private static final Duration PROMOTION_TIMEOUT = Duration.ofMillis(4500);
 
   /** Leaves time for a restore from the store. */
   private static final Duration FALLBACK_TIMEOUT = Duration.ofMillis(3200);
+
+  /** A fault begins up to one heartbeat after the silence, so an earlier reply proves nothing. */
+  private static final Duration STORE_CHECK_DELAY = Duration.ofMillis(500);
 
   private static final Duration SOURCE_CHECK_DELAY = Duration.ofSeconds(2);
   private static final Duration SOURCE_CHECK_INTERVAL = Duration.ofMillis(200);
@@ -92,7 +96,8 @@ final class PauseTimeouts {
             && hasElapsed(startNanos, FALLBACK_TIMEOUT)
             && (canPromoteBackups.getAsBoolean()
                 ? hasElapsed(startNanos, PROMOTION_TIMEOUT)
-                : context.hasReachedStoreSince(startNanos) && !hasSourceFailure());
+                : context.hasReachedStoreSince(startNanos + STORE_CHECK_DELAY.toNanos())
+                    && !hasSourceFailure());
     hasTimedOutInStep |= hasTimedOut;
     return hasTimedOut;
   }

@@ -140,7 +140,8 @@ final class ImbalanceDetector {
         donorGroups.stream()
             .flatMap(List::stream)
             .map(incarnation -> requireNonNull(usages.get(incarnation)))
-            .allMatch(usage -> usage.load() <= toleratedLoad && usage.sizeUsage() <= MAX_SIZE_USAGE);
+            .allMatch(
+                usage -> usage.load() <= toleratedLoad && usage.sizeUsage() <= MAX_SIZE_USAGE);
     return new Evaluation(isTolerated ? even : State.INDIVISIBLE, Optional.empty());
   }
 
@@ -195,7 +196,9 @@ final class ImbalanceDetector {
     return burdenedUsage <= maxBurdenedUsage ? move : Optional.empty();
   }
 
-  /** Returns the greatest load of a worker in a balanced cluster, whether or not it is divisible. */
+  /**
+   * Returns the greatest load of a worker in a balanced cluster, whether or not it is divisible.
+   */
   private static double computeToleratedLoad(Map<Long, WorkerUsage> usages) {
     return MAX_USAGE * usages.values().stream().mapToDouble(WorkerUsage::load).average().orElse(0);
   }

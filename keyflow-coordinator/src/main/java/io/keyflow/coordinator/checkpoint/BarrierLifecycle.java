@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.checkpoint;
 
-import io.keyflow.coordinator.membership.MemoryPressure;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -8,6 +7,7 @@ import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.MemoryPressure;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.CheckpointDifferences;
 import io.keyflow.coordinator.metadata.MetadataQueries;

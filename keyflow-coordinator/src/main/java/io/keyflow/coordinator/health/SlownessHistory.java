@@ -152,10 +152,14 @@ final class SlownessHistory {
     return period != null && period.cpuCostSum > factor * period.medianCpuCostSum;
   }
 
-  /** Returns whether the machine's workers have left so much CPU time unused that they do not delay each other. */
+  /**
+   * Returns whether the machine's workers have left so much CPU time unused that they do not delay
+   * each other.
+   */
   boolean hasUnusedProcessors() {
     return period != null
-        && period.machineBusySeconds <= MachineDelay.MAX_DENIED_MACHINE_UTILIZATION * period.seconds;
+        && period.machineBusySeconds
+            <= MachineDelay.MAX_DENIED_MACHINE_UTILIZATION * period.seconds;
   }
 
   /** {@code isBeyondSaturation} tells that a saturated machine would not be this slow. */

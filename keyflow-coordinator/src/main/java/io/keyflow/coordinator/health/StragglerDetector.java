@@ -184,8 +184,8 @@ final class StragglerDetector {
         .filter(
             _ ->
                 history.isConclusive(
-                    job, load.nanosPerRecord() > MAX_SATURATION_SLOWDOWN * medianCost)
- || isLastingIsolatedSlowness(history, job))
+                        job, load.nanosPerRecord() > MAX_SATURATION_SLOWDOWN * medianCost)
+                    || isLastingIsolatedSlowness(history, job))
         .map(text -> new Straggler(load.incarnation(), false, text, history.getPeriodStartNanos()));
   }
 

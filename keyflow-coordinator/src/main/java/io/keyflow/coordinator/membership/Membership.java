@@ -1,6 +1,5 @@
 package io.keyflow.coordinator.membership;
 
-import java.util.Comparator;
 import io.keyflow.coordinator.control.WorkerConnection;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
@@ -25,6 +24,7 @@ import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.RetainedWorker;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

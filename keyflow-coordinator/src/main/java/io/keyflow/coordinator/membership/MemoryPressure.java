@@ -15,12 +15,16 @@ public final class MemoryPressure {
     return members.stream()
         .anyMatch(
             member ->
-                isNearlyFull(member.getStatistics().getStateBytes(), (double) member.getStateCapacityBytes()));
+                isNearlyFull(
+                    member.getStatistics().getStateBytes(),
+                    (double) member.getStateCapacityBytes()));
   }
 
   /** {@code durable} describes the state of members that have restarted or are still restoring. */
-  public static boolean mayPauseInput(Collection<WorkerSession> members, CompletedCheckpoint durable) {
-    var capacities = members.stream().mapToDouble(WorkerSession::getStateCapacityBytes).summaryStatistics();
+  public static boolean mayPauseInput(
+      Collection<WorkerSession> members, CompletedCheckpoint durable) {
+    var capacities =
+        members.stream().mapToDouble(WorkerSession::getStateCapacityBytes).summaryStatistics();
     return hasNearlyFullMember(members)
         || durable.getHasNearlyFullMember()
         || (capacities.getMin() > 0 && isNearlyFull(durable.getStateBytes(), capacities.getSum()));

@@ -1,12 +1,12 @@
 package io.keyflow.coordinator.ownership;
 
-import io.keyflow.coordinator.membership.MemoryPressure;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.membership.Membership;
+import io.keyflow.coordinator.membership.MemoryPressure;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.assignment.BarrierHistories;

@@ -1,7 +1,5 @@
 package io.keyflow.coordinator.balance;
 
-import java.util.stream.IntStream;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.assignment.AssignmentPlanner;
@@ -12,7 +10,9 @@ import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class HotKeyGroupPlanTest {

@@ -1,13 +1,13 @@
 package io.keyflow.coordinator.health;
 
-import java.util.stream.LongStream;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.runtime.CpuContention;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The costs are those of a run with 16 workers, six of which shared one core. */
@@ -70,7 +70,9 @@ class StragglerDetectorTest {
         .hasValue(90);
   }
 
-  /** A cold start slows many workers, on machines whose other processes use the rest of the cores. */
+  /**
+   * A cold start slows many workers, on machines whose other processes use the rest of the cores.
+   */
   @Test
   void keepsManySlowWorkersOnHalfIdleMachinesThroughoutABacklog() {
     var random = new Random(1);

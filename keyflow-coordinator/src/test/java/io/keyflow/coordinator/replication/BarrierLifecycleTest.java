@@ -111,7 +111,8 @@ class BarrierLifecycleTest {
 
   @ParameterizedTest
   @CsvSource({"10, false", "2000, true"})
-  void seedsAHandoffWithAnUploadThatWouldSupersedeItsBarrier(long alignmentMillis, boolean isUploadExpected) {
+  void seedsAHandoffWithAnUploadThatWouldSupersedeItsBarrier(
+      long alignmentMillis, boolean isUploadExpected) {
     var leader = new LeaderFixture(3, Map.of());
     ScriptedWorker worker = leader.workers.getFirst();
     worker.alignmentTime = Duration.ofMillis(alignmentMillis);
@@ -121,7 +122,10 @@ class BarrierLifecycleTest {
     leader.waitUntil(() -> leader.getMetadata().hasHandoff());
     leader.events.runFor(Duration.ofSeconds(1));
 
-    assertThat(worker.listTriggers().stream().anyMatch(trigger -> trigger.hasBaseCheckpointId() && trigger.getHandoffEpoch() == 0))
+    assertThat(
+            worker.listTriggers().stream()
+                .anyMatch(
+                    trigger -> trigger.hasBaseCheckpointId() && trigger.getHandoffEpoch() == 0))
         .isEqualTo(isUploadExpected);
   }
 

@@ -40,7 +40,8 @@ class HealthScenarioTest extends SimulationScenario {
         driver.waitUntil(
             () -> "a checkpoint of the new owners", () -> getLatestCheckpointId() > allocatedId);
     assertThat(nextCheckpointTime).isLessThan(MAX_HEALTHY_CHECKPOINT_GAP);
-    assertThat(removalTime.plus(uploadTime).plus(nextCheckpointTime)).isLessThan(MAX_CHECKPOINT_GAP);
+    assertThat(removalTime.plus(uploadTime).plus(nextCheckpointTime))
+        .isLessThan(MAX_CHECKPOINT_GAP);
     assertThat(cluster.getEventCount("checkpoint_aborted")).isZero();
     assertOneWorkerIsQuarantined();
     runForSeconds(30);

@@ -29,7 +29,9 @@ class LargeRestartScenarioTest extends SimulationScenario {
     cluster.getMembers().forEach(worker -> worker.getProcess().killProcess());
     cluster.getCoordinators().forEach(coordinator -> coordinator.getProcess().killProcess());
     runForSeconds(10);
-    cluster.getCoordinators().forEach(coordinator -> cluster.startCoordinator(coordinator.getProcess().getHost()));
+    cluster
+        .getCoordinators()
+        .forEach(coordinator -> cluster.startCoordinator(coordinator.getProcess().getHost()));
     IntStream.range(0, REMAINING_WORKER_COUNT).forEach(cluster::startWorker);
     Duration restartTime =
         driver.waitUntil(() -> "the restart", () -> getAttempt() > attempt && cluster.isServing());

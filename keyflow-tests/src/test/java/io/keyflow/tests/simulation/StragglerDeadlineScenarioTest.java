@@ -1,8 +1,8 @@
 package io.keyflow.tests.simulation;
 
-import io.keyflow.runtime.Clock;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.runtime.Clock;
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

@@ -13,7 +13,6 @@ import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.Holding;
-import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.util.EnumMap;
