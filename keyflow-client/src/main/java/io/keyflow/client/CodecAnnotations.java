@@ -1,5 +1,6 @@
 package io.keyflow.client;
 
+import io.keyflow.codec.NullableTypes;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -71,7 +72,14 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
       MapperConfig<?> config, Annotated annotated) {
     SealedType type = findSealedType(annotated);
     if (type == null) {
-      return super.findPolymorphicTypeInfo(config, annotated);
+      JsonTypeInfo.Value typeInfo = super.findPolymorphicTypeInfo(config, annotated);
+      if (typeInfo == null || !annotated.getRawType().isRecord()) {
+        return typeInfo;
+      }
+      // A job writes no discriminator if the declared type is a record.
+      return typeInfo.getIdType() == JsonTypeInfo.Id.DEDUCTION
+          ? null
+          : typeInfo.withRequireTypeIdForSubtypes(false);
     }
     return JsonTypeInfo.Value.construct(
         JsonTypeInfo.Id.NAME,
@@ -128,14 +136,41 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
                             && JsonNames.getName(named).equals(property.value()))
                 .findFirst()
                 .orElse(components[parameter.getIndex()]);
-        ConvertedField field = ConvertedField.findConverter(component);
-        if (field != null) {
-          return new WireConverter(
-              field, component.getAnnotatedType().isAnnotationPresent(Nullable.class));
+        ValueDeserializer<Object> converter = findWireConverter(component);
+        if (converter != null) {
+          return converter;
         }
       }
     }
     return super.findDeserializer(config, annotated);
+  }
+
+  static @Nullable ValueDeserializer<Object> findWireConverter(RecordComponent component) {
+    ConvertedField field = ConvertedField.findConverter(component);
+    return field == null
+        ? null
+        : new WireConverter(field, NullableTypes.isNullable(component.getAnnotatedType()));
+  }
+
+  /** The job omits an empty component, whatever other libraries are told to require. */
+  @Override
+  public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
+    Boolean isRequired = super.hasRequiredMarker(config, member);
+    JsonProperty property = member.getAnnotation(JsonProperty.class);
+    if (isRequired == null || property == null || !isRecordProperty(member)) {
+      return isRequired;
+    }
+    String javaName =
+        member instanceof AnnotatedParameter
+            ? findImplicitPropertyName(config, member)
+            : member.getName();
+    return isRequired
+        && Stream.of(requireNonNull(member.getDeclaringClass().getRecordComponents()))
+            .filter(
+                component ->
+                    component.getName().equals(javaName)
+                        || JsonNames.getName(component).equals(property.value()))
+            .noneMatch(CanonicalRecordReader::isOptional);
   }
 
   /** The job writes every component of a record, whatever other libraries are told to omit. */
@@ -197,8 +232,9 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
 
   /** Jackson's own annotations take precedence. */
   private static @Nullable SealedType findSealedType(Annotated annotated) {
+    JsonTypeInfo typeInfo = annotated.getAnnotation(JsonTypeInfo.class);
     return annotated instanceof AnnotatedClass
-            && !annotated.hasAnnotation(JsonTypeInfo.class)
+            && (typeInfo == null || typeInfo.use() == JsonTypeInfo.Id.NONE)
             && !annotated.hasAnnotation(JsonDeserialize.class)
             && SealedType.isSupported(annotated.getRawType())
         ? SealedType.of(annotated.getRawType())
@@ -222,7 +258,10 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
     /** A job writes an empty value as an absent property. */
     @Override
     public @Nullable Object getAbsentValue(DeserializationContext context) {
-      return !isNullable && getWireType(context).hasRawClass(Omittable.class)
+      if (isNullable) {
+        return null;
+      }
+      return field.hasWireClass(Omittable.class)
           ? field.converter().fromWire(Omittable.absent())
           : getNullValue(context);
     }
@@ -230,8 +269,10 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
     @Override
     public @Nullable Object getNullValue(DeserializationContext context) {
       Object emptyValue =
-          context.findRootValueDeserializer(getWireType(context)).getNullValue(context);
-      return isNullable || emptyValue == null ? null : field.converter().fromWire(emptyValue);
+          isNullable
+              ? field.findEmptyWireValue()
+              : context.findRootValueDeserializer(getWireType(context)).getNullValue(context);
+      return emptyValue == null ? null : field.converter().fromWire(emptyValue);
     }
 
     private JavaType getWireType(DeserializationContext context) {

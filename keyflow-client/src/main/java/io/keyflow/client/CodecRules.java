@@ -63,7 +63,7 @@ final class CodecRules {
     addScalar(module, OptionalInt.class, new OptionalIntDeserializer());
     addScalar(module, OptionalLong.class, new OptionalLongDeserializer());
     addScalar(module, OptionalDouble.class, new OptionalDoubleDeserializer());
-    return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(constraints).build())
+    return new SealedTypeMapperBuilder(JsonFactory.builder().streamReadConstraints(constraints).build())
         .propertyNamingStrategy(new PropertyNames())
         .annotationIntrospector(new CodecAnnotations())
         .addModule(module)
@@ -101,6 +101,13 @@ final class CodecRules {
     String packageName = annotation.annotationType().getPackageName();
     return packageName.equals("com.fasterxml.jackson.annotation")
         || packageName.startsWith("tools.jackson.");
+  }
+
+  private static final class SealedTypeMapperBuilder extends JsonMapper.Builder {
+    SealedTypeMapperBuilder(JsonFactory factory) {
+      super(factory);
+      typeResolverProvider(new SealedTypeResolverProvider());
+    }
   }
 
   private static final class PropertyNames extends PropertyNamingStrategy {
@@ -141,7 +148,7 @@ final class CodecRules {
       }
       return ScalarDeserializer.wrapIfScalar(
           description.getBeanClass(),
-          HiddenComponentDeserializer.wrapIfHiding(description.getBeanClass(), deserializer));
+          HiddenComponentDeserializer.wrapIfHiding(description.getType(), config.getTypeFactory(), deserializer));
     }
 
     @Override

@@ -1,5 +1,9 @@
 package io.keyflow.client;
 
+import tools.jackson.databind.type.TypeFactory;
+import tools.jackson.databind.JavaType;
+import java.util.function.Predicate;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
@@ -20,16 +24,29 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
 import tools.jackson.databind.util.TokenBuffer;
 
-/** Refuses an object with a record's component that Jackson's annotations would discard. */
+/**
+ * Reads an object with a record's component that Jackson's annotations would discard. It uses the
+ * canonical constructor if the object has the job's form of the record, and otherwise refuses it.
+ */
 final class HiddenComponentDeserializer extends DelegatingDeserializer {
   private final Set<String> hiddenNames;
+  private final CanonicalRecordReader canonicalReader;
 
-  private HiddenComponentDeserializer(ValueDeserializer<?> delegate, Set<String> hiddenNames) {
+  /** Accepts the names that a creator or an any-setter would receive. */
+  private final Predicate<String> isBoundName;
+
+  private HiddenComponentDeserializer(
+      ValueDeserializer<?> delegate, Set<String> hiddenNames, CanonicalRecordReader canonicalReader,
+      Predicate<String> isBoundName) {
     super(delegate);
     this.hiddenNames = hiddenNames;
+    this.canonicalReader = canonicalReader;
+    this.isBoundName = isBoundName;
   }
 
-  static ValueDeserializer<?> wrapIfHiding(Class<?> type, ValueDeserializer<?> delegate) {
+  static ValueDeserializer<?> wrapIfHiding(
+      JavaType genericType, TypeFactory types, ValueDeserializer<?> delegate) {
+    Class<?> type = genericType.getRawClass();
     if (!type.isRecord()) {
       return delegate;
     }
@@ -38,8 +55,7 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
       if (!Modifier.isStatic(field.getModifiers())) {
         String name = JsonNames.getName(type, field.getName());
         if (field.isAnnotationPresent(JsonAnySetter.class)
-            || Stream.<Executable>concat(
-                    Stream.of(type.getDeclaredMethods()), Stream.of(type.getDeclaredConstructors()))
+            || listExecutables(type)
                 .anyMatch(creator -> omitsComponent(creator, name))) {
           hiddenNames.add(name);
         }
@@ -47,7 +63,26 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
     }
     return hiddenNames.isEmpty()
         ? delegate
-        : new HiddenComponentDeserializer(delegate, hiddenNames);
+        : new HiddenComponentDeserializer(delegate, hiddenNames, new CanonicalRecordReader(genericType, types), createBoundNameFilter(type));
+  }
+
+  private static Stream<Executable> listExecutables(Class<?> type) {
+    return Stream.concat(
+        Stream.of(type.getDeclaredMethods()), Stream.of(type.getDeclaredConstructors()));
+  }
+
+  private static Predicate<String> createBoundNameFilter(Class<?> type) {
+    if (Stream.of(type.getDeclaredFields())
+        .anyMatch(field -> field.isAnnotationPresent(JsonAnySetter.class))) {
+      return name -> true;
+    }
+    List<String> parameterNames =
+        listExecutables(type)
+            .flatMap(creator -> Stream.of(creator.getParameters()))
+            .flatMap(parameter -> Stream.of(parameter.getAnnotationsByType(JsonProperty.class)))
+            .map(JsonProperty::value)
+            .toList();
+    return parameterNames::contains;
   }
 
   /**
@@ -75,7 +110,7 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
 
   @Override
   protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-    return new HiddenComponentDeserializer(delegate, hiddenNames);
+    return new HiddenComponentDeserializer(delegate, hiddenNames, canonicalReader, isBoundName);
   }
 
   @Override
@@ -86,18 +121,26 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
     TokenBuffer object = context.bufferForInputBuffering(parser).deserialize(parser, context);
     try (JsonParser names = object.asParserOnFirstToken(context);
         JsonParser values = object.asParserOnFirstToken(context)) {
+      Set<String> presentNames = new HashSet<>();
       for (String name = names.nextName(); name != null; name = names.nextName()) {
-        if (hiddenNames.contains(name)) {
-          context.reportInputMismatch(
-              this,
-              "@JsonCreator or @JsonAnySetter of %s would discard the component '%s'. Remove that annotation",
-              handledType().getSimpleName(),
-              name);
-        }
+        presentNames.add(name);
         names.nextToken();
         names.skipChildren();
       }
-      return super.deserialize(values, context);
+      List<String> discardedNames = hiddenNames.stream().filter(presentNames::contains).toList();
+      if (discardedNames.isEmpty()) {
+        return super.deserialize(values, context);
+      }
+      if (canonicalReader.hasRequiredComponents(presentNames)
+          && presentNames.stream().filter(isBoundName).allMatch(canonicalReader::hasComponent)) {
+        return canonicalReader.readRecord(values, context);
+      }
+      return context.reportInputMismatch(
+          this,
+          "@JsonCreator or @JsonAnySetter of %s would discard the components %s, and the properties %s do not match its canonical constructor. Remove that annotation",
+          handledType().getSimpleName(),
+          discardedNames,
+          presentNames);
     }
   }
 }

@@ -257,6 +257,16 @@ class CodecRulesTest {
         new OmittableProof(Omittable.of(new Photo(1))),
         new ConvertedProof(List.of(new Photo(1))),
         new WithIgnored("fragile"),
+        new WithFactory("a", 7),
+        new WithAnySetter("a", Map.of("b", "c")),
+        new WithMisnamedParameter("a"),
+        new WithRequired(null, Optional.empty(), Omittable.absent(), 1),
+        new WithSubtypes(
+            List.of(new Pickup("a"), new Return("b", null), new Extension("c", Map.of("d", "e"))),
+            new Pickup("c"),
+            List.of(new Deletion("d")),
+            new Insertion("e"),
+            new WithGenericFactory<>("f", new Photo(1), Instant.EPOCH, Omittable.absent())),
         new WithIgnoredProperties("fragile"),
         new ConvertedInterface(new Photo(1)),
         new WithIgnoredGetters(true, "fragile"),
@@ -469,11 +479,60 @@ class CodecRulesTest {
 
   record WithAnySetter(String id, @JsonAnySetter Map<String, Object> extras) {}
 
+  record WithGenericFactory<T>(
+      String id, T content, @ConvertWith(EpochSeconds.class) Instant time, Omittable<String> note) {
+    @JsonCreator
+    static <T> WithGenericFactory<T> createRecord(@JsonProperty("id") String id) {
+      throw new AssertionError("The creator was called for " + id);
+    }
+  }
+
+  record WithRequired(
+      @JsonProperty(required = true) @Nullable String lastNote,
+      @JsonProperty(required = true) Optional<String> label,
+      @JsonProperty(required = true) Omittable<String> change,
+      @JsonProperty(required = true) Integer count) {}
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.DEDUCTION)
+  sealed interface Deduced {}
+
+  record Pickup(String id) implements Deduced {}
+
+  record Return(String id, @Nullable String reason) implements Deduced {}
+
+  record Extension(String name, @JsonAnySetter Map<String, Object> extras) implements Deduced {}
+
+  record WithSubtypes(
+      List<Deduced> deduced,
+      Pickup pickup,
+      List<Deletion> deletions,
+      Insertion insertion,
+      WithGenericFactory<Proof> generic) {}
+
   @Test
-  void refusesAComponentThatACreatorOrAnAnySetterWouldHide() {
-    assertThatThrownBy(() -> readValue(WithFactory.class, "{\"id\":\"a\",\"scan_count\":7}"))
+  void deducesTheSubtypeOfAnObjectWithoutTheDiscriminator() {
+    assertThat(readValue(Deduced.class, "{\"id\":\"a\",\"reason\":\"b\"}"))
+        .isEqualTo(new Return("a", "b"));
+  }
+
+  @Test
+  void refusesTheDiscriminatorOfAnotherSubtype() {
+    assertThatThrownBy(() -> readValue(Deletion.class, "{\"type\":\"moved\",\"id\":\"7\"}"))
+        .isInstanceOf(KeyflowException.class);
+  }
+
+  @Test
+  void requiresAComponentThatTheJobAlwaysWrites() {
+    assertThatThrownBy(() -> readValue(WithRequired.class, "{}")).hasMessageContaining("'count'");
+  }
+
+  @Test
+  void refusesAHiddenComponentInAnObjectOfAnotherType() {
+    assertThatThrownBy(() -> readValue(WithFactory.class, "{\"scan_count\":7}"))
         .hasMessageContaining("scan_count");
     assertThatThrownBy(() -> readValue(WithAnySetter.class, "{\"extras\":{\"a\":\"b\"}}"))
+        .hasMessageContaining("extras");
+    assertThatThrownBy(() -> readValue(WithAnySetter.class, "{\"id\":\"a\",\"extras\":{},\"b\":1}"))
         .hasMessageContaining("extras");
   }
 
@@ -523,8 +582,8 @@ class CodecRulesTest {
   }
 
   @Test
-  void refusesAComponentThatACreatorNamesDifferently() {
-    assertThatThrownBy(() -> readValue(WithMisnamedParameter.class, "{\"parcel_id\":\"a\"}"))
+  void refusesAnObjectWithTheNamesOfBothAComponentAndACreator() {
+    assertThatThrownBy(() -> readValue(WithMisnamedParameter.class, "{\"parcel_id\":\"a\",\"parcelId\":\"b\"}"))
         .hasMessageContaining("parcel_id");
   }
 

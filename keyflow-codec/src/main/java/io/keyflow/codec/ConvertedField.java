@@ -1,5 +1,8 @@
 package io.keyflow.codec;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import io.keyflow.api.codec.Omittable;
 import io.keyflow.api.codec.ConvertWith;
 import io.keyflow.api.codec.FieldConverter;
 import java.lang.invoke.MethodType;
@@ -40,6 +43,31 @@ public record ConvertedField(FieldConverter<Object, Object> converter, Annotated
     throw new IllegalArgumentException(
         "%s must implement FieldConverter<W, %s> directly"
             .formatted(type.getName(), component.getGenericType().getTypeName()));
+  }
+
+  public boolean hasWireClass(Class<?> rawType) {
+    return wireType.getType() instanceof ParameterizedType type && type.getRawType().equals(rawType);
+  }
+
+  /**
+   * Returns the wire value that a JSON null represents in a nullable component, whose own null is
+   * omitted. Returns null if the converter produces no empty wire value.
+   */
+  public @Nullable Object findEmptyWireValue() {
+    return Stream.<Object>of(Optional.empty(), Omittable.of(null), Omittable.absent())
+        .filter(wireValue -> hasWireClass(wireValue.getClass()) && canProduce(wireValue))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Exact, because {@code fromWire} inverts {@code toWire}. */
+  private boolean canProduce(Object wireValue) {
+    try {
+      Object value = converter.fromWire(wireValue);
+      return value != null && wireValue.equals(converter.toWire(value));
+    } catch (RuntimeException | AssertionError e) {
+      return false;
+    }
   }
 
   private static boolean isTypeOf(RecordComponent component, Type type) {

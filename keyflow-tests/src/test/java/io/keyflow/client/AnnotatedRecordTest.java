@@ -1,5 +1,10 @@
 package io.keyflow.client;
 
+import java.util.Optional;
+import java.util.Objects;
+import java.util.List;
+import java.util.Arrays;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -12,7 +17,6 @@ import io.keyflow.api.codec.FieldConverter;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Omittable;
-import io.keyflow.testsupport.ExpectedFailure;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,7 +73,6 @@ class AnnotatedRecordTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "omittable-wire-type", message = "the absent wire value")
   void readsAnAbsentWireValueOfANullableComponent() {
     var output = new ByteWriter();
     Codecs.of(NullableChange.class).writeJson(new NullableChange(""), new JsonWriter(output));
@@ -81,7 +84,6 @@ class AnnotatedRecordTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "client-refuses-annotated-record", message = "reading the job's record")
   void readsANullComponentThatOnlyJacksonRequires() {
     byte[] json = "{}".getBytes(UTF_8);
     var decoder = new JsonValueDecoder<>(JsonValueDecoder.createReader(Scan.class));
@@ -89,5 +91,76 @@ class AnnotatedRecordTest {
     assertThatCode(() -> decoder.decodeValue(json, 0, json.length))
         .as("reading the job's record")
         .doesNotThrowAnyException();
+  }
+
+  static final class OptionalText implements FieldConverter<Optional<String>, String> {
+    @Override
+    public String fromWire(Optional<String> text) {
+      return text.orElse("");
+    }
+
+    @Override
+    public Optional<String> toWire(String text) {
+      return text.isEmpty() ? Optional.empty() : Optional.of(text);
+    }
+  }
+
+  static final class PatchText implements FieldConverter<Omittable<String>, String> {
+    @Override
+    public String fromWire(Omittable<String> text) {
+      return text.isPresent() ? Objects.requireNonNullElse(text.value(), "cleared") : "unchanged";
+    }
+
+    @Override
+    public Omittable<String> toWire(String text) {
+      return text.equals("unchanged")
+          ? Omittable.absent()
+          : Omittable.of(text.equals("cleared") ? null : text);
+    }
+  }
+
+  record Patch(
+      @ConvertWith(OptionalText.class) @Nullable String optional,
+      @ConvertWith(OmittedText.class) @Nullable String omitted,
+      @ConvertWith(PatchText.class) @Nullable String patched) {}
+
+  record NullableOmittable(@Nullable Omittable<String> note, int count) {}
+
+  record OmittableElements(List<Omittable<String>> notes) {}
+
+  @Test
+  void readsEachEmptyWireValueOfNullableComponents() {
+    for (String optional : Arrays.asList(null, "", "a")) {
+      for (String omitted : Arrays.asList(null, "", "present")) {
+        for (String patched : Arrays.asList(null, "cleared", "a")) {
+          assertRoundTrip(Patch.class, new Patch(optional, omitted, patched));
+        }
+      }
+    }
+  }
+
+  @Test
+  void omitsAnAbsentValueOfANullableOmittable() {
+    assertRoundTrip(NullableOmittable.class, new NullableOmittable(Omittable.absent(), 1));
+    assertRoundTrip(NullableOmittable.class, new NullableOmittable(Omittable.of(null), 1));
+  }
+
+  @Test
+  void refusesToWriteAnAbsentValueThatWouldBeReadAsNull() {
+    assertThatThrownBy(() -> assertRoundTrip(Patch.class, new Patch(null, null, "unchanged")))
+        .hasMessageContaining("Omittable.absent() has no JSON form");
+    assertThatThrownBy(
+            () ->
+                assertRoundTrip(
+                    OmittableElements.class, new OmittableElements(List.of(Omittable.absent()))))
+        .hasMessageContaining("Omittable.absent() has no JSON form");
+  }
+
+  private static <T> void assertRoundTrip(Class<T> type, T expected) {
+    var output = new ByteWriter();
+    Codecs.of(type).writeJson(expected, new JsonWriter(output));
+    var decoder = new JsonValueDecoder<>(JsonValueDecoder.createReader(type));
+
+    assertThat(decoder.decodeValue(output.getArray(), 0, output.getPosition())).isEqualTo(expected);
   }
 }

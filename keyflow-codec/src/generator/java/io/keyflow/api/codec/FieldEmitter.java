@@ -77,7 +77,7 @@ final class FieldEmitter {
     if (field.codec() instanceof OptionalCodec optional) {
       builder.emitConstant(code, OptionalCodec.class, optional);
       emitComponent(code);
-      emitCall(code, OptionalCodec.class, "isEmpty");
+      emitCall(code, OptionalCodec.class, "isOmitted");
       code.ifne(end);
     } else if (field.hasOmittableWireType()) {
       builder.emitConstant(code, ConvertingCodec.class, (ConvertingCodec<?, ?>) field.codec());

@@ -1,5 +1,6 @@
 package io.keyflow.api.codec;
 
+import io.keyflow.codec.NullableTypes;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.codec.ConvertedField;
@@ -77,6 +78,11 @@ final class CodecResolver {
                 variable -> typeArguments.get(List.of(type.getTypeParameters()).indexOf(variable)),
                 component.isAnnotationPresent(JsonQuoted.class));
         if (converted != null) {
+          if (codec instanceof OptionalCodec optional
+              && NullableTypes.isNullable(component.getAnnotatedType())
+              && Omittable.absent().equals(converted.findEmptyWireValue())) {
+            codec = optional.withJsonNullAsEmpty();
+          }
           codec =
               applyNullable(
                   component.getAnnotatedType(),
@@ -123,10 +129,7 @@ final class CodecResolver {
   }
 
   private static Codec<?> applyNullable(AnnotatedType type, Codec<?> codec) {
-    // In "@Nullable byte[]", the annotation is on the element type, which cannot be null.
-    return type.isAnnotationPresent(Nullable.class)
-            || (type instanceof AnnotatedArrayType array
-                && array.getAnnotatedGenericComponentType().isAnnotationPresent(Nullable.class))
+    return NullableTypes.isNullable(type)
         ? OptionalCodec.forNullable(eraseType(codec))
         : codec;
   }

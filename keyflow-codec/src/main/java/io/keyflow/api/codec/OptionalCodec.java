@@ -43,6 +43,18 @@ record OptionalCodec(
         false);
   }
 
+  OptionalCodec withJsonNullAsEmpty() {
+    return new OptionalCodec(contentCodec, emptyValue, wrapper, unwrapper, true);
+  }
+
+  /** Returns whether a record's JSON object lacks a component with {@code value}. */
+  boolean isOmitted(@Nullable Object value) {
+    return isEmpty(value)
+        || (contentCodec instanceof OptionalCodec content
+            && !content.isJsonNullEmpty
+            && content.isEmpty(unwrapper.apply(value)));
+  }
+
   boolean isEmpty(@Nullable Object value) {
     return Objects.equals(emptyValue, value);
   }
@@ -63,10 +75,15 @@ record OptionalCodec(
 
   @Override
   public void writeJson(Object value, JsonWriter output) {
-    if (isEmpty(value)) {
+    if (!isEmpty(value)) {
+      contentCodec.writeJson(unwrapper.apply(value), output);
+    } else if (isJsonNullEmpty) {
       output.writeNull();
     } else {
-      contentCodec.writeJson(unwrapper.apply(value), output);
+      throw new IllegalArgumentException(
+          "Omittable.absent() has no JSON form in a collection, or as the wire value of a @Nullable"
+              + " component whose converter also returns Omittable.of(null). Remove the element or"
+              + " that @Nullable.");
     }
   }
 

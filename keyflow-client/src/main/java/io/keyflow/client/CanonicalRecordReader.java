@@ -1,0 +1,108 @@
+package io.keyflow.client;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.codec.Omittable;
+import io.keyflow.codec.ConvertedField;
+import io.keyflow.codec.JsonNames;
+import io.keyflow.codec.NullableTypes;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.RecordComponent;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
+import tools.jackson.databind.ValueDeserializer;
+import tools.jackson.databind.type.TypeFactory;
+
+/** Reads a record as its job does: by its components, without Jackson's annotations. Immutable. */
+final class CanonicalRecordReader {
+  private record Component(
+      JavaType type, boolean isOptional, @Nullable ValueDeserializer<Object> converter) {
+    ValueDeserializer<Object> findDeserializer(DeserializationContext context) {
+      return converter != null ? converter : context.findRootValueDeserializer(type);
+    }
+  }
+
+  private final List<String> names;
+  private final List<Component> components;
+  private final Constructor<?> constructor;
+
+  CanonicalRecordReader(JavaType type, TypeFactory types) {
+    List<RecordComponent> declared =
+        List.of(requireNonNull(type.getRawClass().getRecordComponents()));
+    names = declared.stream().map(JsonNames::getName).toList();
+    components =
+        declared.stream()
+            .map(
+                component ->
+                    new Component(
+                        types.resolveMemberType(component.getGenericType(), type.getBindings()),
+                        isOptional(component),
+                        CodecAnnotations.findWireConverter(component)))
+            .toList();
+    try {
+      constructor =
+          type.getRawClass()
+              .getDeclaredConstructor(
+                  declared.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
+    } catch (NoSuchMethodException e) {
+      throw new IllegalStateException(type + " has no canonical constructor", e);
+    }
+    constructor.setAccessible(true);
+  }
+
+  /** Returns whether a job omits {@code component} if it is empty. */
+  static boolean isOptional(RecordComponent component) {
+    ConvertedField field = ConvertedField.findConverter(component);
+    return NullableTypes.isNullable(component.getAnnotatedType())
+        || (field != null
+            ? field.hasWireClass(Omittable.class)
+            : component.getType() == Optional.class || component.getType() == Omittable.class);
+  }
+
+  boolean hasComponent(String name) {
+    return names.contains(name);
+  }
+
+  boolean hasRequiredComponents(Set<String> presentNames) {
+    return IntStream.range(0, names.size())
+        .allMatch(
+            index -> components.get(index).isOptional() || presentNames.contains(names.get(index)));
+  }
+
+  /** Reads the object at whose start {@code parser} is. */
+  Object readRecord(JsonParser parser, DeserializationContext context) {
+    @Nullable Object[] values = new Object[names.size()];
+    var isPresent = new boolean[names.size()];
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      int index = names.indexOf(name);
+      boolean isNull = parser.nextToken() == JsonToken.VALUE_NULL;
+      if (index < 0) {
+        parser.skipChildren();
+      } else {
+        ValueDeserializer<Object> reader = components.get(index).findDeserializer(context);
+        values[index] = isNull ? reader.getNullValue(context) : reader.deserialize(parser, context);
+        isPresent[index] = true;
+      }
+    }
+    for (int index = 0; index < values.length; index++) {
+      if (!isPresent[index]) {
+        values[index] = components.get(index).findDeserializer(context).getAbsentValue(context);
+      }
+    }
+    try {
+      return constructor.newInstance(values);
+    } catch (ReflectiveOperationException e) {
+      throw context.instantiationException(
+          constructor.getDeclaringClass(),
+          e instanceof InvocationTargetException ? e.getCause() : e);
+    }
+  }
+}
