@@ -80,6 +80,7 @@ public final class RemainingOutput {
             last,
             sinkName,
             last.getSinksWithProgressList().contains(sinkName)
+                || StartMarker.predatesRecordedStarts(manifest)
                 || new StartMarker(store, last.getClusterId(), sinkName).isPresent());
       }
     }

@@ -128,7 +128,11 @@ final class SinkPublication {
 
   private void preparePublication(CompletedCheckpoint checkpoint, Manifest manifest) {
     long checkpointId = checkpoint.getCheckpointId();
-    boolean mayBePublished = getSinkState().getStartedCheckpointId() >= checkpointId;
+    long startedId = getSinkState().getStartedCheckpointId();
+    // Release 0.2.0 logged no start, but it logged the epoch of each publisher before using it.
+    boolean mayBePublished =
+        startedId >= checkpointId
+            || (startedId == 0 && publisherEpoch > 1 && StartMarker.predatesRecordedStarts(manifest));
     callWriter(
         checkpoint,
         () -> writer.preparePublication(checkpointId, mayBePublished),

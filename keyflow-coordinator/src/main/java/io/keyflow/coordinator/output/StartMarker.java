@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.output;
 
+import io.keyflow.protocol.manifest.Manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.connector.CheckpointStore;
@@ -11,6 +12,13 @@ import java.util.UUID;
  * manifest does. Thread-safe. Its methods block.
  */
 record StartMarker(CheckpointStore store, String clusterId, String sinkName) {
+  private static final int FIRST_MANIFEST_VERSION_WITH_STARTS = 4;
+
+  /** Returns whether a release that recorded no start of a publication wrote {@code manifest}. */
+  static boolean predatesRecordedStarts(Manifest manifest) {
+    return manifest.getFormatVersion() < FIRST_MANIFEST_VERSION_WITH_STARTS;
+  }
+
   void writeIfAbsent() throws IOException {
     if (!isPresent()) {
       store.writeObject(getName(), new byte[0]);

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.checkpoint;
 
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.checkpoint.FileFraming;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.protocol.manifest.Manifest;
@@ -14,6 +16,15 @@ public final class TestManifests {
   public static Manifest.Builder createHeader(
       ClusterMetadata metadata, long checkpointId, long timeMillis) {
     return Manifests.createHeader(metadata, checkpointId, timeMillis);
+  }
+
+  /** Writes {@code manifest} in the format of an earlier release. */
+  public static void writeVersion2(CheckpointStore store, String name, Manifest manifest) throws IOException {
+    var framing = new FileFraming(0x464D464B, 2);
+    ByteWriter file = framing.startFile();
+    file.writeBytes(
+        manifest.toBuilder().setFormatVersion(2).clearSinksWithProgress().build().toByteArray());
+    store.writeObject(name, framing.finishFile(file));
   }
 
   /** Returns the command that completes the checkpoint. */

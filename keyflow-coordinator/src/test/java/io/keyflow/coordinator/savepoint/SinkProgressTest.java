@@ -1,5 +1,8 @@
 package io.keyflow.coordinator.savepoint;
 
+import io.keyflow.coordinator.checkpoint.TestManifests;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.protocol.rejected.SinkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +33,40 @@ class SinkProgressTest extends RestoreScenario {
     services.publishedIds.put(cluster.getMetadata().getClusterId() + "alerts", 1L);
     cluster.runForSeconds(10);
     assertThat(services.output).containsExactly("a", "b");
+  }
+
+  @Test
+  void waitsIfAnEarlierReleaseCanHaveCommittedAndTheProgressIsLost() throws IOException {
+    upgradeWithUnconfirmedOutput(SinkState.newBuilder().setPublisherEpoch(1).build());
+
+    assertThat(services.output).isEmpty();
+    assertWaitReason("the progress is lost up to 1");
+
+    services.publishedIds.put(cluster.getMetadata().getClusterId() + "alerts", 1L);
+    cluster.runForSeconds(10);
+    assertThat(services.output).containsExactly("b");
+  }
+
+  @Test
+  void publishesTheOutputOfAnEarlierReleaseThatHadNoPublisher() throws IOException {
+    upgradeWithUnconfirmedOutput(SinkState.getDefaultInstance());
+
+    assertThat(services.output).containsExactly("a", "b");
+  }
+
+  @Test
+  void refusesARestoreOfAnEarlierReleaseWithoutTheLogAndTheProgress() throws IOException {
+    completeOldCheckpoints();
+    String clusterId = cluster.getMetadata().getClusterId();
+    loseLog();
+    services.sinkOutage.deactivate();
+
+    assertThatThrownBy(() -> cluster.restoreState(LATEST))
+        .hasMessageContaining("the progress is lost up to 2");
+
+    services.publishedIds.put(clusterId + "alerts", 1L);
+    cluster.restoreState(LATEST);
+    assertThat(services.output).containsExactly("b");
   }
 
   @Test
@@ -87,6 +124,27 @@ class SinkProgressTest extends RestoreScenario {
     cluster.runForSeconds(10);
 
     assertWaitReason("would skip checkpoint 2");
+  }
+
+  private void completeOldCheckpoints() throws IOException {
+    services.sinkOutage.activate();
+    cluster.completeCheckpoint(10, "alerts", "a");
+    cluster.completeCheckpoint(20, "alerts", "b");
+    var store = cluster.store;
+    for (var checkpoint : cluster.getMetadata().getCheckpointsList()) {
+      String name = checkpoint.getManifestName();
+      TestManifests.writeVersion2(store, name, new ManifestStore(store).readManifest(name));
+    }
+  }
+
+  private void upgradeWithUnconfirmedOutput(SinkState oldState) throws IOException {
+    completeOldCheckpoints();
+    cluster.process.killProcess();
+    services.sinkOutage.deactivate();
+    var log = cluster.getMetadata().toBuilder();
+    log.getOutputBuilder().putSinks("alerts", oldState);
+    cluster = startCluster("first", log.build());
+    cluster.runForSeconds(10);
   }
 
   private void assertWaitReason(String text) {
