@@ -29,6 +29,11 @@ public final class SlowViewDetector {
   /** With {@link #SLOW_LEVEL_NANOS}, less than the default of {@code query.max-queue-delay}. */
   private static final long COLD_ALLOWANCE_NANOS = 300_000_000;
 
+  /** Interpretation explains no higher cost. Loading classes does, but only in a few reads. */
+  private static final long MAX_INTERPRETED_READ_NANOS = 2_000_000;
+
+  private static final long CLASS_LOADING_ALLOWANCE_NANOS = 50_000_000;
+
   private static final long ELAPSED_NANOS_PER_LEAKED_NANO = 200;
   private static final long SLOW_LEVEL_NANOS = 50_000_000;
   private static final long MAX_LEVEL_NANOS = 100_000_000;
@@ -43,6 +48,7 @@ public final class SlowViewDetector {
 
   private final AtomicLongArray levelNanosByView;
   private final AtomicLongArray expensiveReadNanosByView;
+  private final AtomicLongArray longReadNanosByView;
   private final Map<ViewKey, Long> expiryNanosBySlowKey = new ConcurrentHashMap<>();
 
   /** Advanced only by the watchdog. */
@@ -51,6 +57,7 @@ public final class SlowViewDetector {
   public SlowViewDetector(List<String> viewNames, MeterRegistry registry) {
     levelNanosByView = new AtomicLongArray(viewNames.size());
     expensiveReadNanosByView = new AtomicLongArray(viewNames.size());
+    longReadNanosByView = new AtomicLongArray(viewNames.size());
     for (String name : viewNames) {
       int viewIndex = viewNames.indexOf(name);
       Gauge.builder("keyflow.query.view.slow", () -> isSlowView(viewIndex) ? 1 : 0)
@@ -91,9 +98,12 @@ public final class SlowViewDetector {
         expiryNanosBySlowKey.remove(new ViewKey(query));
       }
     } else if (cpuNanos > MAX_FAST_READ_NANOS) {
-      long costNanos = Math.min(cpuNanos, MAX_COST_PER_READ_NANOS);
-      if (expensiveReadNanosByView.addAndGet(viewIndex, costNanos) > COLD_ALLOWANCE_NANOS) {
-        addCost(viewIndex, costNanos);
+      boolean exceedsAllowance =
+          cpuNanos <= MAX_INTERPRETED_READ_NANOS
+              ? expensiveReadNanosByView.addAndGet(viewIndex, cpuNanos) > COLD_ALLOWANCE_NANOS
+              : longReadNanosByView.addAndGet(viewIndex, cpuNanos) > CLASS_LOADING_ALLOWANCE_NANOS;
+      if (exceedsAllowance) {
+        addCost(viewIndex, Math.min(cpuNanos, MAX_COST_PER_READ_NANOS));
       }
     } else if (levelNanosByView.get(viewIndex) > 0) {
       addCost(viewIndex, -LEAK_PER_FAST_READ_NANOS);

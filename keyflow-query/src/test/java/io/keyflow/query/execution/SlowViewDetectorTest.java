@@ -44,6 +44,13 @@ class SlowViewDetectorTest {
   }
 
   @Test
+  void marksAColdViewAfterThreeLongReads() {
+    recordReads(3, 35_000);
+
+    assertThat(detector.isSlowView(0)).isTrue();
+  }
+
+  @Test
   void grantsTheAllowanceForColdReadsOnlyOnce() {
     recordReads(35, 10_000);
     assertThat(detector.isSlowView(0)).isTrue();
