@@ -201,6 +201,35 @@ class MultiKeyReadTest {
   }
 
   @Test
+  void answersWhileLargerMultiKeyRepliesWaitForMemory() throws IOException {
+    List<String> keys = IntStream.range(0, 40).mapToObj(index -> "{t}" + (10 + index)).toList();
+    try (var server =
+            new FakeNode(
+                Map.of("max-buffered-size", "2MiB", "thread-count", "1", "view-timeout", "1m", "max-queue-delay", "1m", "request-timeout", "2m"),
+                NodeSecurity.DISABLED);
+        var largeClient = new RawConnection(server.getAddress().getRespEndpoint());
+        var smallClient = new RawConnection(server.getAddress().getRespEndpoint())) {
+      server.useLargeValueInDefaultView();
+      server.setLargeValueLength(24 << 20);
+      try (var nonReader = new RawConnection(server.getAddress().getRespEndpoint())) {
+        nonReader.sendBytes("GET k\n");
+        waitForAnswerCount(server, 1);
+        server.setLargeValueLength(10_000);
+        assertThat(smallClient.executeCommand("MGET", "{t}1", "{t}2")).startsWith("*[{\"key\":");
+        largeClient.sendBytes("MGET " + String.join(" ", keys) + "\n");
+        waitForAnswerCount(server, 3 + 27); // 27 envelopes exceed 256 KiB.
+
+        for (int index = 0; index < 3; index++) {
+          assertThat(smallClient.executeCommand("MGET", "{t}1", "{t}2")).startsWith("*[{\"key\":");
+        }
+      }
+
+      assertThat(largeClient.readReply().replace('"' + "x".repeat(10_000) + '"', "{\"key_length\":5}"))
+          .isEqualTo("*" + keys.stream().map(MultiKeyReadTest::formatEnvelope).toList());
+    }
+  }
+
+  @Test
   void acceptsTrackingOnlyIfNothingIsCached() throws IOException {
     assertThat(connection.executeCommand("CLIENT", "TRACKING", "ON", "OPTIN")).isEqualTo("+OK");
     assertThat(connection.executeCommand("CLIENT", "CACHING", "YES")).startsWith("-ERR");

@@ -53,6 +53,7 @@ public final class ReadPool implements AutoCloseable {
   private final List<PooledRead> runningReads = new ArrayList<>();
   private final Queue<Reservation> queuedReservations = new ArrayDeque<>();
   private Runnable submissionListener = () -> {};
+  private long smallReplyBytes;
   private boolean isClosed;
 
   /**
@@ -175,6 +176,20 @@ public final class ReadPool implements AutoCloseable {
     largeLane.reservedReplyBytes -= sizeBytes;
     startReads(largeLane);
     completeReservations();
+  }
+
+  /**
+   * Reserves memory for a small assembled reply, until {@link #releaseSmallReplyBytes}. These have
+   * a limit of their own, so that slow readers of larger replies do not delay them.
+   */
+  public synchronized boolean tryReserveSmallReplyBytes(long sizeBytes) {
+    boolean isGranted = smallReplyBytes + sizeBytes <= limits.maxReplyBytes() / 8;
+    smallReplyBytes += isGranted ? sizeBytes : 0;
+    return isGranted;
+  }
+
+  public synchronized void releaseSmallReplyBytes(long sizeBytes) {
+    smallReplyBytes -= sizeBytes;
   }
 
   /** Records that the reply to {@code read} was sent or discarded. */

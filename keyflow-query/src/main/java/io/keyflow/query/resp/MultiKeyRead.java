@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class MultiKeyRead {
   private static final int MAX_REPLY_BYTES = 4 << 20;
+  private static final int MAX_SMALL_REPLY_BYTES = 256 << 10;
   private static final int MAX_UNRESERVED_BYTES = 16 << 10;
 
   private final RespWriter writer;
@@ -39,6 +40,7 @@ final class MultiKeyRead {
   private int foundCount;
   private long attempt;
   private long reservedBytes;
+  private boolean isReservationSmall;
   private @Nullable CompletableFuture<Boolean> pendingReservation;
   private boolean hasFailed;
 
@@ -108,8 +110,9 @@ final class MultiKeyRead {
     }
   }
 
+  /** Returns whether the reply counts against the limit of large replies. */
   boolean hasReservation() {
-    return reservedBytes > 0;
+    return reservedBytes > 0 && !isReservationSmall;
   }
 
   boolean needsResult() {
@@ -132,8 +135,7 @@ final class MultiKeyRead {
     // A buffer doubles as it grows.
     long unusedBytes = reservedBytes - 2L * writer.getBufferedBytes();
     if (unusedBytes > 0) {
-      pool.releaseReplyBytes(unusedBytes);
-      reservedBytes -= unusedBytes;
+      releaseReservation(unusedBytes);
     }
     return reservedBytes;
   }
@@ -151,8 +153,16 @@ final class MultiKeyRead {
       reservedBytes = pendingReservation.join() ? MAX_REPLY_BYTES : 0;
     }
     if (reservedBytes > 0) {
-      pool.releaseReplyBytes(reservedBytes);
-      reservedBytes = 0;
+      releaseReservation(reservedBytes);
+    }
+  }
+
+  void releaseReservation(long sizeBytes) {
+    reservedBytes -= sizeBytes;
+    if (isReservationSmall) {
+      pool.releaseSmallReplyBytes(sizeBytes);
+    } else {
+      pool.releaseReplyBytes(sizeBytes);
     }
   }
 
@@ -179,8 +189,18 @@ final class MultiKeyRead {
   }
 
   private boolean tryReserveMemory(int envelopeBytes) {
-    if (reservedBytes > 0 || envelopes.getBufferedBytes() + envelopeBytes <= MAX_UNRESERVED_BYTES) {
+    int replyBytes = envelopes.getBufferedBytes() + envelopeBytes;
+    if (replyBytes <= Math.max(reservedBytes, MAX_UNRESERVED_BYTES)) {
       return true;
+    }
+    if (replyBytes <= MAX_SMALL_REPLY_BYTES && pool.tryReserveSmallReplyBytes(MAX_SMALL_REPLY_BYTES)) {
+      reservedBytes = MAX_SMALL_REPLY_BYTES;
+      isReservationSmall = true;
+      return true;
+    }
+    if (isReservationSmall) {
+      releaseReservation(reservedBytes);
+      isReservationSmall = false;
     }
     // Reserves the maximum, because partial replies that wait for more memory could deadlock.
     CompletableFuture<Boolean> reservation = pool.reserveReplyBytes(MAX_REPLY_BYTES);
@@ -188,6 +208,9 @@ final class MultiKeyRead {
       applyReservation(true);
     } else {
       pendingReservation = reservation;
+      // A waiting reply holds no memory, and starts again at its first key.
+      envelopes.takeBuffer().release();
+      answerCount = 0;
     }
     return reservedBytes > 0;
   }

@@ -339,7 +339,7 @@ final class RespConnection extends ScheduledConnection
       multiKeyRead = null;
       long reservedBytes = read.finishReply(input);
       if (reservedBytes > 0) {
-        writeReservedReply(reservedBytes);
+        writeReservedReply(read, reservedBytes);
       }
       return;
     }
@@ -362,7 +362,7 @@ final class RespConnection extends ScheduledConnection
   }
 
   /** Writes the buffered replies in slices, each of which counts as the client's progress. */
-  private void writeReservedReply(long reservedBytes) {
+  private void writeReservedReply(MultiKeyRead read, long reservedBytes) {
     reservedReplyBytes += reservedBytes;
     ByteBuf replies = writer.takeBuffer();
     while (replies.readableBytes() > REPLY_SLICE_BYTES) {
@@ -378,7 +378,7 @@ final class RespConnection extends ScheduledConnection
             .addListener(
                 _ -> {
                   reservedReplyBytes -= reservedBytes;
-                  pool.releaseReplyBytes(reservedBytes);
+                  read.releaseReservation(reservedBytes);
                 });
   }
 
