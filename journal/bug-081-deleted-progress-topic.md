@@ -10,7 +10,7 @@ Found by the authors of docs/connectors.md (models). With a real broker, a new p
 
 **Cost.** One log entry and one metadata request for each publication. A sink's first publication needs a write to the store.
 
-**Limit.** Release 0.2.0 logged no start. Its last commit can still repeat if it is unlogged at the upgrade and the topic is deleted.
+Release 0.2.0 logged no start: see [its unlogged commit](bug-new-unlogged-commit-at-upgrade.md).
 
 **Test.** `SinkProgressTest`, and in `KafkaSinkIT`, with a real broker, `repeatsNoCheckpointUntilAnOperatorRestoresTheDeletedProgress`, `recordsItsProgressBeforeEachPublicationThatLacksIt` and `publishesWhileConsumerGroupsAreUnavailable`.
 

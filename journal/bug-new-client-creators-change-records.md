@@ -6,10 +6,10 @@ Found by an independent tester (a model). An enum's creator changed a constant, 
 
 **Fix.** The job's names of constants and subtypes are read first. A component that a creator or an any-setter would discard is an error, because the client cannot tell the job's record from an application's.
 
-**Cost.** Such records are buffered. `@JsonProperty(required = true)` on a null component and some forms of `@JsonTypeInfo` still give an error: `client-refuses-annotated-record` is open.
+**Cost.** Such records are buffered. The errors that remained are [fixed separately](bug-new-client-refuses-annotated-record.md).
 
-**Test.** `CodecRulesTest.callsTheCreatorOfAnEnumOnlyForOtherNames`, `readsASubtypeThatJacksonsAnnotationsDoNotList` and `refusesAComponentThatACreatorOrAnAnySetterWouldHide`, which failed without the fix.
+**Test.** `CodecRulesTest.callsTheCreatorOfAnEnumOnlyForOtherNames`, `readsASubtypeThatJacksonsAnnotationsDoNotList` and the predecessor of `refusesAHiddenComponentInAnObjectOfAnotherType`, which failed without the fix.
 
-**Rerun.** The job now refuses two of the tester's types at its start, so one was removed and one corrected. Of the 21 records, 15 are equal and 6 give an error, so the case still fails.
+**Rerun.** The job now refuses two of the tester's types at its start, so one was removed and one corrected. Of the 21 records, 15 are equal and 6 give an error, so the case still failed.
 
 **A second tester (a model).** The first version refused records with a delegating or disabled creator. It also missed enums as map keys, a factory with other names or another order, and subtypes with `@JsonName`. Five tests in `CodecRulesTest` failed before their fixes. Of that tester's 20 records, 17 are equal and 2 give an error. The wrong one is [`omittable-wire-type`](bug-new-omittable-wire-type.md).

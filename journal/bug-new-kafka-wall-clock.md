@@ -8,6 +8,6 @@ Found by an independent tester (a model). After a step back during a broker's re
 
 **Cost.** A step during a transaction delays output until that times out.
 
-**Test.** `BrokerFaultTest.backoffsDoNotDependOnTheWallClock` for the reader, and `KafkaSinkPublisherTest` for the producer.
+**Test.** `BrokerFaultTest.backoffsDoNotDependOnTheWallClock` for the reader, and `KafkaSinkPublisherTest` for the producer. With the producer's check of the clock disabled, the case of a step back by 5,001 ms fails and the other two pass.
 
 **Rerun.** The case passes on real processes.

@@ -1,6 +1,5 @@
 package io.keyflow.client;
 
-import io.keyflow.codec.NullableTypes;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -12,6 +11,7 @@ import io.keyflow.api.codec.JsonName;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.JsonNames;
+import io.keyflow.codec.NullableTypes;
 import io.keyflow.codec.SealedType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;

@@ -63,7 +63,8 @@ final class CodecRules {
     addScalar(module, OptionalInt.class, new OptionalIntDeserializer());
     addScalar(module, OptionalLong.class, new OptionalLongDeserializer());
     addScalar(module, OptionalDouble.class, new OptionalDoubleDeserializer());
-    return new SealedTypeMapperBuilder(JsonFactory.builder().streamReadConstraints(constraints).build())
+    return new SealedTypeMapperBuilder(
+            JsonFactory.builder().streamReadConstraints(constraints).build())
         .propertyNamingStrategy(new PropertyNames())
         .annotationIntrospector(new CodecAnnotations())
         .addModule(module)
@@ -148,7 +149,8 @@ final class CodecRules {
       }
       return ScalarDeserializer.wrapIfScalar(
           description.getBeanClass(),
-          HiddenComponentDeserializer.wrapIfHiding(description.getType(), config.getTypeFactory(), deserializer));
+          HiddenComponentDeserializer.wrapIfHiding(
+              description.getType(), config.getTypeFactory(), deserializer));
     }
 
     @Override

@@ -1,9 +1,5 @@
 package io.keyflow.client;
 
-import tools.jackson.databind.type.TypeFactory;
-import tools.jackson.databind.JavaType;
-import java.util.function.Predicate;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonAnySetter;
@@ -15,13 +11,17 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.databind.DeserializationContext;
+import tools.jackson.databind.JavaType;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.deser.std.DelegatingDeserializer;
+import tools.jackson.databind.type.TypeFactory;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
@@ -36,7 +36,9 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
   private final Predicate<String> isBoundName;
 
   private HiddenComponentDeserializer(
-      ValueDeserializer<?> delegate, Set<String> hiddenNames, CanonicalRecordReader canonicalReader,
+      ValueDeserializer<?> delegate,
+      Set<String> hiddenNames,
+      CanonicalRecordReader canonicalReader,
       Predicate<String> isBoundName) {
     super(delegate);
     this.hiddenNames = hiddenNames;
@@ -55,15 +57,18 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
       if (!Modifier.isStatic(field.getModifiers())) {
         String name = JsonNames.getName(type, field.getName());
         if (field.isAnnotationPresent(JsonAnySetter.class)
-            || listExecutables(type)
-                .anyMatch(creator -> omitsComponent(creator, name))) {
+            || listExecutables(type).anyMatch(creator -> omitsComponent(creator, name))) {
           hiddenNames.add(name);
         }
       }
     }
     return hiddenNames.isEmpty()
         ? delegate
-        : new HiddenComponentDeserializer(delegate, hiddenNames, new CanonicalRecordReader(genericType, types), createBoundNameFilter(type));
+        : new HiddenComponentDeserializer(
+            delegate,
+            hiddenNames,
+            new CanonicalRecordReader(genericType, types),
+            createBoundNameFilter(type));
   }
 
   private static Stream<Executable> listExecutables(Class<?> type) {

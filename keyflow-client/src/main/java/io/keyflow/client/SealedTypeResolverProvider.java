@@ -63,7 +63,8 @@ final class SealedTypeResolverProvider extends TypeResolverProvider {
 
     @Override
     public Object deserializeTypedFromObject(JsonParser parser, DeserializationContext context) {
-      JsonToken token = parser.isExpectedStartObjectToken() ? parser.nextToken() : parser.currentToken();
+      JsonToken token =
+          parser.isExpectedStartObjectToken() ? parser.nextToken() : parser.currentToken();
       if (token != JsonToken.PROPERTY_NAME && token != JsonToken.END_OBJECT) {
         return getFallback(context).deserializeTypedFromObject(parser, context);
       }

@@ -583,7 +583,9 @@ class CodecRulesTest {
 
   @Test
   void refusesAnObjectWithTheNamesOfBothAComponentAndACreator() {
-    assertThatThrownBy(() -> readValue(WithMisnamedParameter.class, "{\"parcel_id\":\"a\",\"parcelId\":\"b\"}"))
+    assertThatThrownBy(
+            () ->
+                readValue(WithMisnamedParameter.class, "{\"parcel_id\":\"a\",\"parcelId\":\"b\"}"))
         .hasMessageContaining("parcel_id");
   }
 

@@ -1,10 +1,8 @@
 package io.keyflow.codec;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import io.keyflow.api.codec.Omittable;
 import io.keyflow.api.codec.ConvertWith;
 import io.keyflow.api.codec.FieldConverter;
+import io.keyflow.api.codec.Omittable;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -12,6 +10,8 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The converter of a component with {@link ConvertWith}, and the type to which it converts. */
@@ -46,7 +46,8 @@ public record ConvertedField(FieldConverter<Object, Object> converter, Annotated
   }
 
   public boolean hasWireClass(Class<?> rawType) {
-    return wireType.getType() instanceof ParameterizedType type && type.getRawType().equals(rawType);
+    return wireType.getType() instanceof ParameterizedType type
+        && type.getRawType().equals(rawType);
   }
 
   /**

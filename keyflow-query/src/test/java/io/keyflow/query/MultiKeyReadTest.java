@@ -205,7 +205,17 @@ class MultiKeyReadTest {
     List<String> keys = IntStream.range(0, 40).mapToObj(index -> "{t}" + (10 + index)).toList();
     try (var server =
             new FakeNode(
-                Map.of("max-buffered-size", "2MiB", "thread-count", "1", "view-timeout", "1m", "max-queue-delay", "1m", "request-timeout", "2m"),
+                Map.of(
+                    "max-buffered-size",
+                    "2MiB",
+                    "thread-count",
+                    "1",
+                    "view-timeout",
+                    "1m",
+                    "max-queue-delay",
+                    "1m",
+                    "request-timeout",
+                    "2m"),
                 NodeSecurity.DISABLED);
         var largeClient = new RawConnection(server.getAddress().getRespEndpoint());
         var smallClient = new RawConnection(server.getAddress().getRespEndpoint())) {
@@ -224,7 +234,8 @@ class MultiKeyReadTest {
         }
       }
 
-      assertThat(largeClient.readReply().replace('"' + "x".repeat(10_000) + '"', "{\"key_length\":5}"))
+      assertThat(
+              largeClient.readReply().replace('"' + "x".repeat(10_000) + '"', "{\"key_length\":5}"))
           .isEqualTo("*" + keys.stream().map(MultiKeyReadTest::formatEnvelope).toList());
     }
   }

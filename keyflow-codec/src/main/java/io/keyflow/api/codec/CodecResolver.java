@@ -1,12 +1,11 @@
 package io.keyflow.api.codec;
 
-import io.keyflow.codec.NullableTypes;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.JsonNames;
+import io.keyflow.codec.NullableTypes;
 import io.keyflow.codec.SealedType;
-import java.lang.reflect.AnnotatedArrayType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Derives the codec of one Java type by reflection, when a job is built. */
 final class CodecResolver {
@@ -129,9 +127,7 @@ final class CodecResolver {
   }
 
   private static Codec<?> applyNullable(AnnotatedType type, Codec<?> codec) {
-    return NullableTypes.isNullable(type)
-        ? OptionalCodec.forNullable(eraseType(codec))
-        : codec;
+    return NullableTypes.isNullable(type) ? OptionalCodec.forNullable(eraseType(codec)) : codec;
   }
 
   @SuppressWarnings("unchecked")

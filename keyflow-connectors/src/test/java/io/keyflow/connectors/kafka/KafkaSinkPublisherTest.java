@@ -20,7 +20,12 @@ class KafkaSinkPublisherTest {
     try (var silentBroker = new ServerSocket(0, 10, InetAddress.ofLiteral("127.0.0.1"))) {
       Map<String, Object> properties =
           Map.of(
-              "bootstrap.servers", "127.0.0.1:" + silentBroker.getLocalPort(), "max.block.ms", 10, "request.timeout.ms", 500);
+              "bootstrap.servers",
+              "127.0.0.1:" + silentBroker.getLocalPort(),
+              "max.block.ms",
+              10,
+              "request.timeout.ms",
+              500);
       try (var publisher =
           new KafkaSinkPublisher(
               new TopicClient("output", properties),

@@ -132,7 +132,9 @@ final class SinkPublication {
     // Release 0.2.0 logged no start, but it logged the epoch of each publisher before using it.
     boolean mayBePublished =
         startedId >= checkpointId
-            || (startedId == 0 && publisherEpoch > 1 && StartMarker.predatesRecordedStarts(manifest));
+            || (startedId == 0
+                && publisherEpoch > 1
+                && StartMarker.predatesRecordedStarts(manifest));
     callWriter(
         checkpoint,
         () -> writer.preparePublication(checkpointId, mayBePublished),

@@ -1,9 +1,9 @@
 package io.keyflow.coordinator.output;
 
-import io.keyflow.protocol.manifest.Manifest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.protocol.manifest.Manifest;
 import java.io.IOException;
 import java.util.UUID;
 

@@ -1,8 +1,8 @@
 package io.keyflow.coordinator.checkpoint;
 
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.checkpoint.FileFraming;
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.checkpoint.FileFraming;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -19,7 +19,8 @@ public final class TestManifests {
   }
 
   /** Writes {@code manifest} in the format of an earlier release. */
-  public static void writeVersion2(CheckpointStore store, String name, Manifest manifest) throws IOException {
+  public static void writeVersion2(CheckpointStore store, String name, Manifest manifest)
+      throws IOException {
     var framing = new FileFraming(0x464D464B, 2);
     ByteWriter file = framing.startFile();
     file.writeBytes(

@@ -1,11 +1,11 @@
 package io.keyflow.coordinator.savepoint;
 
-import io.keyflow.coordinator.checkpoint.TestManifests;
-import io.keyflow.checkpoint.ManifestStore;
-import io.keyflow.protocol.rejected.SinkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.coordinator.checkpoint.TestManifests;
+import io.keyflow.protocol.rejected.SinkState;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

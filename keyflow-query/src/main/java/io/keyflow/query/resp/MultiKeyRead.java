@@ -193,7 +193,8 @@ final class MultiKeyRead {
     if (replyBytes <= Math.max(reservedBytes, MAX_UNRESERVED_BYTES)) {
       return true;
     }
-    if (replyBytes <= MAX_SMALL_REPLY_BYTES && pool.tryReserveSmallReplyBytes(MAX_SMALL_REPLY_BYTES)) {
+    if (replyBytes <= MAX_SMALL_REPLY_BYTES
+        && pool.tryReserveSmallReplyBytes(MAX_SMALL_REPLY_BYTES)) {
       reservedBytes = MAX_SMALL_REPLY_BYTES;
       isReservationSmall = true;
       return true;
