@@ -1,17 +1,23 @@
-# Bug new: a fallback revived expired keys (partly open)
+# Bug new: a fallback revived expired keys
 
-**Found by** an independent tester (a model), on real processes.
+**Found by** two independent testers (models), on real processes. It was listed as `fallback-renews-expired-key`.
 
-**Symptom.** Two keys with a count of 5 expired after the durable checkpoint, and one then had another event. After a fallback they had 5 and 6, instead of none and 1.
+**Symptom.** Two keys with a count of 5 expired after the durable checkpoint, and one then had another event, before or during the outage. After a fallback or a restart of all nodes they had 5 and 6, instead of none and 1.
 
-**Cause.** Job time continues from the durable checkpoint, and the replay is faster than the first run.
+**Cause.** Job time continued from the durable checkpoint, and the replay is faster than the first run. Events before and after an expiry differ only in their side of a lost barrier, and the log had the offsets of the last barrier alone.
 
-**Fix.** The log keeps the lost checkpoint's expiry time, limited to the durable checkpoint's job time so that it covers no write of the replay. A task applies it after the replay and its timers, when every key whose next write was in time has been renewed.
+**Fix.** The log keeps the offsets and clocks of every unsaved barrier, and [the replay runs under them](../docs/fallbacks.md). A key that seems expired before a call is deferred until all input has arrived, because an event in another split may have renewed it.
 
-**Open** as `fallback-renews-expired-key`: a key that gets an event between its expiry and the end of the fallback keeps its earlier state, and one that was both written and expired between the two checkpoints lives for another TTL. Events before and after an expiry differ only in their side of a lost barrier, and the log has the offsets of the last barrier alone. Expiring before the replay would discard the state of keys that were renewed in time.
+| Option | Result |
+|---|---|
+| Expire once, after the replay | The first fix. It left the key with a new event at 6 |
+| Stop all sources at each lost barrier | Not built: about 40 job-wide rounds in every fallback of a job with a TTL |
+| Expire only at durable checkpoints | Not built: expiry would be 10 s late, and stop in a store outage |
+| Stamp replayed writes with the next barrier's time | Chosen. Alone, it makes a short TTL end one barrier later than in the first run, so that run now rounds too. Rounding only the expiry, and not the stamps, still failed the randomized test |
 
-**Cost.** One field for each stage during a fallback.
+**Cost.** The log's state and a fallback's plans have up to 256 KiB more. A TTL below about 20 s ends up to one replicated checkpoint later. A deferred event costs as much as a held one. Outside a fallback, a record costs a few null checks, which were not measured.
+The docs list the cases in which times are unknown, and a key can still keep expired state.
 
-**Test.** `RegainTimesTest` and `DataflowExpiryTest.keepsAKeyOfALostCheckpointExpiredButNotOneThatWasRenewed`. `replaysAnEventAfterTheExpiryOfItsKey` is expected to fail.
+**Test.** `DataflowFallbackClockTest` compares random runs with their replays. Also `DataflowExpiryTest.replaysAnEventAfterTheExpiryOfItsKey` and `BarrierHistoriesTest`.
 
-**Rerun.** `fallback_revives_expired_key.py` still fails for the open part: the keys have none and 6.
+**Rerun.** `fallback_revives_expired_key.py` passed, and so did `restart_revives_expired_key.py` with SIGKILL and SIGTERM.

@@ -33,12 +33,12 @@ final class FunctionContext<O> implements StageContext<O> {
   private final CallGuard guard;
   private final CurrentEvent event;
   private final RecordMetadata metadata;
-  private final RegisteredTimerTracker timerTracker;
   private final ByteWriter keyScratch = new ByteWriter();
   private final long[] minRegisteredTimestamps = new long[2];
   private long watermark = Long.MIN_VALUE;
   private long processingTime;
   private boolean hasOutput;
+  private @Nullable ReplayedCall replayedCall;
 
   FunctionContext(
       StageNode<O> stage,
@@ -46,9 +46,7 @@ final class FunctionContext<O> implements StageContext<O> {
       OperatorOutput<O> output,
       CallGuard guard,
       CurrentEvent event,
-      RecordMetadata metadata,
-      RegisteredTimerTracker timerTracker) {
-    this.timerTracker = timerTracker;
+      RecordMetadata metadata) {
     this.slots = new StateSlots(stage);
     var inputs = new InputMatcher(stage);
     this.inputNames = inputs.getInputNames();
@@ -143,8 +141,20 @@ final class FunctionContext<O> implements StageContext<O> {
 
   @Override
   public long getProcessingTime() {
-    timerTracker.recordProcessingTimeRead();
+    return replayedCall == null ? processingTime : replayedCall.readProcessingMillis();
+  }
+
+  /** Returns the present processing time, also in a replayed call. */
+  long getWallMillis() {
     return processingTime;
+  }
+
+  @Nullable ReplayedCall getReplayedCall() {
+    return replayedCall;
+  }
+
+  void setReplayedCall(@Nullable ReplayedCall replayedCall) {
+    this.replayedCall = replayedCall;
   }
 
   @Override
@@ -152,8 +162,8 @@ final class FunctionContext<O> implements StageContext<O> {
     int domainId = getDomainId(domain);
     transaction.registerTimer(domainId, timestamp);
     minRegisteredTimestamps[domainId] = Math.min(minRegisteredTimestamps[domainId], timestamp);
-    if (domain == TimeDomain.PROCESSING_TIME) {
-      timerTracker.addTimer(timestamp, event.isPresent(), processingTime);
+    if (replayedCall != null) {
+      replayedCall.recordTimer(domain, timestamp);
     }
   }
 

@@ -51,6 +51,15 @@ public interface HeldEvents {
    */
   void raiseWatermarkLimits();
 
+  /** Returns whether a fallback holds keys that have not failed, to restore their events' order. */
+  boolean hasDeferredKeys();
+
+  /** Returns whether {@link #applyNextItem} has items of such keys. */
+  boolean hasReleasedDeferredKeys();
+
+  /** Releases the deferred keys that may wait no longer: all if {@code isAtHeldLimit}. */
+  void releaseDeferredKeys(boolean isAtHeldLimit);
+
   /**
    * Sets the time up to which the stage has received all input. {@code wallMillis} is 0 if it is
    * unknown.

@@ -43,6 +43,8 @@ sealed interface HeldItem {
    * An event with all that is needed to apply it later as it would have been applied on arrival.
    *
    * @param inputNames see {@link InputMatcher#getInputNames}; empty before release 0.2.1
+   * @param sourceTimestamp a job time or, if a fallback has deferred the event, a {@link
+   *     ReplayTimeline#encodeRange}
    * @param origin null if the event derives from a timer
    * @param schema the stored form of the payload's schema
    */
@@ -72,12 +74,17 @@ sealed interface HeldItem {
     }
 
     Event withWatermark(long watermark) {
+      return withTimes(
+          new Clocks(watermark, clocks.sourceTime, clocks.processingTime), sourceTimestamp);
+    }
+
+    Event withTimes(Clocks newClocks, long newSourceTimestamp) {
       return new Event(
-          new Clocks(watermark, clocks.sourceTime, clocks.processingTime),
+          newClocks,
           inputIndex,
           inputNames,
           timestamp,
-          sourceTimestamp,
+          newSourceTimestamp,
           origin,
           sourceOffset,
           schema,

@@ -23,7 +23,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +41,8 @@ final class HeldKeys<O> implements HeldEvents {
   private static final int MAX_ABANDONED_ITEM_COUNT = 16;
 
   /** A held item whose call is in progress. */
-  private record Call(GroupedKey key, HeldKey header, HeldItem item) {}
+  private record Call(
+      GroupedKey key, HeldKey header, HeldItem item, HeldItem.@Nullable Event nextEvent) {}
 
   private final StageNode<O> stage;
   private final StageOperator<O> operator;
@@ -54,6 +54,7 @@ final class HeldKeys<O> implements HeldEvents {
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
   private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
   private final HeldInputTimes inputTimes = new HeldInputTimes();
+  private final DeferredKeys deferredKeys = new DeferredKeys();
   private final List<String> abandonedItemIds = new ArrayList<>();
   private List<String> returnedItemIds = List.of();
   private int keyCount;
@@ -95,14 +96,51 @@ final class HeldKeys<O> implements HeldEvents {
   }
 
   /** Queues an event, or a timer that has become due, behind the items of a held key. */
-  void appendItem(GroupedKey key, HeldItem item) {
+  void appendItem(
+      GroupedKey key, HeldItem item, @Nullable ReplayedCall replayed, boolean mayHaveExpired) {
     HeldKey header = readHeader(key);
-    storeItem(key, header, item);
+    storeItem(
+        key,
+        header,
+        replayed == null ? item : deferredKeys.addItem(key, item, replayed, mayHaveExpired));
     getEntries().writeHeader(key, header.toBytes());
   }
 
-  /** Holds a key that was not held, or rejects the item if the stage's policy says so. */
-  void holdKey(GroupedKey key, HeldItem item, Throwable failure) {
+  /** Makes a key that was not held one of the {@link DeferredKeys}. */
+  void deferKey(GroupedKey key, HeldItem item, ReplayedCall replayed, boolean mayHaveExpired) {
+    HeldKey header = createHeader();
+    deferredKeys.addKey(key);
+    storeItem(key, header, deferredKeys.addItem(key, item, replayed, mayHaveExpired));
+    getEntries().writeHeader(key, header.toBytes());
+    indexKey(key, header);
+    inputTimes.retainPresentTime();
+    releaseDeferredKeys(false);
+  }
+
+  boolean canDeferKeysWithTimers() {
+    return deferredKeys.acceptsKeysWithTimers();
+  }
+
+  @Override
+  public boolean hasDeferredKeys() {
+    rebuildIndexesIfInvalid();
+    return deferredKeys.getKeyCount() > 0;
+  }
+
+  @Override
+  public boolean hasReleasedDeferredKeys() {
+    return hasDeferredKeys() && deferredKeys.hasReleasedKeys();
+  }
+
+  @Override
+  public void releaseDeferredKeys(boolean isAtHeldLimit) {
+    rebuildIndexesIfInvalid();
+    deferredKeys.releaseKeys(
+        isAtHeldLimit || !requireNonNull(operator.getReplayClock()).areTimersSuspended(),
+        schedule::markReady);
+  }
+
+  private HeldKey createHeader() {
     var header = new HeldKey();
     HeldItem.Clocks clocks = operator.getClocks();
     header.sourceTime = clocks.sourceTime();
@@ -111,6 +149,12 @@ final class HeldKeys<O> implements HeldEvents {
         store.getFirstTimerTimestamp(FunctionContext.getDomainId(TimeDomain.EVENT_TIME));
     header.watermarkLimit =
         Math.min(clocks.watermark(), Math.max(firstTimer, Long.MIN_VALUE + 1) - 1);
+    return header;
+  }
+
+  /** Holds a key that was not held, or rejects the item if the stage's policy says so. */
+  void holdKey(GroupedKey key, HeldItem item, Throwable failure) {
+    HeldKey header = createHeader();
     recordFailure(key, header, item, failure);
     if (stage.failurePolicy().rejectsAfter(header.failureCount)) {
       writeRejection(key, header, item);
@@ -145,7 +189,15 @@ final class HeldKeys<O> implements HeldEvents {
     // A timer that the previous item registered in the past must join its key's held timers first.
     operator.holdDueTimers(key);
     HeldKey header = readHeader(key);
+    ReplayClock replayClock = operator.getReplayClock();
+    if (replayClock != null) {
+      deferredKeys.sortEvents(
+          key, header, getEntries(), replayClock, operator.getClocks().watermark());
+    }
     HeldItem.Event nextEvent = readFirstEvent(key, header);
+    if (replayClock != null && replayClock.areTimersSuspended() && nextEvent != null) {
+      operator.holdDueTimers(key, nextEvent.clocks().processingTime());
+    }
     HeldItem.Clocks clocks = nextEvent == null ? operator.getClocks() : nextEvent.clocks();
     HeldItem item = header.failureCount > 0 ? header.failedTimer : findDueTimer(key, nextEvent);
     item = item == null ? nextEvent : item;
@@ -156,7 +208,7 @@ final class HeldKeys<O> implements HeldEvents {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
-    Call started = new Call(key, header, item);
+    Call started = new Call(key, header, item, nextEvent);
     call = started;
     return finishCall(started, callFunction(started, clocks));
   }
@@ -186,11 +238,7 @@ final class HeldKeys<O> implements HeldEvents {
   private void raiseWatermarkLimit(GroupedKey key) {
     operator.holdDueTimers(key);
     HeldKey header = readHeader(key);
-    List<HeldItem.Event> events =
-        LongStream.range(header.firstSequence, header.nextSequence)
-            .mapToObj(sequence -> requireNonNull(getEntries().readEvent(key, sequence)))
-            .map(HeldItem.Event::fromBytes)
-            .toList();
+    List<HeldItem.Event> events = header.readEvents(key, getEntries());
     long limit =
         Stream.concat(
                 events.stream().map(HeldItem.Event::timestamp),
@@ -271,9 +319,9 @@ final class HeldKeys<O> implements HeldEvents {
     long sizeBytes = getSizeBytes();
     Map.Entry<String, GroupedKey> first = keysByFailedItemId.firstEntry();
     return first == null
-        ? new Summary(keyCount, sizeBytes, "", returnedItemIds)
+        ? new Summary(keyCount - deferredKeys.getKeyCount(), sizeBytes, "", returnedItemIds)
         : new Summary(
-            keyCount,
+            keyCount - deferredKeys.getKeyCount(),
             sizeBytes,
             "key '%.200s' of stage '%s': %s"
                 .formatted(
@@ -293,7 +341,7 @@ final class HeldKeys<O> implements HeldEvents {
   @Override
   public void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor) {
     rebuildIndexesIfInvalid();
-    for (GroupedKey key : keysByFailedItemId.values()) {
+    for (GroupedKey key : getEntries().scanKeys()) {
       HeldKey header = readHeader(key);
       for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
         var event = HeldItem.Event.fromBytes(requireNonNull(getEntries().readEvent(key, sequence)));
@@ -343,9 +391,20 @@ final class HeldKeys<O> implements HeldEvents {
     if (header.failureCount > 0) {
       caller.getGuard().markNextCallAsRetry();
     }
+    ReplayClock replayClock = operator.getReplayClock();
+    long replayedSourceTime = Long.MIN_VALUE;
+    if (replayClock != null) {
+      ReplayedCall replayed = deferredKeys.createCall(started.key(), started.item(), replayClock);
+      caller.getContext().setReplayedCall(replayed);
+      if (stage.timeToLive() != null) {
+        replayedSourceTime =
+            deferredKeys.findSourceTime(
+                started.key(), replayed, started.nextEvent(), replayClock, store);
+      }
+    }
     return switch (started.item()) {
       case HeldItem.Timer(TimeDomain domain, long timestamp) -> {
-        store.beginHeldTransaction(started.key(), header.sourceTime);
+        store.beginHeldTransaction(started.key(), Math.max(header.sourceTime, replayedSourceTime));
         caller.getTransaction().deleteTimer(FunctionContext.getDomainId(domain), timestamp);
         // The timer may have become due at any time since the failure.
         yield caller.fireTimer(
@@ -362,7 +421,7 @@ final class HeldKeys<O> implements HeldEvents {
         } catch (RuntimeException e) {
           yield e;
         }
-        store.beginHeldTransaction(started.key(), header.sourceTime);
+        store.beginHeldTransaction(started.key(), Math.max(header.sourceTime, replayedSourceTime));
         caller.getMetadata().setInputIndex(inputIndex);
         yield caller.processEvent(inputIndex, payload, 0, payload.length);
       }
@@ -378,6 +437,10 @@ final class HeldKeys<O> implements HeldEvents {
     if (failure == null) {
       return resolveItem(key, header, item);
     }
+    if (failure instanceof FunctionCaller.DeferredCallException) {
+      schedule.markReady(key);
+      return Outcome.PROGRESS;
+    }
     recordFailure(key, header, item, failure);
     long rejectionEnd = header.rejectionEndSequence + (item instanceof HeldItem.Timer ? 1 : 0);
     if (header.firstSequence < rejectionEnd
@@ -385,6 +448,7 @@ final class HeldKeys<O> implements HeldEvents {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
+    deferredKeys.removeKey(key);
     scheduleRetry(key, header);
     if (header.failureCount == 1) {
       keysByFailedItemId.put(header.id, key);
@@ -427,6 +491,7 @@ final class HeldKeys<O> implements HeldEvents {
 
   private Outcome releaseKey(GroupedKey key, HeldKey header) {
     getEntries().deleteHeader(key);
+    deferredKeys.removeKey(key);
     keyCount--;
     decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);
     inputTimes.removeKey(header.readUpToMillis);
@@ -569,7 +634,11 @@ final class HeldKeys<O> implements HeldEvents {
   private void setMetadata(HeldItem.Event event, RecordMetadata metadata) {
     int split =
         event.origin() == null ? RecordLayout.NO_SPLIT : getOutput().findSplit(event.origin());
-    metadata.set(event.timestamp(), event.sourceTimestamp(), split, event.sourceOffset());
+    long jobMillis =
+        ReplayTimeline.isEncodedRange(event.sourceTimestamp())
+            ? operator.getJobTimeMillis()
+            : event.sourceTimestamp();
+    metadata.set(event.timestamp(), jobMillis, split, event.sourceOffset());
     metadata.setInputIndex(event.inputIndex());
   }
 
@@ -612,6 +681,7 @@ final class HeldKeys<O> implements HeldEvents {
   private void rebuildIndexes(boolean areExceptionsDue) {
     areIndexesValid = true;
     schedule.clear();
+    deferredKeys.clearKeys();
     keysByFailedItemId.clear();
     keyCountsByWatermarkLimit.clear();
     inputTimes.clearKeys();
@@ -619,6 +689,11 @@ final class HeldKeys<O> implements HeldEvents {
     for (GroupedKey key : store.getHeldEntries().scanKeys()) {
       HeldKey header = readHeader(key);
       indexKey(key, header);
+      ReplayClock replayClock = operator.getReplayClock();
+      if (replayClock != null && header.id.isEmpty()) {
+        deferredKeys.restoreKey(
+            key, header.readEvents(key, getEntries()), replayClock.getTimeline());
+      }
       if (header.failureCount == 0
           || header.isFailedItemRejected
           || header.retryJobMillis == HeldKey.RETRY_NOW) {

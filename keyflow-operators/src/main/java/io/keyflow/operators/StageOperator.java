@@ -1,16 +1,19 @@
 package io.keyflow.operators;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.FunctionCaller.DeferredCallException;
 import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotRequest;
-import io.keyflow.state.StateLimitException;
 import io.keyflow.state.StateStatistics;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.KeyedStore;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +36,12 @@ final class StageOperator<O> implements KeyedOperator {
   private final @Nullable MapLookahead mapLookahead;
   private final int[] keyHashes = new int[KeyedStore.PREFETCH_BATCH_SIZE];
   private final TimerLoopDetector timerLoops = new TimerLoopDetector();
-  private final RegisteredTimerTracker timerTracker = new RegisteredTimerTracker();
+  private final RecordMetadata replayedMetadata = new RecordMetadata();
+  private @Nullable ReplayClock replayClock;
+
+  /** Outlasts the replay, because that of a later stage ends later. */
+  private long encodedNewInputRange;
+
   private FunctionCaller<O> caller;
   private boolean isOutputIdle;
   private long watermark = Long.MIN_VALUE;
@@ -55,7 +63,7 @@ final class StageOperator<O> implements KeyedOperator {
       String jobFingerprint) {
     this.stage = stage;
     this.store = store;
-    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops, timerTracker);
+    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops);
     resetCaller(null);
     mapLookahead = MapLookahead.createIfNeeded(stage, store);
     heldKeys = new HeldKeys<>(stage, this, store, jobFingerprint);
@@ -75,8 +83,20 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
-  public RegisteredTimerTracker getTimerTracker() {
-    return timerTracker;
+  public void setReplayClock(@Nullable ReplayClock clock) {
+    replayClock = clock;
+    encodedNewInputRange =
+        clock == null ? 0 : clock.getTimeline().encodeRange(clock.getTimeline().getNewInputRange());
+    resetCaller(null);
+  }
+
+  @Override
+  public void finishReplay() {
+    replayClock = null;
+  }
+
+  @Nullable ReplayClock getReplayClock() {
+    return replayClock;
   }
 
   @Override
@@ -84,7 +104,7 @@ final class StageOperator<O> implements KeyedOperator {
     GroupedKey key = getCurrentKey();
     caller =
         new FunctionCaller<>(
-            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops, timerTracker);
+            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops);
     resetCaller(null);
     byte[] batch = currentBatch;
     currentBatch = null;
@@ -102,7 +122,8 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   private int processRecords(byte[] batch, int start, int end) {
-    boolean hasDueTimers = findDueDomain() != null;
+    // A replayed record can register a timer that is due before the next one.
+    boolean hasDueTimers = replayClock != null || findDueDomain() != null;
     int position = start;
     while (position < end) {
       int recordCount = prefetchRecords(batch, position, end);
@@ -207,7 +228,7 @@ final class StageOperator<O> implements KeyedOperator {
   public boolean rollBack(long checkpointId, long durableCheckpointId) {
     watermark = Long.MIN_VALUE;
     timerLoops.clear();
-    resetCaller(null);
+    setReplayClock(null);
     heldKeys.invalidateIndexes();
     return store.rollBack(checkpointId, durableCheckpointId);
   }
@@ -303,17 +324,60 @@ final class StageOperator<O> implements KeyedOperator {
         keyLength,
         keyHashes[keyIndex],
         store.getProbeHint(keyIndex));
+    ReplayedCall call =
+        replayClock == null ? null : createEventCall(replayClock, getCurrentKey(), batch, start);
+    boolean mayHaveExpired = call != null && mayHaveExpired(call);
     if (caller.getTransaction().isKeyHeld()) {
-      heldKeys.appendItem(getCurrentKey(), heldKeys.copyEvent(batch, start));
+      heldKeys.appendItem(getCurrentKey(), heldKeys.copyEvent(batch, start), call, mayHaveExpired);
       return;
     }
     currentRecordStart = start;
     Throwable failure =
-        caller.processEvent(
-            RecordLayout.getInputIndex(batch, start), batch, keyOffset + keyLength, payloadLength);
+        call != null && !beginReplayedCall(call, mayHaveExpired)
+            ? new DeferredCallException()
+            : caller.processEvent(
+                RecordLayout.getInputIndex(batch, start),
+                batch,
+                keyOffset + keyLength,
+                payloadLength);
     if (failure != null) {
-      holdCurrentKey(heldKeys.copyEvent(batch, start), failure);
+      holdCurrentKey(heldKeys.copyEvent(batch, start), failure, call, mayHaveExpired);
     }
+  }
+
+  private ReplayedCall createEventCall(ReplayClock clock, GroupedKey key, byte[] batch, int start) {
+    RecordLayout.readMetadata(batch, start, replayedMetadata);
+    return clock.createEventCall(key, clock.findRecordRange(replayedMetadata));
+  }
+
+  /** Returns whether the open transaction's key may have expired before {@code call} first ran. */
+  private boolean mayHaveExpired(ReplayedCall call) {
+    ReplayClock clock = requireNonNull(replayClock);
+    Duration timeToLive = stage.timeToLive();
+    if (timeToLive == null) {
+      return false;
+    }
+    // An event that has not arrived yet may have created an absent key.
+    long minCreationMillis =
+        clock.isInputComplete() ? Long.MAX_VALUE : clock.getTimeline().getBarrier(0).maxJobMillis();
+    long changeMillis = caller.getTransaction().getChangeTimestamp(minCreationMillis);
+    long sourceMillis = clock.getTimeline().getBarrier(call.range.startIndex()).sourceMillis();
+    return sourceMillis > changeMillis
+        && sourceMillis - changeMillis >= MILLISECONDS.convert(timeToLive);
+  }
+
+  /** Gives the next call its times. Returns false if its key must be deferred instead. */
+  private boolean beginReplayedCall(ReplayedCall call, boolean mayHaveExpired) {
+    ReplayClock clock = requireNonNull(replayClock);
+    call.isDeferrable = clock.areTimersSuspended() && heldKeys.canDeferKeysWithTimers();
+    boolean isProcessingTimer =
+        call.timer != null && call.timer.domain() == TimeDomain.PROCESSING_TIME;
+    if ((mayHaveExpired && (clock.areTimersSuspended() || clock.isInputComplete()))
+        || (isProcessingTimer && call.isDeferrable)) {
+      return false;
+    }
+    caller.getContext().setReplayedCall(call);
+    return true;
   }
 
   /** A source that does not know its epoch's job time yet leaves the stamp to this task (K6). */
@@ -324,6 +388,11 @@ final class StageOperator<O> implements KeyedOperator {
 
   /** Fires the due timers of a record's key. Returns false if the record must wait for more. */
   private boolean fireTimersBeforeRecord(byte[] batch, int start) {
+    if (replayClock != null
+        && findDueDomain() == null
+        && getNextProcessingTimerMillis() > processingTime) {
+      return true;
+    }
     currentRecordStart = start;
     var key =
         new GroupedKey(
@@ -333,10 +402,16 @@ final class StageOperator<O> implements KeyedOperator {
                 start + RecordLayout.HEADER_BYTES,
                 RecordLayout.getKeyLength(batch, start),
                 UTF_8));
+    long recordMillis = processingTime;
+    long replayedMillis = Long.MIN_VALUE;
+    if (replayClock != null) {
+      recordMillis = createEventCall(replayClock, key, batch, start).processingMillis;
+      replayedMillis = Math.min(recordMillis, replayClock.getTimeline().getEndMillis());
+    }
     for (int firedCount = 0; firedCount < MAX_TIMERS_PER_CALL; firedCount++) {
-      if (!fireDueTimer(key, TimeDomain.EVENT_TIME)
-          && (firedCount >= MAX_PROCESSING_TIMERS_PER_RECORD
-              || !fireDueTimer(key, TimeDomain.PROCESSING_TIME))) {
+      long dueMillis =
+          firedCount < MAX_PROCESSING_TIMERS_PER_RECORD ? recordMillis : replayedMillis;
+      if (!fireDueTimer(key, dueMillis)) {
         return true;
       }
     }
@@ -345,20 +420,31 @@ final class StageOperator<O> implements KeyedOperator {
 
   /** Moves the due timers of a held key to its held items. */
   void holdDueTimers(GroupedKey key) {
+    holdDueTimers(key, areProcessingTimersSuspended() ? Long.MIN_VALUE : processingTime);
+  }
+
+  void holdDueTimers(GroupedKey key, long processingMillis) {
     boolean hasHeldTimer;
     do {
-      hasHeldTimer =
-          fireDueTimer(key, TimeDomain.EVENT_TIME) || fireDueTimer(key, TimeDomain.PROCESSING_TIME);
+      hasHeldTimer = fireDueTimer(key, processingMillis);
     } while (hasHeldTimer);
   }
 
+  private boolean areProcessingTimersSuspended() {
+    return replayClock != null && replayClock.areTimersSuspended();
+  }
+
+  /** No processing-time timer is due if {@code processingMillis} is {@code Long.MIN_VALUE}. */
+  private boolean fireDueTimer(GroupedKey key, long processingMillis) {
+    return fireDueTimer(key, TimeDomain.EVENT_TIME, watermark)
+        || (processingMillis != Long.MIN_VALUE
+            && fireDueTimer(key, TimeDomain.PROCESSING_TIME, processingMillis));
+  }
+
   /** Fires or holds the key's earliest timer of {@code domain}. Returns false if none is due. */
-  private boolean fireDueTimer(GroupedKey key, TimeDomain domain) {
+  private boolean fireDueTimer(GroupedKey key, TimeDomain domain, long maxTimestamp) {
     long timestamp =
-        store.beginTimerTransaction(
-            key,
-            FunctionContext.getDomainId(domain),
-            domain == TimeDomain.EVENT_TIME ? watermark : processingTime);
+        store.beginTimerTransaction(key, FunctionContext.getDomainId(domain), maxTimestamp);
     if (timestamp == KeyedStore.NO_TIMER) {
       return false;
     }
@@ -370,7 +456,7 @@ final class StageOperator<O> implements KeyedOperator {
     if (isDue(getFirstTimerTimestamp(TimeDomain.EVENT_TIME), watermark)) {
       return TimeDomain.EVENT_TIME;
     }
-    return isDue(getNextProcessingTimerMillis(), processingTime)
+    return !areProcessingTimersSuspended() && isDue(getNextProcessingTimerMillis(), processingTime)
         ? TimeDomain.PROCESSING_TIME
         : null;
   }
@@ -391,23 +477,36 @@ final class StageOperator<O> implements KeyedOperator {
 
   /** Fires or holds the timer that the open transaction deletes. */
   private void fireCurrentTimer(TimeDomain domain, long timestamp) {
+    ReplayedCall call =
+        replayClock == null
+            ? null
+            : replayClock.createTimerCall(getCurrentKey(), new HeldItem.Timer(domain, timestamp));
+    boolean mayHaveExpired = call != null && mayHaveExpired(call);
     if (caller.getTransaction().isKeyHeld()) {
-      heldKeys.appendItem(getCurrentKey(), new HeldItem.Timer(domain, timestamp));
+      heldKeys.appendItem(
+          getCurrentKey(), new HeldItem.Timer(domain, timestamp), call, mayHaveExpired);
       return;
     }
     isEventTimeTimer = domain == TimeDomain.EVENT_TIME;
     currentTimerTimestamp = timestamp;
     isInTimer = true;
     Throwable failure =
-        caller.fireTimer(domain, timestamp, Math.max(jobTimeMillis, store.getSourceTime()));
+        call != null && !beginReplayedCall(call, mayHaveExpired)
+            ? new DeferredCallException()
+            : caller.fireTimer(domain, timestamp, Math.max(jobTimeMillis, store.getSourceTime()));
     isInTimer = false;
     if (failure != null) {
-      holdCurrentKey(new HeldItem.Timer(domain, timestamp), failure);
+      holdCurrentKey(new HeldItem.Timer(domain, timestamp), failure, call, mayHaveExpired);
     }
   }
 
-  private void holdCurrentKey(HeldItem item, Throwable failure) {
+  private void holdCurrentKey(
+      HeldItem item, Throwable failure, @Nullable ReplayedCall call, boolean mayHaveExpired) {
     GroupedKey key = getCurrentKey();
+    if (failure instanceof DeferredCallException) {
+      heldKeys.deferKey(key, item, requireNonNull(call), mayHaveExpired);
+      return;
+    }
     resetCaller(failure);
     heldKeys.holdKey(key, item, failure);
   }
@@ -437,14 +536,13 @@ final class StageOperator<O> implements KeyedOperator {
    * have left inconsistent or large.
    */
   void resetCaller(@Nullable Throwable failure) {
-    if (failure instanceof Error
-        || failure instanceof StateLimitException
-        || failure instanceof CallTimeoutException) {
+    if (FunctionCaller.needsReplacementAfter(failure)) {
       caller =
-          new FunctionCaller<>(
-              stage, store, caller.getOutput(), caller.getGuard(), timerLoops, timerTracker);
+          new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard(), timerLoops);
     }
     caller.setOutputIdle(isOutputIdle);
+    caller.setEncodedOutputRange(encodedNewInputRange);
+    caller.getContext().setReplayedCall(null);
     caller.getContext().setWatermark(watermark);
     caller.getContext().setProcessingTime(processingTime);
   }

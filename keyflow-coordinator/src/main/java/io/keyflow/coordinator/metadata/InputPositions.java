@@ -3,7 +3,6 @@ package io.keyflow.coordinator.metadata;
 import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.manifest.InputPosition;
-import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
@@ -118,21 +117,9 @@ public final class InputPositions {
               .setSourceTimeMillis(Long.MIN_VALUE)
               .build();
       StageWatermark stage = stages.getOrDefault(later.getStage(), initial);
-      RegainTimes times =
-          RegainTimes.newBuilder()
-              .setEventTimeMillis(later.getEventTimeMillis())
-              .setProcessingTimeMillis(triggerTimeMillis)
-              .setLostDurationMillis(lostDurationMillis)
-              .setMaxExpiredTimeMillis(
-                  Math.max(
-                      0, Math.min(later.getMaxExpiredTimeMillis(), stage.getJobTimeMillis() - 1)))
-              .build();
-      for (StageWatermark clocks : List.of(stage, later)) {
-        if (clocks.hasRegainTimes()) {
-          times = JobTime.mergeRegainTimes(times, clocks.getRegainTimes());
-        }
-      }
-      stages.put(stage.getStage(), stage.toBuilder().setRegainTimes(times).build());
+      stages.put(
+          stage.getStage(),
+          JobTime.addRegainTimes(stage, later, triggerTimeMillis, lostDurationMillis));
     }
     return restored.toBuilder().clearWatermarks().addAllWatermarks(stages.values()).build();
   }

@@ -23,17 +23,18 @@ class RegainTimesTest {
   }
 
   @Test
-  void expiresNoWriteOfTheReplay() {
+  void continuesFromTheLostJobTimeSoThatNoNewWriteExpires() {
     InputPosition.Builder restored = createInput(0).toBuilder();
     restored.getWatermarksBuilder(0).setJobTimeMillis(5000);
     for (long expiredMillis : new long[] {4000, 6000}) {
       InputPosition.Builder lost = createInput(0).toBuilder();
-      lost.getWatermarksBuilder(0).setMaxExpiredTimeMillis(expiredMillis);
+      lost.getWatermarksBuilder(0).setMaxExpiredTimeMillis(expiredMillis).setJobTimeMillis(9000);
 
       InputPosition result = InputPositions.addRegainTimes(restored.build(), lost.build(), 1, 1);
 
       assertThat(result.getWatermarks(0).getRegainTimes().getMaxExpiredTimeMillis())
-          .isEqualTo(Math.min(expiredMillis, 4999));
+          .isEqualTo(expiredMillis);
+      assertThat(result.getWatermarks(0).getJobTimeMillis()).isEqualTo(9000);
     }
   }
 

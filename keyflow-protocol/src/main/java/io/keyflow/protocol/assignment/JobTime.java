@@ -2,6 +2,7 @@ package io.keyflow.protocol.assignment;
 
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.RegainTimes;
+import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
 
@@ -52,7 +53,49 @@ public final class JobTime {
     if (left.hasRegainTimes()) {
       merged.setRegainTimes(mergeRegainTimes(left.getRegainTimes(), merged.getRegainTimes()));
     }
+    if (left.hasSnapshotTimes()) {
+      merged.setSnapshotTimes(
+          mergeSnapshotTimes(left.getSnapshotTimes(), merged.getSnapshotTimes()));
+    }
     return merged.build();
+  }
+
+  private static SnapshotTimes mergeSnapshotTimes(SnapshotTimes left, SnapshotTimes right) {
+    return SnapshotTimes.newBuilder()
+        .setMinProcessingTimeMillis(
+            Math.min(left.getMinProcessingTimeMillis(), right.getMinProcessingTimeMillis()))
+        .setMaxProcessingTimeMillis(
+            Math.max(left.getMaxProcessingTimeMillis(), right.getMaxProcessingTimeMillis()))
+        .setMaxJobTimeMillis(Math.max(left.getMaxJobTimeMillis(), right.getMaxJobTimeMillis()))
+        .setHasDelayedCalls(left.getHasDelayedCalls() || right.getHasDelayedCalls())
+        .build();
+  }
+
+  /** Makes a {@code restored} stage remember its clocks in a {@code lost} checkpoint (R2). */
+  public static StageWatermark addRegainTimes(
+      StageWatermark restored,
+      StageWatermark lost,
+      long triggerTimeMillis,
+      long lostDurationMillis) {
+    RegainTimes times =
+        RegainTimes.newBuilder()
+            .setEventTimeMillis(lost.getEventTimeMillis())
+            .setProcessingTimeMillis(triggerTimeMillis)
+            .setLostDurationMillis(lostDurationMillis)
+            .setMaxExpiredTimeMillis(lost.getMaxExpiredTimeMillis())
+            .build();
+    if (lost.hasRegainTimes()) {
+      times = mergeRegainTimes(times, lost.getRegainTimes().toBuilder().clearHasKeyTimes().build());
+    }
+    if (restored.hasRegainTimes()) {
+      times = mergeRegainTimes(times, restored.getRegainTimes());
+    }
+    StageWatermark.Builder result = restored.toBuilder().setRegainTimes(times);
+    // A replayed write whose first job time is unknown must not be stamped before it.
+    if (lost.getJobTimeMillis() > restored.getJobTimeMillis()) {
+      result.setJobTimeMillis(lost.getJobTimeMillis());
+    }
+    return result.build();
   }
 
   /** Returns the times that satisfy both {@code left} and {@code right} (R2). */
@@ -67,6 +110,7 @@ public final class JobTime {
             Math.max(left.getAwaitedTimerMillis(), right.getAwaitedTimerMillis()))
         .setMaxExpiredTimeMillis(
             Math.max(left.getMaxExpiredTimeMillis(), right.getMaxExpiredTimeMillis()))
+        .setHasKeyTimes(left.getHasKeyTimes() || right.getHasKeyTimes())
         .build();
   }
 }

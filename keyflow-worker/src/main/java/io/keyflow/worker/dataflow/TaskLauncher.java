@@ -169,6 +169,7 @@ final class TaskLauncher {
               plan.durableCheckpointId(),
               keyGroupsByTask.get(taskIndex),
               clocks,
+              plan.input().getBarrierHistory(),
               inputs.get(taskIndex),
               getOutputs(task)));
     }

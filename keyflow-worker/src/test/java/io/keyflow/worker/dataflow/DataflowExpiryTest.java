@@ -11,8 +11,6 @@ import io.keyflow.api.time.TimeDomain;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
-import io.keyflow.protocol.manifest.RegainTimes;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.io.IOException;
 import java.time.Duration;
@@ -73,7 +71,6 @@ class DataflowExpiryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "fallback-renews-expired-key", message = "count since the expiry")
   void replaysAnEventAfterTheExpiryOfItsKey() {
     fallBackAfterExpiry(() -> appendRecord(0, KEY, -1));
 
@@ -82,32 +79,18 @@ class DataflowExpiryTest {
 
   /** Loses a checkpoint in which {@code KEY} has expired, and {@code OTHER_KEY} was renewed. */
   private void fallBackAfterExpiry(Runnable afterExpiry) {
-    // Both partitions get the same regain offset.
-    for (int index = 0; index < 4; index++) {
-      appendRecord(1, TestCluster.KEYS.getLast(), -1);
-    }
+    var checkpoints = new LostCheckpoints(cluster, Integer.MAX_VALUE);
     appendRecord(0, KEY, -1);
     appendRecord(0, OTHER_KEY, -1);
     cluster.advanceMillis(TTL_SECONDS * 1000L - 2000);
-    cluster.takeCheckpoint();
+    checkpoints.saveCheckpoint();
     appendRecord(0, OTHER_KEY, -1);
-    cluster.advanceMillis(5000);
-    cluster.triggerCheckpoint(cluster.members);
-    cluster.advanceMillis(500);
+    checkpoints.replicateCheckpoints(20);
     assertThat(cluster.readCount(0, KEY)).isZero();
     afterExpiry.run();
-    cluster.advanceMillis(500);
-    cluster.saved.setRegainOffset(3 + cluster.readCount(0, KEY));
-    cluster.saved.setRegainTimes(
-        RegainTimes.newBuilder()
-            .setEventTimeMillis(Long.MIN_VALUE)
-            .setMaxExpiredTimeMillis(
-                cluster.saved.getClocks("first").getMaxExpiredTimeMillis() + 5000)
-            .build());
-    cluster.startAttempt(cluster.workers);
-    cluster.waitUntil(
-        () ->
-            cluster.workers.stream().allMatch(worker -> worker.caughtUpAttempt == cluster.attempt));
+    checkpoints.replicateCheckpoints(2);
+    checkpoints.startFallback();
+    checkpoints.waitUntilRegained();
   }
 
   /** The timestamps are missing, far behind, in seconds, and far ahead. */

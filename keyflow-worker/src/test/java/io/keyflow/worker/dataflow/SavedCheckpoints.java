@@ -3,7 +3,9 @@ package io.keyflow.worker.dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.checkpoint.OutputRecords;
+import io.keyflow.protocol.assignment.BarrierHistories;
 import io.keyflow.protocol.assignment.JobTime;
+import io.keyflow.protocol.manifest.BarrierHistory;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.SplitId;
@@ -31,6 +33,7 @@ final class SavedCheckpoints {
   private final Map<String, StageWatermark> clocks = new HashMap<>();
   private final Map<Integer, List<String>> outputBySink = new HashMap<>();
   private long latestId;
+  private BarrierHistory barrierHistory = BarrierHistory.getDefaultInstance();
   private ReplayPosition replayPosition = ReplayPosition.getDefaultInstance();
 
   long getLatestId() {
@@ -77,6 +80,23 @@ final class SavedCheckpoints {
     clocks.replaceAll((_, stage) -> stage.toBuilder().setRegainTimes(times).build());
   }
 
+  void addLostCheckpoint(
+      BarrierHistories.Checkpoint lost, long lostDurationMillis, BarrierHistory history) {
+    barrierHistory = history;
+    for (SplitPosition split : lost.input().getSplitsList()) {
+      long offset = Math.max(split.getNextOffset(), split.getRegainOffset());
+      positions.compute(
+          split.getId(), (_, position) -> position.toBuilder().setRegainOffset(offset).build());
+    }
+    for (StageWatermark stage : lost.input().getWatermarksList()) {
+      clocks.compute(
+          stage.getStage(),
+          (_, restored) ->
+              JobTime.addRegainTimes(
+                  restored, stage, lost.triggerTimeMillis(), lostDurationMillis));
+    }
+  }
+
   /** Moves every position, as the repair of a truncation does. */
   void setNextOffset(long offset) {
     positions.replaceAll((_, position) -> position.toBuilder().setNextOffset(offset).build());
@@ -114,7 +134,10 @@ final class SavedCheckpoints {
 
   InputPosition getInput(List<SplitId> splits) {
     InputPosition.Builder input =
-        InputPosition.newBuilder().setReplay(replayPosition).addAllWatermarks(clocks.values());
+        InputPosition.newBuilder()
+            .setReplay(replayPosition)
+            .setBarrierHistory(barrierHistory)
+            .addAllWatermarks(clocks.values());
     splits.forEach(
         id ->
             input.addSplits(

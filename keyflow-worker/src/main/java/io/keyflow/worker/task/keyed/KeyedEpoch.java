@@ -6,6 +6,7 @@ import io.keyflow.operators.HeldEvents;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.protocol.control.AttemptFailure;
+import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Tasklet;
@@ -66,6 +67,7 @@ final class KeyedEpoch<O> {
   private final WatermarkGate watermarkGate;
   private final TimerDriver timerDriver;
   private final TimerWaits timerWaits;
+  private final ExpiryRounding expiryRounding;
   private @Nullable RegainTracker regainTracker;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
@@ -99,14 +101,14 @@ final class KeyedEpoch<O> {
     timerDriver = new TimerDriver(operator, clock);
     heldEventDriver = schedules.heldEventDriver();
     watermarkGate = schedules.watermarkGate();
+    expiryRounding = new ExpiryRounding(definition.stage().timeToLive());
+    regainTracker = plan.clocks().hasRegainTimes() ? new RegainTracker(operator, plan) : null;
+    operator.setReplayClock(regainTracker == null ? null : regainTracker.getReplayClock());
     advanceMonotonicTimes();
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
     }
     this.clocks = plan.clocks().toBuilder();
-    if (clocks.hasRegainTimes()) {
-      regainTracker = new RegainTracker(operator, clocks.getRegainTimes());
-    }
     timerWaits = new TimerWaits(definition.stage().name());
     statistics.setTimerWaits(timerWaits);
     statistics.setStateStatistics(operator.getStatistics());
@@ -149,7 +151,8 @@ final class KeyedEpoch<O> {
 
   private void advanceMonotonicTimes() {
     long nowNanos = clock.getElapsedNanos();
-    operator.advanceJobTime(epoch.jobClock().convertToJobMillis(nowNanos));
+    operator.advanceJobTime(
+        expiryRounding.selectWriteMillis(epoch.jobClock().convertToJobMillis(nowNanos)));
     heldEvents.advanceTime(nowNanos);
   }
 
@@ -160,9 +163,6 @@ final class KeyedEpoch<O> {
   private long runOperator() {
     long wallMillis = clock.getWallMillis();
     operator.advanceProcessingTime(wallMillis);
-    if (regainTracker != null) {
-      regainTracker.advanceTime(wallMillis, isInputCaughtUp);
-    }
     advanceMonotonicTimes();
     boolean isMemoryFull = checkMemory();
     if (hasOverrunMemory) {
@@ -180,8 +180,14 @@ final class KeyedEpoch<O> {
                     ? PauseRequest.NEW_INPUT
                     : PauseRequest.NONE)
             .mergeWith(isMemoryFull ? PauseRequest.SOURCES : PauseRequest.NONE));
+    if (regainTracker != null) {
+      regainTracker.advanceTime(
+          wallMillis, isInputCaughtUp, !isMemoryFull && pauseRequest != PauseRequest.SOURCES);
+      heldEvents.releaseDeferredKeys(task.isAtHeldLimit(heldEvents.getSizeBytes()));
+    }
     boolean areTablesCurrent = definition.tables().areCurrent();
-    if (!pauseRequest.includesRequest(PauseRequest.RETRIES) && areTablesCurrent) {
+    boolean areRetriesPaused = pauseRequest.includesRequest(PauseRequest.RETRIES);
+    if (!areRetriesPaused && areTablesCurrent) {
       heldEventDriver.applyDueItems(task.getAbandonedThreadCount());
     }
     if (!areTimersPaused && areTablesCurrent) {
@@ -206,6 +212,9 @@ final class KeyedEpoch<O> {
       }
       case RecordBatch _ when isFull() -> {
         return Tasklet.WAIT_FOR_WAKE_UP;
+      }
+      case RecordBatch _ when !areRetriesPaused && heldEvents.hasReleasedDeferredKeys() -> {
+        return Tasklet.RUN_AGAIN; // More input could keep those keys held indefinitely.
       }
       case RecordBatch _ -> processBatches();
       case Barrier barrier -> takeSnapshot(barrier, wallMillis);
@@ -236,6 +245,11 @@ final class KeyedEpoch<O> {
 
   private long computeTimerWaitNanos(long wallMillis) {
     long timerMillis = operator.getNextProcessingTimerMillis();
+    if (timerMillis <= wallMillis
+        && regainTracker != null
+        && regainTracker.getReplayClock().areTimersSuspended()) {
+      return MILLISECONDS.toNanos(MAX_TIMER_WAIT_MILLIS);
+    }
     return timerMillis == Long.MAX_VALUE
         ? Tasklet.WAIT_FOR_WAKE_UP
         : MILLISECONDS.toNanos(Math.clamp(timerMillis - wallMillis, 1, MAX_TIMER_WAIT_MILLIS));
@@ -290,12 +304,18 @@ final class KeyedEpoch<O> {
         > (clocks.hasJobTimeMillis() ? clocks.getJobTimeMillis() : JobClock.UNKNOWN_TIME)) {
       clocks.setJobTimeMillis(barrier.jobTimeMillis());
     }
+    // The replay may still renew keys of this stage and of later ones.
     Barrier forwarded =
         barrier.limitSourceTime(
-            timerDriver.admitSourceTime(
-                barrier.sourceTimeMillis(), clocks.getEventTimeMillis(), wallMillis));
+            regainTracker != null
+                ? Long.MIN_VALUE
+                : timerDriver.admitSourceTime(
+                    barrier.sourceTimeMillis(), clocks.getEventTimeMillis(), wallMillis));
     clocks.setSourceTimeMillis(
-        Math.max(clocks.getSourceTimeMillis(), forwarded.sourceTimeMillis()));
+        Math.max(
+            clocks.getSourceTimeMillis(),
+            expiryRounding.roundSourceTime(forwarded.sourceTimeMillis())));
+    recordSnapshotTimes(barrier, wallMillis, epoch.jobClock().convertToJobMillis(startNanos));
     if (barrier.sourceTimeMillis() != Long.MIN_VALUE) {
       // Source time trails the time up to which the input has been read by the validity of an end.
       statistics.setBarrierLagMillis(
@@ -328,6 +348,18 @@ final class KeyedEpoch<O> {
         });
     operator.advanceSourceTime(clocks.getSourceTimeMillis());
     task.afterSnapshot(barrier.checkpointId(), barrierClocks);
+  }
+
+  private void recordSnapshotTimes(Barrier barrier, long wallMillis, long jobMillis) {
+    clocks.setSnapshotTimes(
+        SnapshotTimes.newBuilder()
+            .setMinProcessingTimeMillis(wallMillis)
+            .setMaxProcessingTimeMillis(wallMillis)
+            .setMaxJobTimeMillis(expiryRounding.addSnapshot(barrier, jobMillis))
+            .setHasDelayedCalls(
+                heldEvents.getSizeBytes() > 0
+                    || getTimerLimitMillis() < clocks.getEventTimeMillis()
+                    || operator.getNextProcessingTimerMillis() <= wallMillis));
   }
 
   /**
@@ -396,6 +428,7 @@ final class KeyedEpoch<O> {
           operator.expireKeysUpTo(expiredMillis);
         }
         regainTracker = null;
+        operator.finishReplay();
         clocks.clearRegainTimes();
         isProgressPending = true;
       }

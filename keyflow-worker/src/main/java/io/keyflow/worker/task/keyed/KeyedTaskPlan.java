@@ -1,6 +1,7 @@
 package io.keyflow.worker.task.keyed;
 
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.protocol.manifest.BarrierHistory;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.worker.shuffle.ChannelReader;
 import io.keyflow.worker.shuffle.ChannelWriter;
@@ -12,6 +13,7 @@ import java.util.Map;
  * One keyed task's part in an ownership epoch.
  *
  * @param clocks the stage's clocks as of {@code restoreCheckpointId}
+ * @param barrierHistory the barriers that a fallback replays; empty if unknown
  */
 public record KeyedTaskPlan(
     TaskEpoch epoch,
@@ -19,6 +21,7 @@ public record KeyedTaskPlan(
     CheckpointId durableCheckpointId,
     BitSet keyGroups,
     StageWatermark clocks,
+    BarrierHistory barrierHistory,
     ChannelReader input,
     Map<Integer, ChannelWriter> channelsByStage) {
   KeyedTaskPlan withClocks(StageWatermark newClocks) {
@@ -28,6 +31,7 @@ public record KeyedTaskPlan(
         durableCheckpointId,
         keyGroups,
         newClocks,
+        barrierHistory,
         input,
         channelsByStage);
   }

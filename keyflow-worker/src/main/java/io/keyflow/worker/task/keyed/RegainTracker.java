@@ -1,58 +1,72 @@
 package io.keyflow.worker.task.keyed;
 
 import io.keyflow.operators.KeyedOperator;
-import io.keyflow.operators.RegisteredTimerTracker;
+import io.keyflow.operators.ReplayClock;
+import io.keyflow.operators.ReplayTimeline;
 import io.keyflow.protocol.manifest.RegainTimes;
 
 /**
  * Decides when a task has fired every timer that a lost checkpoint may have fired (R2).
  *
- * <p>A replayed call sees the present processing time, so a timer that it computes from that time
- * is later than the first time. The original time is unknown, and no timer may fire early. So the
- * task waits for the timers that the replay registers, and those that they register, for at most
- * the lost duration after the catch-up marker.
+ * <p>The {@link ReplayClock} can give a call a later processing time than it first had. The task
+ * waits for the timers that this postpones, for at most the lost duration after the catch-up
+ * marker.
  *
  * <p>Thread ownership: the keyed task's thread.
  */
 final class RegainTracker {
   private final KeyedOperator operator;
-  private final RegisteredTimerTracker timerTracker;
+  private final ReplayClock replayClock;
   private final RegainTimes times;
+  private final long lostTimeMillis;
   private long markerMillis = Long.MAX_VALUE;
+  private long limitMillis;
 
-  RegainTracker(KeyedOperator operator, RegainTimes times) {
+  RegainTracker(KeyedOperator operator, KeyedTaskPlan plan) {
     this.operator = operator;
-    this.times = times;
-    timerTracker = operator.getTimerTracker();
-    timerTracker.setLostTimeMillis(times.getProcessingTimeMillis());
-    timerTracker.setMaxTimestamp(times.getAwaitedTimerMillis());
+    times = plan.clocks().getRegainTimes();
+    ReplayTimeline timeline = ReplayTimelines.createTimeline(plan);
+    lostTimeMillis = Math.max(times.getProcessingTimeMillis(), timeline.getEndMillis());
+    replayClock =
+        new ReplayClock(
+            timeline,
+            times.getLostDurationMillis(),
+            times.getAwaitedTimerMillis(),
+            times.getHasKeyTimes());
   }
 
-  /** Must precede the calls of the job's code that see {@code wallMillis}. */
-  void advanceTime(long wallMillis, boolean isInputCaughtUp) {
+  ReplayClock getReplayClock() {
+    return replayClock;
+  }
+
+  /** Must precede the calls of the job's code at {@code wallMillis}. */
+  void advanceTime(long wallMillis, boolean isInputCaughtUp, boolean hasFreeMemory) {
     if (isInputCaughtUp) {
       markerMillis = Math.min(markerMillis, wallMillis);
     }
-    timerTracker.setLimit(
-        Math.min(markerMillis, wallMillis) + times.getLostDurationMillis(), !isInputCaughtUp);
+    limitMillis = Math.min(markerMillis, wallMillis) + times.getLostDurationMillis();
+    replayClock.advanceTime(wallMillis, isInputCaughtUp, hasFreeMemory);
   }
 
   /** A held event of an earlier stage can keep {@code watermarkMillis} below the lost one. */
   boolean haveTimersFired(long watermarkMillis, long wallMillis) {
     long eventTimerMillis = operator.getNextEventTimerMillis();
-    return (eventTimerMillis == Long.MAX_VALUE
+    return !operator.getHeldEvents().hasDeferredKeys()
+        && (eventTimerMillis == Long.MAX_VALUE
             || eventTimerMillis > Math.min(times.getEventTimeMillis(), watermarkMillis))
         && operator.getNextProcessingTimerMillis()
-            > Math.max(
-                Math.min(times.getProcessingTimeMillis(), wallMillis), getAwaitedTimerMillis());
+            > Math.max(Math.min(lostTimeMillis, wallMillis), getAwaitedTimerMillis());
   }
 
   long getAwaitedTimerMillis() {
-    return timerTracker.getMaxTimestamp();
+    return Math.min(replayClock.getAwaitedTimerMillis(), limitMillis);
   }
 
   /** Returns the times from which a recovery from the present state continues the wait. */
   RegainTimes createRemainingTimes() {
-    return times.toBuilder().setAwaitedTimerMillis(getAwaitedTimerMillis()).build();
+    return times.toBuilder()
+        .setAwaitedTimerMillis(getAwaitedTimerMillis())
+        .setHasKeyTimes(replayClock.hasKeyTimes())
+        .build();
   }
 }

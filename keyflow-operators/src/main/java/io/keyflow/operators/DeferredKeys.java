@@ -1,0 +1,212 @@
+package io.keyflow.operators;
+
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.state.store.GroupedKey;
+import io.keyflow.state.store.HeldEntries;
+import io.keyflow.state.store.KeyedStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys that a fallback holds without a failure. A replay interleaves its splits differently, so
+ * whether a key had expired or a timer had fired before an event is known only once all of the
+ * key's events have arrived. They are then applied in the order of their barriers.
+ *
+ * <p>Thread ownership: the keyed task.
+ */
+final class DeferredKeys {
+  /** Holding is slow. Beyond this count, only a possible expiry defers a key. */
+  private static final int MAX_EVENT_COUNT_FOR_TIMERS = 20_000;
+
+  private static final class DeferredKey {
+    /** Whether a restored event has no known end, and so must not be overtaken by later ones. */
+    private boolean keepsArrivalOrder;
+
+    private boolean isSorted;
+
+    /** Whether no event of the replay can follow the held ones. */
+    private boolean hasAllEvents;
+  }
+
+  private record RangedEvent(HeldItem.Event event, BarrierRange range) {}
+
+  private final Map<GroupedKey, DeferredKey> keys = new HashMap<>();
+  private final Set<GroupedKey> keysWaitingForTimers = new LinkedHashSet<>();
+  private final Set<GroupedKey> keysWaitingForExpiry = new LinkedHashSet<>();
+  private long eventCount;
+
+  int getKeyCount() {
+    return keys.size();
+  }
+
+  boolean hasReleasedKeys() {
+    return keys.size() > keysWaitingForTimers.size() + keysWaitingForExpiry.size();
+  }
+
+  boolean acceptsKeysWithTimers() {
+    return Math.max(eventCount, keys.size()) < MAX_EVENT_COUNT_FOR_TIMERS;
+  }
+
+  private @Nullable DeferredKey findKey(GroupedKey key) {
+    return keys.isEmpty() ? null : keys.get(key);
+  }
+
+  void addKey(GroupedKey key) {
+    keys.put(key, new DeferredKey());
+    keysWaitingForTimers.add(key);
+  }
+
+  /** Returns the form in which to store an item of a held key. A deferred event has its range. */
+  HeldItem addItem(GroupedKey key, HeldItem item, ReplayedCall call, boolean mayHaveExpired) {
+    if (mayHaveExpired && keysWaitingForTimers.remove(key)) {
+      keysWaitingForExpiry.add(key);
+    }
+    if (findKey(key) != null && item instanceof HeldItem.Event event) {
+      eventCount++;
+      return event.withTimes(event.clocks(), call.encodeRange());
+    }
+    return item;
+  }
+
+  /** Adds a key that the restored checkpoint had deferred. */
+  void restoreKey(GroupedKey key, List<HeldItem.Event> events, ReplayTimeline timeline) {
+    var deferred = new DeferredKey();
+    deferred.keepsArrivalOrder =
+        events.stream()
+            .anyMatch(
+                event ->
+                    timeline.decodeRange(event.sourceTimestamp()).endIndex()
+                        == timeline.getBarrierCount());
+    keys.put(key, deferred);
+    keysWaitingForExpiry.add(key);
+  }
+
+  /** Creates the call of the first held event or a held timer of a deferred or failed key. */
+  ReplayedCall createCall(GroupedKey key, HeldItem item, ReplayClock clock) {
+    return switch (item) {
+      case HeldItem.Timer timer -> clock.createTimerCall(key, timer);
+      case HeldItem.Event event ->
+          clock.createEventCall(
+              key,
+              findKey(key) == null && clock.isInputComplete()
+                  ? clock.getTimeline().getNewInputRange()
+                  : clock.getTimeline().decodeRange(event.sourceTimestamp()));
+    };
+  }
+
+  /**
+   * Returns a source time that had been reached when {@code call} first ran, or {@code
+   * Long.MIN_VALUE} if an event or timer that may have renewed the key before it is outstanding.
+   */
+  long findSourceTime(
+      GroupedKey key,
+      ReplayedCall call,
+      HeldItem.@Nullable Event nextEvent,
+      ReplayClock clock,
+      KeyedStore store) {
+    DeferredKey deferred = findKey(key);
+    if (deferred == null || !deferred.hasAllEvents) {
+      return Long.MIN_VALUE;
+    }
+    BarrierRange nextRange =
+        nextEvent == null
+            ? call.range
+            : clock.getTimeline().decodeRange(nextEvent.sourceTimestamp());
+    ReplayTimeline.Barrier barrier =
+        clock.getTimeline().getBarrier(Math.min(call.range.startIndex(), nextRange.startIndex()));
+    for (TimeDomain domain : TimeDomain.values()) {
+      if (call.timer != null && call.timer.domain() == domain) {
+        continue; // No timer of its domain precedes it.
+      }
+      int domainId = FunctionContext.getDomainId(domain);
+      long firedMillis =
+          domain == TimeDomain.EVENT_TIME
+              ? barrier.watermarkMillis()
+              : clock.addTimerDelay(barrier.maxProcessingMillis());
+      if (store.getHeldEntries().getTimers(key, domainId).floor(firedMillis) != null
+          || store.beginTimerTransaction(key, domainId, firedMillis) != KeyedStore.NO_TIMER) {
+        return Long.MIN_VALUE; // The call's transaction discards that of the timer.
+      }
+    }
+    return barrier.sourceMillis();
+  }
+
+  /** Forgets a released key. */
+  void removeKey(GroupedKey key) {
+    keys.remove(key);
+  }
+
+  void clearKeys() {
+    keys.clear();
+    keysWaitingForTimers.clear();
+    keysWaitingForExpiry.clear();
+    eventCount = 0;
+  }
+
+  /** Passes the keys that may wait no longer to {@code receiver}. */
+  void releaseKeys(boolean releasesAll, Consumer<GroupedKey> receiver) {
+    if (releasesAll || !acceptsKeysWithTimers()) {
+      drainKeys(keysWaitingForTimers, receiver);
+    }
+    if (releasesAll) {
+      drainKeys(keysWaitingForExpiry, receiver);
+    }
+  }
+
+  private static void drainKeys(Set<GroupedKey> waitingKeys, Consumer<GroupedKey> receiver) {
+    if (!waitingKeys.isEmpty()) {
+      waitingKeys.forEach(receiver);
+      waitingKeys.clear();
+    }
+  }
+
+  /**
+   * Sorts the events of a released key, once. Each gets the times up to which the key's timers had
+   * fired before it, as far as no later event becomes late.
+   */
+  void sortEvents(
+      GroupedKey key, HeldKey header, HeldEntries entries, ReplayClock clock, long maxWatermark) {
+    DeferredKey deferred = findKey(key);
+    if (deferred == null || deferred.isSorted) {
+      return;
+    }
+    deferred.isSorted = true;
+    deferred.hasAllEvents = clock.isInputComplete();
+    List<RangedEvent> events = new ArrayList<>();
+    for (HeldItem.Event event : header.readEvents(key, entries)) {
+      events.add(new RangedEvent(event, clock.getTimeline().decodeRange(event.sourceTimestamp())));
+    }
+    if (!deferred.keepsArrivalOrder) {
+      events.sort(Comparator.comparingInt(event -> event.range().endIndex()));
+    }
+    int startIndex = Integer.MAX_VALUE;
+    long watermark = maxWatermark;
+    for (int index = events.size() - 1; index >= 0; index--) {
+      HeldItem.Event event = events.get(index).event();
+      BarrierRange range = events.get(index).range();
+      // A later event that may have come first may have renewed the key.
+      startIndex = Math.min(startIndex, range.startIndex());
+      long firstWatermark =
+          Math.min(
+              clock.getTimeline().getBarrier(startIndex).watermarkMillis(),
+              Math.max(event.timestamp(), Long.MIN_VALUE + 1) - 1);
+      watermark = Math.min(watermark, Math.max(event.clocks().watermark(), firstWatermark));
+      var clocks =
+          new HeldItem.Clocks(
+              watermark,
+              event.clocks().sourceTime(),
+              Math.min(event.clocks().processingTime(), clock.getProcessingMillis(range)));
+      long encodedRange =
+          clock.getTimeline().encodeRange(new BarrierRange(startIndex, range.endIndex()));
+      entries.writeEvent(
+          key, header.firstSequence + index, event.withTimes(clocks, encodedRange).toBytes());
+    }
+  }
+}

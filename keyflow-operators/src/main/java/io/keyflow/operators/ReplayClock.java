@@ -1,0 +1,239 @@
+package io.keyflow.operators;
+
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.ReplayTimeline.Barrier;
+import io.keyflow.state.store.GroupedKey;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each call of a fallback's replay the clocks under which it first ran (R2, K6).
+ *
+ * <p>Only the barriers around a call are known. It sees the processing time of the later one, and
+ * its writes get that one's job time, so no timer fires and no key expires earlier than the first
+ * time. A key's processing time never decreases. {@link #getAwaitedTimerMillis} covers the timers
+ * that these rules postpone.
+ *
+ * <p>Thread ownership: the keyed task.
+ */
+public final class ReplayClock {
+  /** Further keys share one entry of {@link #timesByKeyHash}, which postpones their timers. */
+  private static final int MAX_KEY_COUNT = 100_000;
+
+  /** The least processing time and end index of a key's next call. */
+  private record KeyTimes(long processingMillis, int endIndex) {}
+
+  private static final long NO_TIME = Long.MIN_VALUE;
+
+  private final ReplayTimeline timeline;
+  private final long lostDurationMillis;
+  private final Map<Long, KeyTimes> timesByKeyHash = new HashMap<>();
+  private KeyTimes otherKeyTimes;
+  private long wallMillis;
+  private boolean isInputComplete;
+  private boolean hasFreeMemory = true;
+  private long maxEventDelayMillis;
+  private long maxTimerDelayMillis;
+  private long maxPostponedTimerMillis = NO_TIME;
+
+  /**
+   * Creates the clock of one task and epoch.
+   *
+   * @param awaitedTimerMillis the {@link #getAwaitedTimerMillis} of the restored state, or 0
+   * @param hasUnknownKeyTimes whether the restored state had {@link #hasKeyTimes}
+   */
+  public ReplayClock(
+      ReplayTimeline timeline,
+      long lostDurationMillis,
+      long awaitedTimerMillis,
+      boolean hasUnknownKeyTimes) {
+    this.timeline = timeline;
+    this.lostDurationMillis = lostDurationMillis;
+    otherKeyTimes =
+        hasUnknownKeyTimes || !timeline.isRecorded()
+            ? new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount())
+            : new KeyTimes(NO_TIME, 0);
+    if (awaitedTimerMillis > 0) {
+      maxPostponedTimerMillis = awaitedTimerMillis;
+      maxEventDelayMillis = Math.max(0, awaitedTimerMillis - timeline.getEndMillis());
+    }
+  }
+
+  /**
+   * Must precede the calls that see {@code newWallMillis}.
+   *
+   * @param newIsInputComplete whether the task has the catch-up marker
+   * @param newHasFreeMemory whether events and timers may wait for that marker
+   */
+  public void advanceTime(
+      long newWallMillis, boolean newIsInputComplete, boolean newHasFreeMemory) {
+    wallMillis = newWallMillis;
+    isInputComplete = newIsInputComplete;
+    hasFreeMemory = newHasFreeMemory;
+  }
+
+  /** Returns the time up to which a timer of the replay may have fired in the lost checkpoint. */
+  public long getAwaitedTimerMillis() {
+    return Math.min(maxPostponedTimerMillis, timeline.getEndMillis() + getMaxDelayMillis());
+  }
+
+  /** Returns whether the clocks of some key's next call depend on its earlier calls. */
+  public boolean hasKeyTimes() {
+    return !timesByKeyHash.isEmpty() || otherKeyTimes.endIndex() > 0;
+  }
+
+  /**
+   * Returns whether a processing-time timer fires only before a later event of its key, because an
+   * event that has not been replayed yet may delete it.
+   */
+  public boolean areTimersSuspended() {
+    return timeline.isRecorded() && !isInputComplete && hasFreeMemory;
+  }
+
+  boolean isInputComplete() {
+    return isInputComplete;
+  }
+
+  ReplayTimeline getTimeline() {
+    return timeline;
+  }
+
+  /** {@code metadata} must have the source timestamp with which the record arrived. */
+  BarrierRange findRecordRange(RecordMetadata metadata) {
+    if (isInputComplete) {
+      return timeline.getNewInputRange();
+    }
+    return ReplayTimeline.isEncodedRange(metadata.getSourceTimestamp())
+        ? timeline.decodeRange(metadata.getSourceTimestamp())
+        : timeline.findRecordRange(metadata.getSplit(), metadata.getSourceOffset());
+  }
+
+  /** Returns the processing time at the end of {@code range}. */
+  long getProcessingMillis(BarrierRange range) {
+    return range.endIndex() == timeline.getBarrierCount()
+        ? wallMillis
+        : Math.min(wallMillis, timeline.getBarrier(range.endIndex()).maxProcessingMillis());
+  }
+
+  ReplayedCall createEventCall(GroupedKey key, BarrierRange range) {
+    return createCall(computeKeyHash(key), range, null);
+  }
+
+  private ReplayedCall createCall(
+      long keyHash, BarrierRange range, HeldItem.@Nullable Timer timer) {
+    long millis = Math.max(getProcessingMillis(range), getKeyMillis(keyHash));
+    long minMillis =
+        Math.max(
+            timeline.getBarrier(range.startIndex()).minProcessingMillis(),
+            timeline.getResumeMillis(range.startIndex() + 1));
+    return new ReplayedCall(
+        this, keyHash, range, millis, isNewInput(range) ? 0 : millis - minMillis, timer);
+  }
+
+  ReplayedCall createTimerCall(GroupedKey key, HeldItem.Timer timer) {
+    long keyHash = computeKeyHash(key);
+    long timestamp = timer.timestamp();
+    int minEndIndex = getKeyTimes(keyHash).endIndex();
+    if (timer.domain() == TimeDomain.EVENT_TIME) {
+      int index = timeline.findBarrierIndex(Barrier::watermarkMillis, timestamp);
+      return createCall(keyHash, new BarrierRange(index - 1, Math.max(index, minEndIndex)), timer);
+    }
+    if (timestamp > addTimerDelay(timeline.getEndMillis())) {
+      return new ReplayedCall(this, keyHash, timeline.getNewInputRange(), wallMillis, 0, timer);
+    }
+    long resumeMillis =
+        timeline.getResumeMillis(
+            timeline.findBarrierIndex(Barrier::maxProcessingMillis, timestamp));
+    long dueMillis = Math.min(wallMillis, Math.max(timestamp, resumeMillis));
+    long millis = Math.max(dueMillis, getKeyMillis(keyHash));
+    long minMillis =
+        Math.max(0, timestamp) - (timestamp <= maxPostponedTimerMillis ? getMaxDelayMillis() : 0);
+    var range =
+        new BarrierRange(
+            timeline.findBarrierIndex(Barrier::maxProcessingMillis, minMillis) - 1,
+            Math.max(minEndIndex, timeline.findBarrierIndex(Barrier::minProcessingMillis, millis)));
+    return new ReplayedCall(this, keyHash, range, millis, millis - dueMillis, timer);
+  }
+
+  /** The end indexes of a key's output never decrease, so a later stage may sort by them. */
+  BarrierRange getOutputRange(ReplayedCall call) {
+    int endIndex = Math.max(call.range.endIndex(), getKeyTimes(call.keyHash).endIndex());
+    return new BarrierRange(call.range.startIndex(), timeline.getCompletionIndex(endIndex));
+  }
+
+  /** Records the effects of a call that has been committed. */
+  void recordCommit(ReplayedCall call, boolean hasOutput) {
+    KeyTimes previous = getKeyTimes(call.keyHash);
+    // An earlier call may have stored the time that it read.
+    boolean dependsOnTime = call.hasReadTime || previous.processingMillis() != NO_TIME;
+    boolean mayPostponeTimers;
+    if (call.timer == null || call.timer.domain() == TimeDomain.EVENT_TIME) {
+      mayPostponeTimers = dependsOnTime && !(isInputComplete && isNewInput(call.range));
+      maxEventDelayMillis = Math.max(maxEventDelayMillis, dependsOnTime ? call.delayMillis : 0);
+    } else {
+      long delayMillis = call.hasReadTime ? call.delayMillis : 0;
+      mayPostponeTimers = delayMillis > 0 || call.timer.timestamp() <= maxPostponedTimerMillis;
+      maxTimerDelayMillis = Math.max(maxTimerDelayMillis, delayMillis);
+    }
+    if (mayPostponeTimers) {
+      maxPostponedTimerMillis = Math.max(maxPostponedTimerMillis, call.maxRegisteredMillis);
+    }
+    boolean setsTime = call.hasReadTime || call.hasRegisteredPastTime;
+    if (setsTime || call.hasRegisteredDueEventTimer || hasOutput) {
+      setKeyTimes(
+          call.keyHash,
+          new KeyTimes(
+              Math.max(previous.processingMillis(), setsTime ? call.processingMillis : NO_TIME),
+              Math.max(previous.endIndex(), call.range.endIndex())));
+    }
+  }
+
+  /** Gives the key's later calls the present time. Returns false if {@code call} had it. */
+  boolean advanceKeyToPresent(ReplayedCall call) {
+    if (call.processingMillis == wallMillis) {
+      return false;
+    }
+    setKeyTimes(call.keyHash, new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount()));
+    return true;
+  }
+
+  private void setKeyTimes(long keyHash, KeyTimes times) {
+    if (timesByKeyHash.size() < MAX_KEY_COUNT || timesByKeyHash.containsKey(keyHash)) {
+      timesByKeyHash.put(keyHash, times);
+    } else {
+      otherKeyTimes = times;
+    }
+  }
+
+  /** Returns the latest timer of the replay that may first have been due at {@code millis}. */
+  long addTimerDelay(long millis) {
+    return Math.clamp(maxPostponedTimerMillis, millis, millis + getMaxDelayMillis());
+  }
+
+  long getLostDurationMillis() {
+    return lostDurationMillis;
+  }
+
+  private static long computeKeyHash(GroupedKey key) {
+    return ((long) key.text().hashCode() << Integer.SIZE) | key.keyGroup();
+  }
+
+  private boolean isNewInput(BarrierRange range) {
+    return range.startIndex() == timeline.getBarrierCount() - 1;
+  }
+
+  private long getMaxDelayMillis() {
+    return maxEventDelayMillis + maxTimerDelayMillis;
+  }
+
+  private long getKeyMillis(long keyHash) {
+    return Math.min(wallMillis, getKeyTimes(keyHash).processingMillis());
+  }
+
+  private KeyTimes getKeyTimes(long keyHash) {
+    return timesByKeyHash.isEmpty()
+        ? otherKeyTimes
+        : timesByKeyHash.getOrDefault(keyHash, otherKeyTimes);
+  }
+}

@@ -1,0 +1,183 @@
+package io.keyflow.operators;
+
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.function.ToLongFunction;
+
+/**
+ * One stage's clocks and the job's offsets at the barriers that a fallback has lost (R2). The first
+ * barrier precedes all input of the replay. Immutable.
+ */
+public final class ReplayTimeline {
+  /** Workers' job times differ, so a duration that is derived from them can be too short. */
+  private static final long JOB_TIME_MARGIN_MILLIS = 1000;
+
+  /** The top 16 bits of an encoded range. No job time has them. */
+  private static final long RANGE_PREFIX = 0x8001;
+
+  private static final int ID_BITS = 24;
+  private static final long ID_MASK = (1 << ID_BITS) - 1;
+
+  /**
+   * The clocks of all tasks of the stage at one barrier. No time decreases from one to the next.
+   *
+   * @param hasDelayedCalls whether a held event or a due timer had not been applied
+   */
+  public record Barrier(
+      long checkpointId,
+      long minProcessingMillis,
+      long maxProcessingMillis,
+      long maxJobMillis,
+      long sourceMillis,
+      long watermarkMillis,
+      boolean hasDelayedCalls) {}
+
+  private final List<Barrier> barriers;
+  private final Map<Integer, NavigableMap<Long, BarrierRange>> rangesBySplit;
+  private final BarrierRange unknownRange;
+  private final BarrierRange newInputRange;
+  private final int[] completionIndexes;
+  private final boolean isRecorded;
+
+  /**
+   * Creates the timeline of at least two {@code barriers}.
+   *
+   * @param rangesBySplit for each split number, the ranges by their first offset. Earlier offsets
+   *     have an unknown range. An omitted split has only new input
+   */
+  public ReplayTimeline(
+      List<Barrier> barriers, Map<Integer, NavigableMap<Long, BarrierRange>> rangesBySplit) {
+    this(barriers, rangesBySplit, true);
+  }
+
+  private ReplayTimeline(
+      List<Barrier> barriers,
+      Map<Integer, NavigableMap<Long, BarrierRange>> rangesBySplit,
+      boolean isRecorded) {
+    this.barriers = List.copyOf(barriers);
+    this.rangesBySplit = rangesBySplit;
+    this.isRecorded = isRecorded;
+    int count = barriers.size();
+    unknownRange = new BarrierRange(0, count);
+    newInputRange = new BarrierRange(count - 1, count);
+    completionIndexes = new int[count + 1];
+    completionIndexes[count] = count;
+    for (int index = count - 1; index >= 0; index--) {
+      completionIndexes[index] =
+          barriers.get(index).hasDelayedCalls() ? completionIndexes[index + 1] : index;
+    }
+  }
+
+  /** Creates the timeline of a fallback of which only the lost processing time is known. */
+  public static ReplayTimeline createUnrecorded(long startMillis, long endMillis) {
+    long unknown = Long.MIN_VALUE;
+    return new ReplayTimeline(
+        List.of(
+            new Barrier(0, startMillis, startMillis, 0, unknown, unknown, true),
+            new Barrier(
+                1, endMillis, endMillis, endMillis - startMillis, unknown, Long.MAX_VALUE, true)),
+        Map.of(),
+        false);
+  }
+
+  boolean isRecorded() {
+    return isRecorded;
+  }
+
+  int getBarrierCount() {
+    return barriers.size();
+  }
+
+  Barrier getBarrier(int index) {
+    return barriers.get(index);
+  }
+
+  /** Returns the processing time of the last barrier. */
+  public long getEndMillis() {
+    return barriers.getLast().maxProcessingMillis();
+  }
+
+  BarrierRange getUnknownRange() {
+    return unknownRange;
+  }
+
+  BarrierRange getNewInputRange() {
+    return newInputRange;
+  }
+
+  static boolean isEncodedRange(long sourceTimestamp) {
+    return (sourceTimestamp >>> (2 * ID_BITS)) == RANGE_PREFIX;
+  }
+
+  /**
+   * Returns the source timestamp that stands for {@code range} in a record for a later stage, or in
+   * a deferred event. It has the low bits of checkpoint IDs, because a later attempt can have other
+   * indexes. Equal IDs mean that the end is unknown.
+   */
+  long encodeRange(BarrierRange range) {
+    int endIndex = range.endIndex() == barriers.size() ? range.startIndex() : range.endIndex();
+    return (RANGE_PREFIX << (2 * ID_BITS))
+        | ((barriers.get(range.startIndex()).checkpointId() & ID_MASK) << ID_BITS)
+        | (barriers.get(endIndex).checkpointId() & ID_MASK);
+  }
+
+  BarrierRange decodeRange(long sourceTimestamp) {
+    long firstId = barriers.getFirst().checkpointId();
+    long startId = firstId + (((sourceTimestamp >>> ID_BITS) - firstId) & ID_MASK);
+    long endId = firstId + ((sourceTimestamp - firstId) & ID_MASK);
+    if (!isRecorded
+        || !isEncodedRange(sourceTimestamp)
+        || startId > barriers.getLast().checkpointId()) {
+      return unknownRange;
+    }
+    return new BarrierRange(
+        findBarrierIndex(Barrier::checkpointId, startId + 1) - 1,
+        endId <= startId ? barriers.size() : findBarrierIndex(Barrier::checkpointId, endId));
+  }
+
+  BarrierRange findRecordRange(int split, long offset) {
+    if (!isRecorded || split == RecordLayout.NO_SPLIT || ReplayedOffsets.hasMark(offset)) {
+      return unknownRange;
+    }
+    NavigableMap<Long, BarrierRange> ranges = rangesBySplit.get(split);
+    if (ranges == null) {
+      return newInputRange;
+    }
+    Map.Entry<Long, BarrierRange> entry = ranges.floorEntry(offset);
+    return entry == null ? unknownRange : entry.getValue();
+  }
+
+  /** Returns the first barrier at which {@code clock} had reached {@code millis}, or the count. */
+  int findBarrierIndex(ToLongFunction<Barrier> clock, long millis) {
+    int lowIndex = 1;
+    int highIndex = barriers.size();
+    while (lowIndex < highIndex) {
+      int middleIndex = (lowIndex + highIndex) >>> 1;
+      if (clock.applyAsLong(barriers.get(middleIndex)) < millis) {
+        lowIndex = middleIndex + 1;
+      } else {
+        highIndex = middleIndex;
+      }
+    }
+    return lowIndex;
+  }
+
+  /** Returns a barrier that followed every call that was due at barrier {@code index}. */
+  int getCompletionIndex(int index) {
+    return completionIndexes[index];
+  }
+
+  /**
+   * Returns a processing time before which the job did not run between barrier {@code index} and
+   * its predecessor. The job time omits outages.
+   */
+  long getResumeMillis(int index) {
+    if (index == barriers.size()) {
+      return Long.MIN_VALUE;
+    }
+    Barrier barrier = barriers.get(index);
+    long runningMillis = barrier.maxJobMillis() - barriers.get(index - 1).maxJobMillis();
+    return barrier.maxProcessingMillis() - runningMillis - JOB_TIME_MARGIN_MILLIS;
+  }
+}

@@ -1,0 +1,105 @@
+package io.keyflow.operators;
+
+import io.keyflow.api.time.TimeDomain;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The times that a {@link ReplayClock} gives one call of the job's code, and that call's use of
+ * them.
+ *
+ * <p>Thread ownership: the thread of the call.
+ */
+final class ReplayedCall {
+  final long keyHash;
+  final BarrierRange range;
+  final long processingMillis;
+
+  /**
+   * By how much {@link #processingMillis} can exceed the call's first time or, for a
+   * processing-time timer, the time at which it is due.
+   */
+  final long delayMillis;
+
+  /** Null for an event. */
+  final HeldItem.@Nullable Timer timer;
+
+  boolean hasReadTime;
+  boolean hasRegisteredPastTime;
+  boolean hasRegisteredDueEventTimer;
+
+  /** The latest registered processing-time timer whose delay fits in the lost duration. */
+  long maxRegisteredMillis = Long.MIN_VALUE;
+
+  /** Whether the registration of such a timer undoes the call and defers its key. */
+  boolean isDeferrable;
+
+  private final ReplayClock clock;
+
+  ReplayedCall(
+      ReplayClock clock,
+      long keyHash,
+      BarrierRange range,
+      long processingMillis,
+      long delayMillis,
+      HeldItem.@Nullable Timer timer) {
+    this.clock = clock;
+    this.keyHash = keyHash;
+    this.range = range;
+    this.processingMillis = processingMillis;
+    this.delayMillis = delayMillis;
+    this.timer = timer;
+  }
+
+  long readProcessingMillis() {
+    hasReadTime = true;
+    return processingMillis;
+  }
+
+  void recordTimer(TimeDomain domain, long timestamp) {
+    if (domain == TimeDomain.EVENT_TIME) {
+      hasRegisteredDueEventTimer |=
+          timestamp <= clock.getTimeline().getBarrier(range.endIndex() - 1).watermarkMillis();
+    } else if (timestamp < processingMillis) {
+      hasRegisteredPastTime = true;
+    } else if (timestamp - processingMillis <= clock.getLostDurationMillis()) {
+      maxRegisteredMillis = Math.max(maxRegisteredMillis, timestamp);
+    }
+  }
+
+  boolean needsDeferral() {
+    return isDeferrable && maxRegisteredMillis != Long.MIN_VALUE;
+  }
+
+  /**
+   * Returns whether to repeat the call instead of recording {@code failure}. One that depends on
+   * the time may have succeeded in a retry before the lost checkpoint, so its key returns to the
+   * present.
+   */
+  boolean prepareRetry(Throwable failure) {
+    return !FunctionCaller.needsReplacementAfter(failure)
+        && hasReadTime
+        && clock.advanceKeyToPresent(this);
+  }
+
+  /** Returns an upper bound on the job time with which the call's changes were first stamped. */
+  long getMaxJobMillis() {
+    ReplayTimeline timeline = clock.getTimeline();
+    // A held event keeps the job time of its arrival.
+    int index = timer == null ? range.endIndex() : timeline.getCompletionIndex(range.endIndex());
+    return index == timeline.getBarrierCount()
+        ? Long.MAX_VALUE
+        : timeline.getBarrier(index).maxJobMillis();
+  }
+
+  long encodeRange() {
+    return clock.getTimeline().encodeRange(range);
+  }
+
+  long encodeOutputRange() {
+    return clock.getTimeline().encodeRange(clock.getOutputRange(this));
+  }
+
+  void recordCommit(boolean hasOutput) {
+    clock.recordCommit(this, hasOutput);
+  }
+}
