@@ -62,6 +62,16 @@ public final class RejectedRecordJson implements RecordAttributes.Visitor {
     return identity.isEmpty() ? this : addText("split_identity", identity);
   }
 
+  /**
+   * Notes that the record derives from a replay or from a held event, so that another split can
+   * have taken its origin's name. Must precede {@link #addOrigin}.
+   */
+  public RejectedRecordJson addHistory(boolean isReplayed, boolean wasHeld) {
+    addFlag("from_replay", isReplayed);
+    addFlag("was_held", wasHeld);
+    return this;
+  }
+
   public RejectedRecordJson addCause(String cause) {
     return addText("cause", cause.substring(0, Math.min(cause.length(), MAX_CAUSE_LENGTH)));
   }

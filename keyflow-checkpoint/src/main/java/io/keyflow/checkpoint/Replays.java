@@ -59,9 +59,17 @@ public final class Replays {
     return records;
   }
 
+  /** Returns the rejected record for a failed replay of {@code record}. */
+  public static RejectedRecordJson formatFailedRecord(ReplayRecord record, String cause) {
+    return formatRecord(record.toBuilder().setFromReplay(true).build(), cause);
+  }
+
   /** Returns {@code record} as a rejected record again. */
   public static RejectedRecordJson formatRecord(ReplayRecord record, String cause) {
-    var json = new RejectedRecordJson().addSplitIdentity(record.getSplitIdentity());
+    var json =
+        new RejectedRecordJson()
+            .addHistory(record.getFromReplay(), false)
+            .addSplitIdentity(record.getSplitIdentity());
     if (!record.getSource().isEmpty()) {
       json.addOrigin(record.getSource(), record.getPartition(), record.getOffset());
     }

@@ -26,7 +26,10 @@ public final class SplitIdentities {
     }
   }
 
-  /** Changes only a line that starts with its origin, which one that was stored before does not. */
+  /**
+   * Changes only a line that starts with its origin. One that was stored, replayed or held before
+   * does not, because its split's name can have passed to another since.
+   */
   public byte[] addIdentity(byte[] line) {
     ByteBuffer prefix = findPrefix(line);
     ByteBuffer replacement = replacementsByPrefix.get(prefix);

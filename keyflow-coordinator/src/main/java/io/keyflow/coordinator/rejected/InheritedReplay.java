@@ -38,6 +38,7 @@ public record InheritedReplay(RemoveRecords command, ReplayPosition position) {
       return Optional.empty();
     }
     // PredecessorRecords lists the unapplied replays under this ID, so it cannot be superseded.
+    // Its replayed records get an unused ID, because equal records of one checkpoint are distinct.
     long unappliedId = continued.getCheckpointId() + 1;
     String name =
         new ControlObjects(store, environment.getRandom()).createReplayName(clusterId, SEQUENCE);
@@ -49,7 +50,7 @@ public record InheritedReplay(RemoveRecords command, ReplayPosition position) {
           (_, record) ->
               writer.writeRecord(
                   record.getCheckpointId() == unappliedId
-                      ? record.toBuilder().setCheckpointId(unappliedId + 1).build()
+                      ? record.toBuilder().setCheckpointId(checkpointId - 1).build()
                       : record));
       replay = writer.commitReplay(environment.getClock().getWallMillis());
     }

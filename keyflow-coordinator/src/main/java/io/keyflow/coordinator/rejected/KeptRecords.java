@@ -39,14 +39,22 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class KeptRecords {
   /**
-   * Equal records of one checkpoint are distinct events. Those of different ones are repetitions.
+   * Equal records of one group are distinct events. Those of different ones are repetitions.
+   *
+   * @param group a checkpoint ID, {@link #FIRST_REJECTIONS} or {@link #UNRESOLVED_RECORDS}
    */
-  private record Occurrence(long digest, long checkpointId) {}
+  private record Occurrence(long digest, long group) {}
 
   @FunctionalInterface
   private interface LineVisitor {
     void visitLine(byte[] line) throws IOException;
   }
+
+  /** The records in the replaced state's past that no replay has produced. */
+  private static final long FIRST_REJECTIONS = -1;
+
+  /** The records that the replaced state holds, or lists as replayable. */
+  private static final long UNRESOLVED_RECORDS = -2;
 
   private final StoredRecords stored;
   private final boolean isOwn;
@@ -59,7 +67,13 @@ public final class KeptRecords {
   private final Map<Occurrence, Integer> occurrenceCounts = new HashMap<>();
   private final Map<Long, Integer> keptCountsByDigest = new HashMap<>();
   private final Map<Long, Integer> savepointCountsByDigest = new HashMap<>();
+
+  /** The superseded records that the present pass has taken for the restored state's own. */
+  private final Map<Long, Integer> matchedCountsByDigest = new HashMap<>();
+
+  private final Set<Long> ambiguousSavepointDigests = new HashSet<>();
   private final Set<String> movedIds = new HashSet<>();
+  private final Set<Long> deferredDigests = new HashSet<>();
 
   /**
    * Prepares the selection for {@code restored}, whose objects are in {@code source}.
@@ -87,14 +101,15 @@ public final class KeptRecords {
   /** Returns the object with the records, or the default instance if there is no record. */
   public CheckpointObject writeRecords(CheckpointStore store, String objectName, long checkpointId)
       throws IOException {
-    LongPredicate isSuperseded = id -> id > ownCheckpoint.getCheckpointId();
+    LongPredicate isSuperseded = this::isSuperseded;
     ReplayPosition firstReplay = ReplayPosition.getDefaultInstance();
     LongStream.Builder digests = LongStream.builder();
     StoredRecords.Visitor indexer =
         (json, record) -> {
-          digests.add(computeDigest(record));
+          long digest = computeDigest(record);
+          digests.add(digest);
           if (skipped.mayIncludeOrigin(record)) {
-            repetitions.addOrigin(record, !json.has("id"));
+            repetitions.addOrigin(record, digest, !json.has("id"));
           }
         };
     stored.visitFiles(isSuperseded, indexer);
@@ -103,7 +118,7 @@ public final class KeptRecords {
       StoredRecords.Visitor collector =
           (_, record) -> {
             if (skipped.mayIncludeOrigin(record)) {
-              repetitions.addListedRecord(record);
+              repetitions.addListedRecord(record, computeDigest(record));
             }
           };
       stored.visitFiles(isSuperseded, collector);
@@ -114,10 +129,14 @@ public final class KeptRecords {
     if (!supersededDigests.isEmpty()) {
       visitSavepoint(
           line -> {
-            long digest = computeDigest(line);
+            ObjectNode json = RecordJson.parseRecord(line, line.length);
+            long digest = computeDigest(RecordJson.createReplayRecord(json, 0));
             if (savepointCountsByDigest.containsKey(digest)
                 || supersededDigests.removeDigest(digest)) {
               savepointCountsByDigest.merge(digest, 1, Integer::sum);
+              if (RecordJson.isAmbiguous(json)) {
+                ambiguousSavepointDigests.add(digest);
+              }
             }
           });
     }
@@ -132,22 +151,13 @@ public final class KeptRecords {
       stored.visitReplays(ownCheckpoint.getInput().getReplay(), isContinued, counter);
     }
     try (var writer = new KeptRecordWriter(store, objectName, checkpointId)) {
-      StoredRecords.Visitor selector =
-          (json, record) -> {
-            if (selectRecord(json, record, checkpointId) && addOccurrence(record)) {
-              List<Long> formerIds = new ArrayList<>();
-              // A replay is immutable, so its record remains available under its former IDs.
-              if (json.has("id")) {
-                movedIds.add(json.path("id").asString());
-                formerIds.addAll(record.getFormerCheckpointIdsList());
-                formerIds.add(record.getCheckpointId());
-              }
-              writer.writeRecord(json, formerIds);
-            }
-          };
-      stored.visitFiles(isSuperseded, selector);
-      stored.visitReplays(firstReplay, isSuperseded, selector);
-      replaced.visitHeldRecords(checkpointId, skipped, selector);
+      // The second pass keeps an ambiguous copy from displacing a replayable one.
+      writeSupersededRecords(writer, checkpointId, /* isAmbiguous= */ false);
+      if (!deferredDigests.isEmpty()) {
+        stored.visitFiles(
+            id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint), this::countAmbiguousRecord);
+        writeSupersededRecords(writer, checkpointId, /* isAmbiguous= */ true);
+      }
       if (!isOwn) {
         visitSavepoint(
             line -> {
@@ -177,17 +187,67 @@ public final class KeptRecords {
         .command();
   }
 
+  private void writeSupersededRecords(
+      KeptRecordWriter writer, long checkpointId, boolean isAmbiguous) throws IOException {
+    matchedCountsByDigest.clear();
+    StoredRecords.Visitor selector =
+        (json, record) -> {
+          boolean isCurrent =
+              !RecordJson.isAmbiguous(json) && !repetitions.isSuperseded(record.getCheckpointId());
+          if (!selectRecord(json, record, checkpointId)) {
+            return;
+          }
+          if (RecordJson.isAmbiguous(json) != isAmbiguous) {
+            if (!isAmbiguous) {
+              deferredDigests.add(computeDigest(record));
+            }
+            return;
+          }
+          boolean isUnresolved = json.has("id") || record.getCheckpointId() == checkpointId;
+          if (addOccurrence(record, isCurrent, isUnresolved)) {
+            List<Long> formerIds = new ArrayList<>();
+            // A replay is immutable, so its record remains available under its former IDs.
+            if (json.has("id")) {
+              movedIds.add(json.path("id").asString());
+              formerIds.addAll(record.getFormerCheckpointIdsList());
+              formerIds.add(record.getCheckpointId());
+            }
+            writer.writeRecord(json, formerIds);
+          }
+        };
+    stored.visitFiles(this::isSuperseded, selector);
+    stored.visitReplays(ReplayPosition.getDefaultInstance(), this::isSuperseded, selector);
+    replaced.visitHeldRecords(checkpointId, skipped, selector);
+  }
+
+  /** An ambiguous record that remains listed needs no second copy. */
+  private void countAmbiguousRecord(ObjectNode json, ReplayRecord record) {
+    if (RecordJson.isAmbiguous(json) && deferredDigests.contains(computeDigest(record))) {
+      keptCountsByDigest.merge(computeDigest(record), 1, Integer::sum);
+    }
+  }
+
+  private boolean isSuperseded(long checkpointId) {
+    return checkpointId > ownCheckpoint.getCheckpointId();
+  }
+
   /** Returns whether {@code record} is needed, and updates its ambiguity in {@code json}. */
   private boolean selectRecord(ObjectNode json, ReplayRecord record, long checkpointId) {
-    for (long formerId : record.getFormerCheckpointIdsList()) {
-      if (StoredRecords.precedesCheckpoint(formerId, ownCheckpoint)) {
-        RecordJson.clearLaterAmbiguity(json, formerId);
-        return true;
-      }
-    }
     long digest = computeDigest(record);
-    if (keptCountsByDigest.getOrDefault(digest, 0)
-        < savepointCountsByDigest.getOrDefault(digest, 0)) {
+    Optional<Long> formerId =
+        record.getFormerCheckpointIdsList().stream()
+            .filter(id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint))
+            .max(Long::compare);
+    formerId.ifPresent(id -> RecordJson.clearLaterAmbiguity(json, id));
+    if (formerId.isPresent()
+        || matchedCountsByDigest.getOrDefault(digest, 0)
+            < savepointCountsByDigest.getOrDefault(digest, 0)) {
+      if (ambiguousSavepointDigests.contains(digest)) {
+        RecordJson.markAmbiguous(json, checkpointId);
+      } else if (!isOwn && RecordJson.isAmbiguous(json)) {
+        return false; // The savepoint's replayable line is written instead.
+      }
+      matchedCountsByDigest.merge(digest, 1, Integer::sum);
       return true;
     }
     boolean mayDeriveFromTimer = record.getPartition().isEmpty() && !record.getStage().isEmpty();
@@ -198,12 +258,13 @@ public final class KeptRecords {
     }
     boolean followsState =
         isOwn
+            && !record.getFromReplay()
             && !repetitions.isSuperseded(ownCheckpoint.getCheckpointId())
             && !repetitions.isSuperseded(record.getCheckpointId());
     // Any other state can precede a dropped split, or have all of its records.
     boolean mayBeInState = mayDeriveFromTimer || (!followsState && skipped.isSplitDropped(record));
     if (skipped.isOriginAmbiguous(record)
-        || repetitions.mayBeRepetition(record)
+        || repetitions.mayBeRepetition(record, digest)
         || (mayBeInState && !isStateEmpty)) {
       RecordJson.markAmbiguous(json, checkpointId);
     }
@@ -218,21 +279,26 @@ public final class KeptRecords {
   }
 
   /** Returns false for a repetition of a record that is already kept. */
-  private boolean addOccurrence(ReplayRecord record) {
+  private boolean addOccurrence(ReplayRecord record, boolean isCurrent, boolean isUnresolved) {
     long digest = computeDigest(record);
-    // Without an origin, equal records of this cluster cannot be shown to be repetitions.
-    long checkpointId =
-        record.getPartition().isEmpty()
-            ? Long.signum(record.getCheckpointId())
-            : record.getCheckpointId();
-    int count =
-        requireNonNull(
-            occurrenceCounts.merge(new Occurrence(digest, checkpointId), 1, Integer::sum));
+    int count = countOccurrence(digest, record.getCheckpointId());
+    boolean lacksOrigin = record.getPartition().isEmpty();
+    if (isCurrent && lacksOrigin && !record.getFromReplay()) {
+      count = Math.max(count, countOccurrence(digest, FIRST_REJECTIONS));
+    }
+    // Version 0.1.0, which stored no payload, listed a record again after a restore.
+    if (isCurrent && isUnresolved && (lacksOrigin || record.hasPayload())) {
+      count = Math.max(count, countOccurrence(digest, UNRESOLVED_RECORDS));
+    }
     if (count <= keptCountsByDigest.getOrDefault(digest, 0)) {
       return false;
     }
     keptCountsByDigest.put(digest, count);
     return true;
+  }
+
+  private int countOccurrence(long digest, long group) {
+    return requireNonNull(occurrenceCounts.merge(new Occurrence(digest, group), 1, Integer::sum));
   }
 
   private void visitSavepoint(LineVisitor visitor) throws IOException {
@@ -251,8 +317,11 @@ public final class KeptRecords {
             .clearCheckpointId()
             .clearFormerCheckpointIds()
             .clearPartitionShared()
-            .clearSplitIdentity()
+            .clearFromReplay()
             .clearLate();
+    if (skipped.hasStableSplitName(record)) {
+      identity.clearSplitIdentity();
+    }
     if (!record.getPartition().isEmpty()) {
       identity.clearTimestampMillis();
     }

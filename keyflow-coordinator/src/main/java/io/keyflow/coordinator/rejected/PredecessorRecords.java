@@ -142,7 +142,7 @@ public final class PredecessorRecords {
               store, RejectedFile.getName(clusterId, restored.getCheckpointId() + 1, sink));
       writersBySink.put(sink, writer);
     }
-    ByteWriter json = Replays.formatRecord(record, UNAPPLIED_CAUSE).finishJson();
+    ByteWriter json = Replays.formatFailedRecord(record, UNAPPLIED_CAUSE).finishJson();
     writer.writeLine(json.getArray(), json.getPosition());
     recordCount++;
   }

@@ -76,7 +76,14 @@ public final class RecordJson {
    * the binary form of an event.
    */
   public static ObjectNode shortenRecord(ObjectNode record) {
-    record.remove(List.of("payload_base64", "schema_base64", "input_names", "split_identity"));
+    record.remove(
+        List.of(
+            "payload_base64",
+            "schema_base64",
+            "input_names",
+            "split_identity",
+            "from_replay",
+            "was_held"));
     boolean isShortened = shortenStrings(record);
     if (record.get("headers") instanceof ArrayNode headers) {
       while (headers.size() > MAX_PREVIEW_HEADER_COUNT) {
@@ -114,6 +121,10 @@ public final class RecordJson {
       formerCheckpointIds.forEach(kept.putArray(FORMER_CHECKPOINT_IDS)::add);
     }
     return JSON.writeValueAsBytes(kept);
+  }
+
+  static boolean isAmbiguous(JsonNode record) {
+    return record.has(AMBIGUOUS_SINCE);
   }
 
   /** Notes that the restore of {@code checkpointId} may make the job repeat {@code record}. */
@@ -161,6 +172,7 @@ public final class RecordJson {
             .setSource(record.path("source").asString(""))
             .setPartition(record.path("partition").asString(""))
             .setSplitIdentity(record.path("split_identity").asString(""))
+            .setFromReplay(record.has("from_replay"))
             .setOffset(record.path("offset").asLong(0))
             .setStage(record.path("stage").asString(""))
             .setSink(record.path("sink").asString(""))

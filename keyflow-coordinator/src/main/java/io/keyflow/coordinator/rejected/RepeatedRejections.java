@@ -46,6 +46,15 @@ public final class RepeatedRejections {
   private final ReplayPosition position;
   private final Map<Long, Set<Rejection>> rejectionsByOrigin = new HashMap<>();
 
+  /** The first origin that was seen for a line of a file, which can have had several names. */
+  private final Map<Long, Long> firstOriginsByLine = new HashMap<>();
+
+  /**
+   * Where names do not tell splits apart: the digest of the records at an offset, or 0 if they
+   * differ.
+   */
+  private final Map<Long, Long> digestsByOffset = new HashMap<>();
+
   private long firstOriginLossCheckpointId = Long.MAX_VALUE;
 
   /** {@code position} is that of the state that the restore replaces. */
@@ -56,7 +65,7 @@ public final class RepeatedRejections {
   }
 
   /** Tracks the origin of {@code record} if it can have been rejected again. */
-  void addOrigin(ReplayRecord record, boolean isReplayed) {
+  void addOrigin(ReplayRecord record, long digest, boolean isReplayed) {
     if (isReplayed && !record.getPartition().isEmpty() && skipped.mayLoseOrigin(record)) {
       firstOriginLossCheckpointId = Math.min(firstOriginLossCheckpointId, record.getCheckpointId());
     }
@@ -64,11 +73,20 @@ public final class RepeatedRejections {
       rejectionsByOrigin
           .computeIfAbsent(identifyOrigin(record), _ -> HashSet.newHashSet(1))
           .add(new Rejection(record, isReplayed));
+      if (!record.getPartition().isEmpty() && !skipped.hasStableSplitName(record)) {
+        firstOriginLossCheckpointId = 0;
+        digestsByOffset.merge(identifyOffset(record), digest, RepeatedRejections::mergeDigests);
+        firstOriginsByLine.putIfAbsent(identifyLine(record), identifyOrigin(record));
+      }
     }
   }
 
   /** Adds a listed record, after all calls of {@link #addOrigin}. */
-  void addListedRecord(ReplayRecord record) {
+  void addListedRecord(ReplayRecord record, long digest) {
+    if (!record.getPartition().isEmpty() && !digestsByOffset.isEmpty()) {
+      digestsByOffset.computeIfPresent(
+          identifyOffset(record), (_, other) -> mergeDigests(other, digest));
+    }
     Set<Rejection> rejections = rejectionsByOrigin.get(identifyOrigin(record));
     if (rejections != null) {
       rejections.add(new Rejection(record, false));
@@ -85,11 +103,12 @@ public final class RepeatedRejections {
   }
 
   /**
-   * Returns whether {@code record} has no origin, and another record can stand for the same event.
+   * Returns whether another record can stand for the same event, although the origins do not show
+   * it.
    */
-  boolean mayBeRepetition(ReplayRecord record) {
+  boolean mayBeRepetition(ReplayRecord record, long digest) {
     if (!record.getPartition().isEmpty()) {
-      return false;
+      return !digestsByOffset.isEmpty() && mayHaveOtherName(record, digest);
     }
     long checkpointId = record.getCheckpointId();
     if (!record.getStage().isEmpty()
@@ -108,7 +127,26 @@ public final class RepeatedRejections {
     }
     var rejection = new Rejection(record, false);
     return rejectionsByOrigin.getOrDefault(identifyOrigin(record), Set.of()).stream()
-        .anyMatch(other -> isCoveredBy(rejection, other));
+        .anyMatch(other -> hasSameSplit(record, other) && isCoveredBy(rejection, other));
+  }
+
+  private boolean mayHaveOtherName(ReplayRecord record, long digest) {
+    if (record.getSplitIdentity().isEmpty()) {
+      return digestsByOffset.getOrDefault(identifyOffset(record), digest) != digest;
+    }
+    long origin = identifyOrigin(record);
+    return firstOriginsByLine.getOrDefault(identifyLine(record), origin) != origin;
+  }
+
+  /** {@code other} has the split name and the offset of {@code record}. */
+  private boolean hasSameSplit(ReplayRecord record, Rejection other) {
+    if (!record.getSplitIdentity().isEmpty() && !other.splitIdentity().isEmpty()) {
+      return record.getSplitIdentity().equals(other.splitIdentity());
+    }
+    return skipped.hasStableSplitName(record)
+        || (record.getFromReplay()
+            && other.isReplayed()
+            && other.checkpointId() < record.getCheckpointId());
   }
 
   private boolean isCoveredBy(Rejection rejection, Rejection other) {
@@ -125,12 +163,7 @@ public final class RepeatedRejections {
                   && other.typeDigest() != rejection.typeDigest()
               : isUpstream(other.stage(), rejection.stage()));
     }
-    boolean isSameSplit =
-        other.splitIdentity().equals(rejection.splitIdentity())
-            || other.splitIdentity().isEmpty()
-            || rejection.splitIdentity().isEmpty();
-    return isSameSplit
-        && other.checkpointId() != rejection.checkpointId()
+    return other.checkpointId() != rejection.checkpointId()
         && (isOtherCurrent
             || (isSameStage ? isOtherEarlier : isUpstream(other.stage(), rejection.stage())));
   }
@@ -150,6 +183,26 @@ public final class RepeatedRejections {
       }
     }
     return names.contains(upstreamName);
+  }
+
+  private static long mergeDigests(long first, long second) {
+    return first == second ? first : 0;
+  }
+
+  private long identifyOffset(ReplayRecord record) {
+    return DigestMultiset.computeDigest(reduceToOffset(record).build());
+  }
+
+  private long identifyLine(ReplayRecord record) {
+    return DigestMultiset.computeDigest(
+        reduceToOffset(record).setSplitIdentity(record.getSplitIdentity()).build());
+  }
+
+  /** Keeps the split's name only if that cannot change. */
+  private ReplayRecord.Builder reduceToOffset(ReplayRecord record) {
+    return ReplayRecord.newBuilder()
+        .setPartition(skipped.canBeRenamed(record) ? "" : record.getPartition())
+        .setOffset(record.getOffset());
   }
 
   /** Without an origin, uses what a replay preserves: output's content, or an event's timestamp. */

@@ -40,10 +40,10 @@ public record ReplacedState(
           ReplayRecord record = RecordJson.parseLine(line);
           if (!restoredDigests.removeDigest(DigestMultiset.computeDigest(record))) {
             // A held event has only the name of its split, which another can have taken since.
-            if (record.getPartition().isEmpty() || skipped.isOriginAmbiguous(record)) {
+            if (record.getPartition().isEmpty()
+                || skipped.mayIncludeOrigin(record)
+                || !skipped.mayPrecedeSplit(record)) {
               visitLine(line, checkpointId, visitor);
-            } else if (skipped.mayIncludeOrigin(record) || !skipped.mayPrecedeSplit(record)) {
-              visitLine(identities.addIdentity(line), checkpointId, visitor);
             } else {
               ObjectNode json =
                   RecordJson.parseRecord(line, line.length).put("split_identity", UNKNOWN_IDENTITY);

@@ -45,6 +45,7 @@ import io.keyflow.runtime.SafeText;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -585,6 +586,14 @@ public final class RestoreProcedure {
     private boolean dropsReflectedInput;
 
     /**
+     * Whether the replaced state or the restored one has read a split that the job no longer has.
+     */
+    private boolean dropsSplit;
+
+    /** Whether another cluster, whose state or records this one takes, has dropped a split. */
+    private boolean inheritsDrop;
+
+    /**
      * {@code originalInput} has the positions of the state in {@code source}, before any repair.
      */
     RecordImporter(
@@ -678,10 +687,23 @@ public final class RestoreProcedure {
                           split.getNextOffset() > 0
                               && !identities.contains(split.getIdentity())
                               && !repair.droppedSplits().contains(split));
+      long lastDropId =
+          Math.max(
+              operations.getMetadata().getDroppedInputCheckpointId(),
+              DropMarkers.readLastCheckpointId(store, start.findLostCluster().orElse(clusterId)));
+      inheritsDrop =
+          (lastDropId > 0 && start.findLostCluster().isPresent())
+              || (!isOwn && DropMarkers.hasSavepointMarker(source));
+      dropsSplit =
+          dropsReflectedInput
+              || repair.droppedSplits().stream().anyMatch(split -> split.getNextOffset() > 0);
       CheckpointObject kept =
           keepsState && isOwn
               ? CheckpointObject.getDefaultInstance()
-              : keepRecords(repair, isOwn, nextName.get(), checkpointId);
+              : keepRecords(repair, isOwn, lastDropId, nextName.get(), checkpointId);
+      if (dropsSplit || inheritsDrop) {
+        DropMarkers.writeMarker(store, clusterId, checkpointId);
+      }
       if (kept.getOutputsCount() > 0) {
         manifest.addObjects(kept);
         keptCount += kept.getOutputs(0).getRecordCount();
@@ -744,7 +766,7 @@ public final class RestoreProcedure {
     }
 
     private CheckpointObject keepRecords(
-        InputRepair repair, boolean isOwn, String objectName, long checkpointId)
+        InputRepair repair, boolean isOwn, long lastDropId, String objectName, long checkpointId)
         throws IOException {
       Manifest restored = repair.manifest();
       long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
@@ -772,16 +794,24 @@ public final class RestoreProcedure {
       List<SplitPosition> starts = new ArrayList<>(restored.getInput().getSplitsList());
       starts.removeIf(split -> !deployment.sources().containsKey(split.getId().getSource()));
       starts.addAll(InputMigration.discoverSplits(deployment.sources()));
+      Set<String> identities =
+          starts.stream()
+              .map(SplitPosition::getIdentity)
+              .collect(Collectors.toCollection(HashSet::new));
+      restored.getInput().getSplitsList().forEach(split -> identities.add(split.getIdentity()));
+      boolean dropsReplacedSplit =
+          replaced.input().getSplitsList().stream()
+              .anyMatch(
+                  split -> split.getNextOffset() > 0 && !identities.contains(split.getIdentity()));
+      dropsSplit |= dropsReplacedSplit;
       // Another cluster's savepoint of release 0.2.0 does not tell which records its state lacks.
       boolean areRecordsKnown = isOwn || restored.hasRejectedRecords() || start.request().empty();
-      boolean isAnySkipped = !areRecordsKnown || !repair.skippedInput().isEmpty();
+      boolean isAnySkipped =
+          !areRecordsKnown || dropsReplacedSplit || !repair.skippedInput().isEmpty();
       boolean areDropsUnknown =
           !areRecordsKnown
               || (start.findLostCluster().isPresent() && (isAnySkipped || start.request().empty()));
-      long droppingId = metadata.getDroppedInputCheckpointId();
-      if (isOwn && droppingId <= restored.getCheckpointId()) {
-        droppingId = 0;
-      }
+      long droppingId = isOwn && lastDropId <= restored.getCheckpointId() ? 0 : lastDropId;
       var skipped =
           new SkippedInput(
               deployment.sources(),
@@ -789,7 +819,8 @@ public final class RestoreProcedure {
               areRecordsKnown ? originalInput : InputPosition.getDefaultInstance(),
               starts,
               isAnySkipped,
-              areDropsUnknown ? Long.MAX_VALUE : droppingId);
+              areDropsUnknown && droppingId == 0 ? Long.MAX_VALUE : droppingId,
+              lastDropId > 0 || inheritsDrop);
       var records =
           new KeptRecords(
               stored,

@@ -74,9 +74,11 @@ public final class SavepointProcedure {
                 .copyToSavepoint(
                     copy, target, Savepoints.getObjectName(copy, copy.getObjectsCount()));
         SavepointMarkers.writeMarker(store, copy);
+        DropMarkers.copyToSavepoint(store, copy.getClusterId(), target);
         new ManifestStore(target)
             .writeManifest(
                 Savepoints.MANIFEST_NAME, copy.toBuilder().setRejectedRecords(records).build());
+
         environment
             .getEventLog()
             .recordEvent(

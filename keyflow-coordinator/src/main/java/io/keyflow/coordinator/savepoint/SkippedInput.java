@@ -63,6 +63,7 @@ public final class SkippedInput {
   private final Set<String> readIdentities;
   private final boolean isAnySkipped;
   private final long lastDropCheckpointId;
+  private final boolean wasAnySplitDropped;
 
   /**
    * Compares three sets of positions.
@@ -70,7 +71,10 @@ public final class SkippedInput {
    * @param previous those before the restore
    * @param reflected those up to which the restored state accounts for every record
    * @param starts those at which reading continues. The first of a split counts
-   * @param lastDropCheckpointId after it, a split can have lost its position only by a rename
+   * @param lastDropCheckpointId after it, a split can have lost its position only by a rename. 0 if
+   *     the restored state follows it, and {@code Long.MAX_VALUE} if it is unknown
+   * @param wasAnySplitDropped whether an earlier restore has dropped one, before or after the
+   *     restored state
    */
   SkippedInput(
       Map<String, Source> sources,
@@ -78,7 +82,9 @@ public final class SkippedInput {
       InputPosition reflected,
       List<SplitPosition> starts,
       boolean isAnySkipped,
-      long lastDropCheckpointId) {
+      long lastDropCheckpointId,
+      boolean wasAnySplitDropped) {
+    this.wasAnySplitDropped = wasAnySplitDropped;
     this.sources = sources;
     this.lastDropCheckpointId = lastDropCheckpointId;
     this.previous = new Positions(previous.getSplitsList());
@@ -91,7 +97,7 @@ public final class SkippedInput {
     for (SplitPosition split : previous.getSplitsList()) {
       OffsetBounds bounds = computeBounds(split);
       isAnyUnskipped |= bounds.unskippedEnd() > 0;
-      if (canBeRenamed(split)) {
+      if (canBeRenamed(split.getId().getSource(), split.getId().getSplit(), split.getIdentity())) {
         boundsByGroup.merge(
             new SplitGroup(split.getId().getSource(), ""), bounds, OffsetBounds::mergeWith);
         boundsByGroup.merge(
@@ -101,13 +107,19 @@ public final class SkippedInput {
     this.isAllSkipped = !isAnyUnskipped;
   }
 
-  /** Empty state also lacks splits that were dropped before a lost log, which nothing reports. */
+  /** Empty state also lacks the splits that release 0.2.0 has dropped, which nothing reports. */
   public boolean isEmpty() {
-    return !isAnySkipped && !reflected.bySplitName().isEmpty();
+    return !isAnySkipped && !mayLackDroppedSplit() && !reflected.bySplitName().isEmpty();
   }
 
-  /** Returns whether neither the replaced state nor the restored one has the record's split. */
+  /**
+   * Returns whether neither the replaced state nor the restored one is known to have the record's
+   * split.
+   */
   public boolean isSplitDropped(ReplayRecord record) {
+    if (wasAnySplitDropped && hasOnlySplitName(record)) {
+      return true;
+    }
     return !record.getPartition().isEmpty()
         && Stream.of(previous, reflected)
             .allMatch(
@@ -117,13 +129,22 @@ public final class SkippedInput {
                         : listByIdentity(positions, record).isEmpty());
   }
 
+  /** Returns whether the name of the record's split has always meant the same data. */
+  public boolean hasStableSplitName(ReplayRecord record) {
+    return !wasAnySplitDropped && !canBeRenamed(record);
+  }
+
+  /** Returns whether the record's split keeps its position under a new name, as a file does. */
+  public boolean canBeRenamed(ReplayRecord record) {
+    return canBeRenamed(record.getSource(), record.getPartition(), record.getSplitIdentity());
+  }
+
   /** Returns whether a held event can derive from an earlier split with the name of its origin. */
   public boolean mayPrecedeSplit(ReplayRecord event) {
-    return (lastDropCheckpointId > 0 && lastDropCheckpointId < Long.MAX_VALUE)
-        || previous
-            .findPosition(event)
-            .filter(position -> event.getOffset() < position.getNextOffset())
-            .isEmpty();
+    return previous
+        .findPosition(event)
+        .filter(position -> event.getOffset() < position.getNextOffset())
+        .isEmpty();
   }
 
   /** Returns whether {@code record} is lost, or can be, unless the restore keeps it. */
@@ -134,7 +155,11 @@ public final class SkippedInput {
   /** Returns whether {@code record} can derive from skipped input as well as from other input. */
   public boolean isOriginAmbiguous(ReplayRecord record) {
     if (record.getPartition().isEmpty()) {
-      return isAnySkipped && !isAllSkipped && !record.getStage().isEmpty();
+      return includesOrigin(record)
+          && (record.getStage().isEmpty() ? !isAnySkipped : !isAllSkipped);
+    }
+    if (mayLackDroppedSplit() && hasOnlySplitName(record) && !includesOrigin(record)) {
+      return true;
     }
     if (hasUniqueIdentity(record)) {
       return false;
@@ -161,7 +186,10 @@ public final class SkippedInput {
     return !sources.containsKey(record.getSource())
         || previous
             .findPosition(record)
-            .filter(position -> position.getIdentity().equals(record.getSplitIdentity()))
+            .filter(
+                position ->
+                    hasStableSplitName(record)
+                        || position.getIdentity().equals(record.getSplitIdentity()))
             .isEmpty();
   }
 
@@ -188,7 +216,8 @@ public final class SkippedInput {
    */
   boolean includesOrigin(ReplayRecord record) {
     if (record.getPartition().isEmpty()) {
-      return isAnySkipped && !(record.getSink().isEmpty() && record.getStage().isEmpty());
+      return (isAnySkipped || mayLackDroppedSplit())
+          && !(record.getSink().isEmpty() && record.getStage().isEmpty());
     }
     if (hasUniqueIdentity(record)
         && (!isEmpty() || readIdentities.contains(record.getSplitIdentity()))) {
@@ -226,15 +255,22 @@ public final class SkippedInput {
                     : Optional.empty());
   }
 
-  /** If the job lacks the source of {@code split}, any of its sources can be the successor. */
-  private boolean canBeRenamed(SplitPosition split) {
-    Source own = sources.get(split.getId().getSource());
+  private boolean mayLackDroppedSplit() {
+    return lastDropCheckpointId > 0 && lastDropCheckpointId < Long.MAX_VALUE;
+  }
+
+  /**
+   * Release 0.2.0 stored no identity, and a stage does not know that of a held or replayed event.
+   */
+  private static boolean hasOnlySplitName(ReplayRecord record) {
+    return !record.getPartition().isEmpty() && record.getSplitIdentity().isEmpty();
+  }
+
+  /** If the job lacks {@code sourceName}, any of its sources can be the successor. */
+  private boolean canBeRenamed(String sourceName, String splitName, String identity) {
+    Source own = sources.get(sourceName);
     return (own == null ? sources.values().stream() : Stream.of(own))
-        .anyMatch(
-            source ->
-                source
-                    .identifyData(split.getId().getSplit(), split.getIdentity())
-                    .equals(Optional.of(split.getIdentity())));
+        .anyMatch(source -> source.identifyData(splitName, identity).equals(Optional.of(identity)));
   }
 
   /** Release 0.2.0 stored no identity, and files with the same first line share one. */

@@ -58,11 +58,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** A coordinator without workers, whose checkpoints the test writes, and its procedures. */
 final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
   public record Sections(LeaseConfig lease, CheckpointConfig checkpoint, RecoveryConfig recovery) {}
+
+  /** Completes a checkpoint that a procedure has requested. */
+  @FunctionalInterface
+  interface CheckpointWriter {
+    void completeCheckpoint(RestoreFixture cluster) throws IOException;
+  }
 
   /** What the clusters of one test share. */
   static final class Services {
@@ -73,10 +80,18 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     final FaultPeriod sinkOutage = new FaultPeriod(events);
     String sinkName = "alerts";
     String splitIdentity = "topic";
+
+    /** Whether a split keeps its position under another name. */
+    boolean hasFiles;
+
     Runnable publicationListener = () -> {};
 
-    /** The offsets of the held events of each state, which the manifest's size identifies. */
-    private final List<List<Integer>> heldOffsetsByStateSize = new ArrayList<>(List.of(List.of()));
+    Supplier<Source> sourceFactory = this::createSource;
+    CheckpointWriter checkpointWriter =
+        cluster -> cluster.completeCheckpoint(cluster.liveOffset, "alerts");
+
+    /** The held events of each state, which the manifest's size identifies. */
+    final List<HeldEventReader> heldEventsByStateSize = new ArrayList<>(List.of(_ -> {}));
 
     private final Map<String, SimulatedStore> storesByUri = new HashMap<>();
     final Map<String, Long> publishedIds = new HashMap<>();
@@ -92,8 +107,12 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     }
 
     private HeldEventReader readHeldEvents(CheckpointReader reader) {
+      return heldEventsByStateSize.get((int) reader.getManifest().getStateBytes());
+    }
+
+    private static HeldEventReader createHeldEvents(List<Integer> offsets) {
       return visitor -> {
-        for (int offset : heldOffsetsByStateSize.get((int) reader.getManifest().getStateBytes())) {
+        for (int offset : offsets) {
           visitor.visitEvent(
               new RejectedRecordJson()
                   .addOrigin("input", "0", offset)
@@ -114,7 +133,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
       return new Source() {
         @Override
         public Optional<String> identifyData(String splitId, String identity) {
-          return view.identifyData(splitId, identity);
+          return hasFiles ? Optional.of(identity) : view.identifyData(splitId, identity);
         }
 
         @Override
@@ -226,7 +245,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
         new JobDeployment(
             new JobGraph(List.of(), List.of(), List.of()),
             "job",
-            Map.of("input", services.createSource()),
+            Map.of("input", services.sourceFactory.get()),
             sinks,
             store,
             ClusterLocation.newBuilder().addCoordinators(host).setStore(storeUri).build());
@@ -283,6 +302,16 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
 
   /** Completes a checkpoint that has read every split up to {@code nextOffset}, and all replays. */
   void completeCheckpoint(long nextOffset, String sink, String... values) throws IOException {
+    completeCheckpoint(
+        _ -> nextOffset, Services.createHeldEvents(heldEventOffsets), sink, List.of(values));
+  }
+
+  void completeCheckpoint(
+      ToLongFunction<String> nextOffsetBySplitName,
+      HeldEventReader heldEvents,
+      String sink,
+      List<String> values)
+      throws IOException {
     ClusterMetadata metadata = getMetadata();
     long id = metadata.getLastCheckpointId() + 1;
     long attempt = metadata.getAttempt().getNumber();
@@ -295,13 +324,15 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     manifest
         .getInputBuilder()
         .getSplitsBuilderList()
-        .forEach(split -> split.setNextOffset(nextOffset));
+        .forEach(
+            split ->
+                split.setNextOffset(nextOffsetBySplitName.applyAsLong(split.getId().getSplit())));
     manifest
         .getInputBuilder()
         .getReplayBuilder()
         .setSequence(metadata.getOutput().getCatalogVersion() + 1);
-    manifest.setStateBytes(services.heldOffsetsByStateSize.size());
-    services.heldOffsetsByStateSize.add(heldEventOffsets);
+    manifest.setStateBytes(services.heldEventsByStateSize.size());
+    services.heldEventsByStateSize.add(heldEvents);
     for (int offset : heldRecordOffsets) {
       manifest.getInputBuilder().getSplitsBuilder(0).addHeldRecordsBuilder().setOffset(offset);
     }
@@ -368,7 +399,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
             (_, method, arguments) -> {
               services.events.runDueEvents();
               if (method.getName().equals("takeCheckpoint")) {
-                completeCheckpoint(liveOffset, "alerts");
+                services.checkpointWriter.completeCheckpoint(this);
                 return operations.pinCheckpoint(
                     MetadataQueries.getDurableCheckpointId(getMetadata()).value());
               }

@@ -13,7 +13,6 @@ import io.keyflow.coordinator.rejected.RejectedFile;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.Removal;
 import io.keyflow.coordinator.store.OwnerCheck;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -482,7 +481,6 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "held-event-of-recreated-topic", message = "kept records")
   void keepsTheHeldEventOfATopicThatWasRecreatedBeforeALostLog() throws IOException {
     recreateTopicOfAHeldEvent();
     loseLog();
@@ -531,8 +529,8 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "repeated-restores-of-dropped-files", message = "replayable records")
   void keepsOneRecordThatWasRejectedUnderTwoNamesOfADroppedFile() throws Exception {
+    services.hasFiles = true;
     cluster.writeSavepoint("savepoint");
     for (String name : List.of("a.jsonl", "a.jsonl.1")) {
       cluster.restoreState(requestSavepoint("savepoint", false));

@@ -62,7 +62,8 @@ class SkippedInputTest {
             InputPosition.getDefaultInstance(),
             List.of(remaining.toBuilder().clearNextOffset().build()),
             true,
-            0);
+            0,
+            false);
     ReplayRecord record =
         ReplayRecord.newBuilder()
             .setSource("input")
@@ -97,7 +98,8 @@ class SkippedInputTest {
             InputPosition.getDefaultInstance(),
             List.of(start),
             true,
-            2)
+            2,
+            true)
         .includesOrigin(
             ReplayRecord.newBuilder()
                 .setCheckpointId(1)

@@ -18,12 +18,20 @@ public final class RejectedRecord {
   }
 
   public RejectedRecord(SplitCatalog splits, int splitNumber, long offset, String cause) {
-    this(splits.findSplit(splitNumber).orElse(null), offset, cause);
+    this(
+        splits.findSplit(splitNumber).orElse(null),
+        offset,
+        SplitCatalog.isHeldNumber(splitNumber),
+        cause);
   }
 
   /** {@code split} is null for a record that derives from a timer. */
   public RejectedRecord(@Nullable SplitId split, long offset, String cause) {
-    this(new RejectedRecordJson());
+    this(split, offset, false, cause);
+  }
+
+  private RejectedRecord(@Nullable SplitId split, long offset, boolean wasHeld, String cause) {
+    this(new RejectedRecordJson().addHistory(ReplayedOffsets.hasMark(offset), wasHeld));
     if (split != null) {
       json.addOrigin(split.getSource(), split.getSplit(), ReplayedOffsets.removeMark(offset));
     }

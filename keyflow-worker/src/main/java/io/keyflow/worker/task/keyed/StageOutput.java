@@ -8,7 +8,6 @@ import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.KeyedFunctionException;
 import io.keyflow.operators.OperatorOutput;
-import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.operators.RecordOrigin;
 import io.keyflow.operators.RejectedEvent;
@@ -137,14 +136,9 @@ final class StageOutput<O> implements OperatorOutput<O> {
 
   @Override
   public int findSplit(RecordOrigin origin) {
-    int number =
-        requireNonNull(splits)
-            .getNumber(
-                SplitId.newBuilder()
-                    .setSource(origin.source())
-                    .setSplit(origin.partition())
-                    .build());
-    return number < 0 ? RecordLayout.NO_SPLIT : number;
+    return requireNonNull(splits)
+        .getHeldNumber(
+            SplitId.newBuilder().setSource(origin.source()).setSplit(origin.partition()).build());
   }
 
   @Override

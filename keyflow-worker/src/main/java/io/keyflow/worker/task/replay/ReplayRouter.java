@@ -121,7 +121,7 @@ final class ReplayRouter {
   }
 
   private void rejectRecord(ReplayRecord record, String cause) {
-    output.rejectRecord(new RejectedRecord(Replays.formatRecord(record, cause)));
+    output.rejectRecord(new RejectedRecord(Replays.formatFailedRecord(record, cause)));
   }
 
   private SplitId getSplit(ReplayRecord record) {

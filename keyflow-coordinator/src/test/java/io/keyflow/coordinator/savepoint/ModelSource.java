@@ -1,0 +1,79 @@
+package io.keyflow.coordinator.savepoint;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.connector.PositionVerifier;
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.api.connector.SplitPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Files or a topic's partitions, which a test renames, deletes and recreates. */
+final class ModelSource implements Source {
+  /** An event's offset is its index. */
+  static final class Split {
+    final String identity;
+    final List<Integer> eventIds = new ArrayList<>();
+    int startOffset;
+
+    Split(String identity) {
+      this.identity = identity;
+    }
+  }
+
+  final Map<String, Split> splitsByName = new TreeMap<>();
+  final boolean hasFiles;
+
+  ModelSource(boolean hasFiles) {
+    this.hasFiles = hasFiles;
+  }
+
+  Split getSplit(String name) {
+    return requireNonNull(splitsByName.get(name), name);
+  }
+
+  @Override
+  public Optional<String> identifyData(String splitId, String identity) {
+    return Optional.of(hasFiles ? identity : splitId);
+  }
+
+  @Override
+  public SplitEnumerator createEnumerator() {
+    return new SplitEnumerator() {
+      @Override
+      public List<SplitPosition> discoverSplits() {
+        return splitsByName.keySet().stream().map(name -> getStart(name)).toList();
+      }
+
+      @Override
+      public long getFirstOffset(SplitPosition discovered) {
+        return 0;
+      }
+    };
+  }
+
+  @Override
+  public PositionVerifier createPositionVerifier() {
+    return resume -> {
+      SplitPosition start = getStart(resume.position().splitId());
+      return start.identity().equals(resume.position().identity())
+              && start.offset() <= resume.position().offset()
+          ? Optional.empty()
+          : Optional.of(new PositionVerifier.Repair(start, "its input is gone"));
+    };
+  }
+
+  @Override
+  public SourceReader createReader() {
+    throw new UnsupportedOperationException("ModelJob reads splitsByName directly");
+  }
+
+  private SplitPosition getStart(String name) {
+    return new SplitPosition(name, getSplit(name).identity, getSplit(name).startOffset);
+  }
+}
