@@ -42,8 +42,9 @@ public final class KeptRecords {
    * Equal records of one group are distinct events. Those of different ones are repetitions.
    *
    * @param group a checkpoint ID, {@link #FIRST_REJECTIONS} or {@link #UNRESOLVED_RECORDS}
+   * @param isAmbiguous such a record can repeat a replayable one of its checkpoint
    */
-  private record Occurrence(long digest, long group) {}
+  private record Occurrence(long digest, long group, boolean isAmbiguous) {}
 
   @FunctionalInterface
   private interface LineVisitor {
@@ -192,8 +193,7 @@ public final class KeptRecords {
     matchedCountsByDigest.clear();
     StoredRecords.Visitor selector =
         (json, record) -> {
-          boolean isCurrent =
-              !RecordJson.isAmbiguous(json) && !repetitions.isSuperseded(record.getCheckpointId());
+          boolean wasAmbiguous = RecordJson.isAmbiguous(json);
           if (!selectRecord(json, record, checkpointId)) {
             return;
           }
@@ -204,7 +204,7 @@ public final class KeptRecords {
             return;
           }
           boolean isUnresolved = json.has("id") || record.getCheckpointId() == checkpointId;
-          if (addOccurrence(record, isCurrent, isUnresolved)) {
+          if (addOccurrence(record, wasAmbiguous, isUnresolved)) {
             List<Long> formerIds = new ArrayList<>();
             // A replay is immutable, so its record remains available under its former IDs.
             if (json.has("id")) {
@@ -279,16 +279,17 @@ public final class KeptRecords {
   }
 
   /** Returns false for a repetition of a record that is already kept. */
-  private boolean addOccurrence(ReplayRecord record, boolean isCurrent, boolean isUnresolved) {
+  private boolean addOccurrence(ReplayRecord record, boolean wasAmbiguous, boolean isUnresolved) {
     long digest = computeDigest(record);
-    int count = countOccurrence(digest, record.getCheckpointId());
+    int count = countOccurrence(new Occurrence(digest, record.getCheckpointId(), wasAmbiguous));
+    boolean isCurrent = !wasAmbiguous && !repetitions.isSuperseded(record.getCheckpointId());
     boolean lacksOrigin = record.getPartition().isEmpty();
     if (isCurrent && lacksOrigin && !record.getFromReplay()) {
-      count = Math.max(count, countOccurrence(digest, FIRST_REJECTIONS));
+      count = Math.max(count, countOccurrence(new Occurrence(digest, FIRST_REJECTIONS, false)));
     }
     // Version 0.1.0, which stored no payload, listed a record again after a restore.
     if (isCurrent && isUnresolved && (lacksOrigin || record.hasPayload())) {
-      count = Math.max(count, countOccurrence(digest, UNRESOLVED_RECORDS));
+      count = Math.max(count, countOccurrence(new Occurrence(digest, UNRESOLVED_RECORDS, false)));
     }
     if (count <= keptCountsByDigest.getOrDefault(digest, 0)) {
       return false;
@@ -297,8 +298,8 @@ public final class KeptRecords {
     return true;
   }
 
-  private int countOccurrence(long digest, long group) {
-    return requireNonNull(occurrenceCounts.merge(new Occurrence(digest, group), 1, Integer::sum));
+  private int countOccurrence(Occurrence occurrence) {
+    return requireNonNull(occurrenceCounts.merge(occurrence, 1, Integer::sum));
   }
 
   private void visitSavepoint(LineVisitor visitor) throws IOException {

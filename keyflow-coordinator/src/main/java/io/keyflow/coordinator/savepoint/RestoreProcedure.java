@@ -4,7 +4,6 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
-import io.keyflow.checkpoint.DamagedObjects;
 import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
@@ -54,6 +53,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Replaces the job's state with a savepoint, a checkpoint or nothing. The result always gets a new
@@ -168,7 +168,7 @@ public final class RestoreProcedure {
     }
     InputPosition previous =
         metadata.getCheckpointsCount() == 0 && predecessorId.isPresent()
-            ? readLastManifest(predecessorId.get()).getInput()
+            ? openCheckpoint(findLastManifestName(predecessorId)).manifest().getInput()
             : metadata.getInput();
     boolean isOlderState = request.uri() != null || request.checkpointId() != null;
     List<SplitPosition> discovered =
@@ -220,22 +220,17 @@ public final class RestoreProcedure {
         .build();
   }
 
-  /**
-   * Returns the highest manifest of a cluster without a log, as {@link #readReplacedManifest} does.
-   */
-  private Manifest readLastManifest(String clusterId) throws IOException {
-    String prefix = ObjectNames.getClusterPrefix(clusterId);
-    return hasManifest(prefix)
-        ? readReplacedManifest(manifests.findManifestName(prefix, null))
-        : Manifest.getDefaultInstance();
+  /** Returns the highest manifest of a cluster without a log. */
+  private Optional<String> findLastManifestName(Optional<String> clusterId) throws IOException {
+    Optional<String> prefix = clusterId.map(ObjectNames::getClusterPrefix);
+    return prefix.isPresent() && hasManifest(prefix.get())
+        ? Optional.of(manifests.findManifestName(prefix.get(), null))
+        : Optional.empty();
   }
 
-  /** Returns the default instance if it is damaged: older state may be restored for that reason. */
-  private Manifest readReplacedManifest(String name) throws IOException {
-    return DamagedObjects.findDamage(deployment.store(), name, () -> manifests.readManifest(name))
-            .isPresent()
-        ? Manifest.getDefaultInstance()
-        : manifests.readManifest(name);
+  private ReplacedCheckpoint openCheckpoint(Optional<String> manifestName) throws IOException {
+    return ReplacedCheckpoint.openCheckpoint(
+        deployment.store(), manifestName, heldEventReaderFactory);
   }
 
   private boolean hasManifest(String prefix) throws IOException {
@@ -484,15 +479,28 @@ public final class RestoreProcedure {
               .formatted(manifest.getCheckpointId()));
     }
     if (!repair.skippedInput().isEmpty() && !request.skipMissingInput()) {
+      List<String> losses = new ArrayList<>(repair.skippedInput());
+      if (request.uri() != null || request.checkpointId() != null) {
+        losses.addAll(inspectReplacedState(start));
+      }
       throw new IOException(
           "Input after checkpoint %d is missing. `keyflow restore --skip-missing-input` continues without it:\n  %s"
               .formatted(
                   manifest.getCheckpointId(),
-                  repair.skippedInput().stream()
-                      .map(SafeText::escapeLine)
-                      .collect(Collectors.joining("\n  "))));
+                  losses.stream().map(SafeText::escapeLine).collect(Collectors.joining("\n  "))));
     }
     return repair;
+  }
+
+  /** The job may be running, so a pin keeps its objects from being deleted. */
+  private List<String> inspectReplacedState(Start start) throws IOException {
+    if (start.metadata().getCheckpointsCount() == 0) {
+      return openCheckpoint(findLastManifestName(start.findLostCluster())).describeDamage();
+    }
+    long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
+    try (PinnedCheckpoint pin = operations.pinCheckpoint(durableId).join()) {
+      return openCheckpoint(Optional.of(pin.checkpoint().getManifestName())).describeDamage();
+    }
   }
 
   private Result importCopy(
@@ -582,6 +590,7 @@ public final class RestoreProcedure {
     private Optional<RemoveRecords> removal = Optional.empty();
     private Optional<ReplayPosition> replayPosition = Optional.empty();
     private List<SplitPosition> replacedSplits = List.of();
+    private List<String> damageDescriptions = List.of();
     private boolean isCatalogDropped;
     private boolean dropsReflectedInput;
 
@@ -727,7 +736,7 @@ public final class RestoreProcedure {
           new Result(
               checkpointId,
               manifest.getCheckpointId(),
-              repair.skippedInput(),
+              Stream.concat(repair.skippedInput().stream(), damageDescriptions.stream()).toList(),
               List.of(),
               keptCount));
       return manifest.build();
@@ -747,22 +756,13 @@ public final class RestoreProcedure {
       }
     }
 
-    /** Checkpoints can have completed between the restore's start and the stop of the job. */
-    private ReplacedState openReplacedState(ClusterMetadata metadata, Manifest restored)
-        throws IOException {
-      Manifest replaced = Manifest.getDefaultInstance();
-      InputPosition input = metadata.getInput();
-      if (start.findLostCluster().isPresent()) {
-        replaced = readLastManifest(start.findLostCluster().get());
-        input = replaced.getInput();
-      } else if (metadata.getCheckpointsCount() > 0) {
-        replaced =
-            readReplacedManifest(MetadataQueries.getDurableCheckpoint(metadata).getManifestName());
+    private void checkDamage(ReplacedCheckpoint replaced) throws IOException {
+      damageDescriptions = replaced.describeDamage();
+      if (!damageDescriptions.isEmpty() && !start.request().skipMissingInput()) {
+        throw new IOException(
+            "some input is not read again, and --skip-missing-input is needed to continue without "
+                + String.join("; ", damageDescriptions));
       }
-      return new ReplacedState(
-          input,
-          heldEventReaderFactory.apply(new CheckpointReader(store, replaced)),
-          heldEventReaderFactory.apply(new CheckpointReader(store, restored)));
     }
 
     private CheckpointObject keepRecords(
@@ -785,7 +785,19 @@ public final class RestoreProcedure {
                 .setOutput(metadata.getOutput().toBuilder().clearCatalogName())
                 .build();
       }
-      ReplacedState replaced = openReplacedState(metadata, restored);
+      // Checkpoints can have completed between the restore's start and the stop of the job.
+      ReplacedCheckpoint checkpoint =
+          openCheckpoint(
+              metadata.getCheckpointsCount() > 0
+                  ? Optional.of(MetadataQueries.getDurableCheckpoint(metadata).getManifestName())
+                  : findLastManifestName(start.findLostCluster()));
+      var replaced =
+          new ReplacedState(
+              start.findLostCluster().isPresent()
+                  ? checkpoint.manifest().getInput()
+                  : metadata.getInput(),
+              checkpoint.heldEvents(),
+              heldEventReaderFactory.apply(new CheckpointReader(store, restored)));
       StoredRecords stored =
           start.findLostCluster().isPresent()
               ? StoredRecords.openWithoutLog(
@@ -821,6 +833,9 @@ public final class RestoreProcedure {
               isAnySkipped,
               areDropsUnknown && droppingId == 0 ? Long.MAX_VALUE : droppingId,
               lastDropId > 0 || inheritsDrop);
+      if (skipped.mayLackInput()) {
+        checkDamage(checkpoint);
+      }
       var records =
           new KeptRecords(
               stored,

@@ -107,9 +107,14 @@ public final class SkippedInput {
     this.isAllSkipped = !isAnyUnskipped;
   }
 
+  /** Returns whether this restore or an earlier one has skipped input that the state may lack. */
+  public boolean mayLackInput() {
+    return isAnySkipped || mayLackDroppedSplit();
+  }
+
   /** Empty state also lacks the splits that release 0.2.0 has dropped, which nothing reports. */
   public boolean isEmpty() {
-    return !isAnySkipped && !mayLackDroppedSplit() && !reflected.bySplitName().isEmpty();
+    return !mayLackInput() && !reflected.bySplitName().isEmpty();
   }
 
   /**
@@ -216,8 +221,7 @@ public final class SkippedInput {
    */
   boolean includesOrigin(ReplayRecord record) {
     if (record.getPartition().isEmpty()) {
-      return (isAnySkipped || mayLackDroppedSplit())
-          && !(record.getSink().isEmpty() && record.getStage().isEmpty());
+      return mayLackInput() && !(record.getSink().isEmpty() && record.getStage().isEmpty());
     }
     if (hasUniqueIdentity(record)
         && (!isEmpty() || readIdentities.contains(record.getSplitIdentity()))) {

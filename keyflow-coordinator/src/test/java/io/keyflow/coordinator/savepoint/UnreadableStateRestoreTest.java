@@ -1,8 +1,8 @@
 package io.keyflow.coordinator.savepoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -10,26 +10,58 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnreadableStateRestoreTest extends RestoreScenario {
+  private static final RestoreRequest SKIPPING_EMPTY =
+      new RestoreRequest(null, null, true, true, false, null);
+
   @ParameterizedTest
   @CsvSource({"1,1", "1000,0"})
   void givesUpTheReplacedStateOnlyIfItStaysUnreadable(int failureCount, int expectedKeptCount)
       throws IOException {
     failReadsOfAHeldEvent(failureCount);
 
-    assertThat(cluster.restoreState(EMPTY).keptRecordCount()).isEqualTo(expectedKeptCount);
+    assertThat(cluster.restoreState(SKIPPING_EMPTY).keptRecordCount()).isEqualTo(expectedKeptCount);
   }
 
-  @Test
-  @ExpectedFailure(bug = "restore-omits-damaged-state", message = "the restore's result")
-  void namesTheDamagedObjectWhoseHeldEventsAreLost() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void namesTheDamagedObjectWhoseHeldEventsAreLost(boolean isLogLost) throws IOException {
     failReadsOfAHeldEvent(Integer.MAX_VALUE);
     String manifestName = getManifestName();
 
-    assertThat(cluster.restoreState(EMPTY).toString())
+    if (isLogLost) {
+      cluster.store.writeObject(manifestName, new byte[64]);
+      loseLog();
+    }
+    var refused = new RestoreRequest(null, null, true, false, isLogLost, null);
+    var accepted = new RestoreRequest(null, null, true, true, isLogLost, null);
+    var checkpoints = cluster.getMetadata().getCheckpointsList();
+
+    assertThatThrownBy(() -> cluster.restoreState(refused))
+        .hasMessageContainingAll(manifestName, "--skip-missing-input");
+    assertThat(cluster.getMetadata().getCheckpointsList()).isEqualTo(checkpoints);
+    assertThat(cluster.restoreState(accepted).toString())
         .as("the restore's result")
         .contains(manifestName);
+  }
+
+  @Test
+  void refusalOfMissingInputAlsoNamesTheDamagedObject() throws Exception {
+    cluster.writeSavepoint("savepoint");
+    failReadsOfAHeldEvent(Integer.MAX_VALUE);
+
+    assertThatThrownBy(() -> cluster.restoreState(requestSavepoint("savepoint", false)))
+        .hasMessageContainingAll("offsets 0 to 9", getManifestName());
+  }
+
+  @Test
+  void damageNeedsNoOptionIfAllInputIsReadAgain() throws IOException {
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.store.writeObject(getManifestName(), new byte[64]);
+
+    assertThat(cluster.restoreState(EMPTY).skippedInput()).isEmpty();
   }
 
   private String getManifestName() {

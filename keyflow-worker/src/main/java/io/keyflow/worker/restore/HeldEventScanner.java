@@ -16,10 +16,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.security.SecureRandom;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +32,7 @@ public final class HeldEventScanner implements HeldEventReader {
   private static final String CAUSE = "The event was held in the state that a restore has replaced";
 
   private final CheckpointReader reader;
+  private final Set<String> damagedObjectNames = new TreeSet<>();
 
   /** The key groups that are known to be damaged or to hold no event. */
   private final Map<String, BitSet> omittedKeyGroupsByStage = new HashMap<>();
@@ -39,19 +43,34 @@ public final class HeldEventScanner implements HeldEventReader {
 
   @Override
   public void visitEvents(Visitor visitor) throws IOException {
-    if (reader.getManifest().getObjectsCount() == 0) {
-      return;
-    }
-    byte[] schema = reader.getManifest().getJob().getSchema().toByteArray();
-    for (StageSchema stage : JobSchema.fromBytes(schema).stages()) {
+    for (StageSchema stage : listStages()) {
       scanStage(stage, visitor);
     }
   }
 
-  private void scanStage(StageSchema stage, Visitor visitor) throws IOException {
+  @Override
+  public Set<String> listDamagedObjects() throws IOException {
+    for (StageSchema stage : listStages()) {
+      var _ = findOmittedKeyGroups(stage);
+    }
+    return Collections.unmodifiableSet(damagedObjectNames);
+  }
+
+  private List<StageSchema> listStages() {
+    return reader.getManifest().getObjectsCount() == 0
+        ? List.of()
+        : JobSchema.fromBytes(reader.getManifest().getJob().getSchema().toByteArray()).stages();
+  }
+
+  private BitSet findOmittedKeyGroups(StageSchema stage) throws IOException {
     BitSet known = omittedKeyGroupsByStage.get(stage.name());
     BitSet omitted = known == null ? findDamagedKeyGroups(stage.name()) : known;
     omittedKeyGroupsByStage.put(stage.name(), omitted);
+    return omitted;
+  }
+
+  private void scanStage(StageSchema stage, Visitor visitor) throws IOException {
+    BitSet omitted = findOmittedKeyGroups(stage);
     var exporter = new StateExporter(stage, new SecureRandom().nextLong());
     var batches = new KeyGroupBatches(reader, stage.name(), exporter);
     for (BitSet batch : batches.listBatches()) {
@@ -91,6 +110,7 @@ public final class HeldEventScanner implements HeldEventReader {
             link.object().getName(),
             Failures.describeFailure(damage.get()));
         damaged.or(link.keyGroups());
+        damagedObjectNames.add(link.object().getName());
       }
     }
     return damaged;
