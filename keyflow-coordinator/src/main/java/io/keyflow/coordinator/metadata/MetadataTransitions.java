@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.metadata;
 
 import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.AddSplits;
 import io.keyflow.protocol.metadata.AllocateCheckpoint;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -134,16 +135,10 @@ final class MetadataTransitions {
       OutputTransitions.removeRecords(command.getRemoveRecords(), next.getOutputBuilder());
     }
     if (command.hasImportedJob()) {
-      InputPosition replaced =
-          InputPositions.addMissingSplits(
-              current.getInput().toBuilder()
-                  .clearSplits()
-                  .addAllSplits(command.getReplacedSplitsList())
-                  .build(),
-              current.getInput());
+
       next.setInput(
               ReplayPositions.applyRestore(
-                  InputPositions.applyRestore(command.getInput(), replaced),
+                  InputPositions.applyRestore(command.getInput(), getReplacedInput(command)),
                   current.getInput(),
                   next.getOutput().getReplaysList()))
           .setJob(command.getImportedJob())
@@ -154,6 +149,21 @@ final class MetadataTransitions {
       next.setInput(InputPositions.addMissingSplits(command.getInput(), current.getInput()));
     }
     return true;
+  }
+
+  private InputPosition getReplacedInput(CompleteCheckpoint command) {
+    if (command.getReplacedOffsetsCount() != command.getInput().getSplitsCount()) {
+      return current.getInput();
+    }
+    InputPosition.Builder replaced = current.getInput().toBuilder().clearSplits();
+    for (int index = 0; index < command.getReplacedOffsetsCount(); index++) {
+      SplitPosition restored = command.getInput().getSplits(index);
+      replaced.addSplits(
+          command.getReplacedOffsets(index).toBuilder()
+              .setId(restored.getId())
+              .setIdentity(restored.getIdentity()));
+    }
+    return replaced.build();
   }
 
   private boolean addSplits(AddSplits command) {

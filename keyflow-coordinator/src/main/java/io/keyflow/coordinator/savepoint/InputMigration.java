@@ -89,7 +89,7 @@ final class InputMigration {
                     endOffset - 1));
       }
     }
-    descriptions.addAll(describeDeletedSplits(previous, stored, discovered));
+    descriptions.addAll(describeDeletedSplits(previous, stored, discovered, sources));
     if (!match.describeReboundSources().isEmpty()) {
       changes.getAddedList().forEach(split -> descriptions.add(describeStart(split)));
     }
@@ -142,7 +142,11 @@ final class InputMigration {
    * checkpoint.
    */
   private static List<String> describeDeletedSplits(
-      InputPosition previous, List<SplitPosition> stored, List<SplitPosition> discovered) {
+      InputPosition previous,
+      List<SplitPosition> stored,
+      List<SplitPosition> discovered,
+      Map<String, Source> sources)
+      throws IOException {
     Set<String> identities =
         Stream.concat(stored.stream(), discovered.stream())
             .map(SplitPosition::getIdentity)
@@ -152,12 +156,32 @@ final class InputMigration {
             .filter(split -> identities.contains(split.getIdentity()))
             .map(split -> split.getId().getSource())
             .collect(Collectors.toSet());
+    Set<SplitId> storedIds = stored.stream().map(SplitPosition::getId).collect(Collectors.toSet());
+    if (previous.getSplitsList().stream()
+        .allMatch(
+            split ->
+                storedIds.contains(split.getId()) && identities.contains(split.getIdentity()))) {
+      return List.of();
+    }
+    Set<String> storedSources =
+        storedIds.stream().map(SplitId::getSource).collect(Collectors.toSet());
+    // Files with the same first line share an identity, so only their content tells which is gone.
+    Set<SplitId> droppedIds =
+        ReplacedPositions.repairPositions(previous, sources).droppedSplits().stream()
+            .map(SplitPosition::getId)
+            .filter(id -> sources.containsKey(id.getSource()) && !storedIds.contains(id))
+            .collect(Collectors.toSet());
     return previous.getSplitsList().stream()
         .filter(
             split ->
                 split.getNextOffset() > 0
-                    && !identities.contains(split.getIdentity())
-                    && continuedSources.contains(split.getId().getSource()))
+                    && (!identities.contains(split.getIdentity())
+                        || droppedIds.contains(split.getId())))
+        .filter(
+            split ->
+                continuedSources.contains(split.getId().getSource())
+                    || (droppedIds.contains(split.getId())
+                        && !storedSources.contains(split.getId().getSource())))
         .map(
             split ->
                 "source %s, split %s: it was read after the checkpoint, and no longer exists"

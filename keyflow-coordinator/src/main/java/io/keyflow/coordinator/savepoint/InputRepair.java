@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A manifest whose positions the sources can serve, and a description of each change that was
@@ -63,6 +64,25 @@ record InputRepair(
       }
     }
     return new InputRepair(original.toBuilder().setInput(repaired).build(), changes, droppedSplits);
+  }
+
+  /**
+   * Returns the identities of the splits that {@code original} has read, and that are dropped or
+   * recreated.
+   */
+  Set<String> listDroppedIdentities(InputPosition original) {
+    Set<String> remaining =
+        manifest.getInput().getSplitsList().stream()
+            .map(split -> split.getIdentity())
+            .collect(toSet());
+    return Stream.concat(
+            droppedSplits.stream(),
+            original.getSplitsList().stream()
+                .filter(
+                    split -> !skippedInput.isEmpty() && !remaining.contains(split.getIdentity())))
+        .filter(split -> split.getNextOffset() > 0)
+        .map(split -> split.getIdentity())
+        .collect(toSet());
   }
 
   /** Returns an entry for each split of {@code input} that {@code source} still has. */

@@ -17,22 +17,45 @@ import java.util.stream.Collectors;
 final class ReplacedPositions {
   private ReplacedPositions() {}
 
-  /** Returns the positions of {@code replaced} that still exist, under their present names. */
-  static List<SplitPosition> listReachablePositions(
-      InputPosition replaced, Map<String, Source> sources) throws IOException {
+  /** Moves {@code replaced} to the splits' present names, and to offsets that still exist. */
+  static InputRepair repairPositions(InputPosition replaced, Map<String, Source> sources)
+      throws IOException {
+    Manifest manifest = Manifest.newBuilder().setInput(replaced).build();
     if (replaced.getSplitsCount() == 0) {
-      return List.of();
+      return new InputRepair(manifest, List.of(), List.of());
     }
     Set<SplitPosition> originals =
         replaced.getSplitsList().stream()
             .map(ReplacedPositions::reduceToOffset)
             .collect(Collectors.toSet());
     InputRepair repair =
-        InputMigration.planInput(
-            Manifest.newBuilder().setInput(replaced).build(), replaced, sources);
-    return repair.manifest().getInput().getSplitsList().stream()
-        .filter(position -> originals.contains(reduceToOffset(position)))
-        .toList();
+        InputMigration.planInput(manifest, InputPosition.getDefaultInstance(), sources);
+    Manifest.Builder repaired = repair.manifest().toBuilder();
+    for (SplitPosition.Builder position : repaired.getInputBuilder().getSplitsBuilderList()) {
+      if (!originals.contains(reduceToOffset(position.build()))) {
+        position.clearRegainOffset();
+      }
+    }
+    return new InputRepair(repaired.build(), repair.skippedInput(), repair.droppedSplits());
+  }
+
+  /**
+   * Returns the offsets that {@code reachable} has for each split of {@code restored}, in its
+   * order.
+   */
+  static List<SplitPosition> listOffsets(List<SplitPosition> reachable, InputPosition restored) {
+    Map<SplitId, SplitPosition> reachableById =
+        MetadataQueries.indexBySplit(InputPosition.newBuilder().addAllSplits(reachable).build());
+    List<SplitPosition> offsets = new ArrayList<>();
+    for (SplitPosition position : restored.getSplitsList()) {
+      SplitPosition replaced = reachableById.get(position.getId());
+      SplitPosition.Builder offset = SplitPosition.newBuilder();
+      if (replaced != null && replaced.getIdentity().equals(position.getIdentity())) {
+        offset.setNextOffset(replaced.getNextOffset()).setRegainOffset(replaced.getRegainOffset());
+      }
+      offsets.add(offset.build());
+    }
+    return offsets;
   }
 
   /**

@@ -92,13 +92,19 @@ public final class RestoreProcedure {
    *
    * @param activity present if {@code predecessorId} is
    * @param previous the positions that the restore replaces
+   * @param droppedSplits those of the earlier restores of the cluster that has {@code previous}
    */
   private record Start(
       RestoreRequest request,
       ClusterMetadata metadata,
       Optional<String> predecessorId,
       Optional<TakeoverCheck.Activity> activity,
-      InputPosition previous) {
+      InputPosition previous,
+      DroppedSplits droppedSplits) {
+    boolean isOlderState() {
+      return request.uri() != null || request.checkpointId() != null;
+    }
+
     /** Returns the cluster that is replaced without its log. */
     Optional<String> findLostCluster() {
       return predecessorId.filter(_ -> metadata.getCheckpointsCount() == 0);
@@ -166,8 +172,14 @@ public final class RestoreProcedure {
       activity =
           Optional.of(takeoverCheck.checkStopped(metadata.getClusterId(), predecessorId.get()));
     }
+    Optional<String> lostClusterId = predecessorId.filter(_ -> metadata.getCheckpointsCount() == 0);
+    DroppedSplits droppedSplits =
+        DroppedSplits.readObjects(
+                deployment.store(),
+                DroppedSplits.getClusterPrefix(lostClusterId.orElse(metadata.getClusterId())))
+            .mergeWith(new DroppedSplits(metadata.getDroppedInputCheckpointId(), Set.of()));
     InputPosition previous =
-        metadata.getCheckpointsCount() == 0 && predecessorId.isPresent()
+        lostClusterId.isPresent()
             ? openCheckpoint(findLastManifestName(predecessorId)).manifest().getInput()
             : metadata.getInput();
     boolean isOlderState = request.uri() != null || request.checkpointId() != null;
@@ -176,7 +188,9 @@ public final class RestoreProcedure {
             ? InputMigration.discoverSplits(deployment.sources())
             : List.of();
     Result result =
-        selectAndRestore(new Start(request, metadata, predecessorId, activity, previous), progress);
+        selectAndRestore(
+            new Start(request, metadata, predecessorId, activity, previous, droppedSplits),
+            progress);
     if (isOlderState) {
       result =
           result.withRereadInput(
@@ -332,10 +346,10 @@ public final class RestoreProcedure {
                 .formatted(split.getId().getSource(), split.getId().getSplit()));
       }
     }
-    if (restore.metadata().getDroppedInputCheckpointId() > 0) {
+    if (restore.droppedSplits().lastCheckpointId() > 0) {
       skippedInput.add(
           "the splits that the restore of checkpoint %d dropped: they no longer exist"
-              .formatted(restore.metadata().getDroppedInputCheckpointId()));
+              .formatted(restore.droppedSplits().lastCheckpointId()));
     }
     Manifest empty = Manifest.newBuilder().setJob(deployment.describeJob()).build();
     return importRepair(
@@ -451,9 +465,10 @@ public final class RestoreProcedure {
   private InputRepair checkInput(Manifest manifest, Start start) throws IOException {
     RestoreRequest request = start.request();
     InputRepair repair = InputMigration.planInput(manifest, start.previous(), deployment.sources());
-    long droppingId = start.metadata().getDroppedInputCheckpointId();
+    long droppingId = start.droppedSplits().lastCheckpointId();
+    // IDs also rise from a cluster to the one that restores its state.
     if (repair.skippedInput().isEmpty()
-        && manifest.getClusterId().equals(start.metadata().getClusterId())
+        && start.isOlderState()
         && manifest.getCheckpointId() < droppingId) {
       repair =
           new InputRepair(
@@ -480,7 +495,7 @@ public final class RestoreProcedure {
     }
     if (!repair.skippedInput().isEmpty() && !request.skipMissingInput()) {
       List<String> losses = new ArrayList<>(repair.skippedInput());
-      if (request.uri() != null || request.checkpointId() != null) {
+      if (start.isOlderState()) {
         losses.addAll(inspectReplacedState(start));
       }
       throw new IOException(
@@ -595,14 +610,6 @@ public final class RestoreProcedure {
     private boolean dropsReflectedInput;
 
     /**
-     * Whether the replaced state or the restored one has read a split that the job no longer has.
-     */
-    private boolean dropsSplit;
-
-    /** Whether another cluster, whose state or records this one takes, has dropped a split. */
-    private boolean inheritsDrop;
-
-    /**
      * {@code originalInput} has the positions of the state in {@code source}, before any repair.
      */
     RecordImporter(
@@ -628,7 +635,10 @@ public final class RestoreProcedure {
     @Override
     public void amendCompletion(CompleteCheckpoint.Builder completion) {
       removal.ifPresent(completion::setRemoveRecords);
-      completion.setDropsReflectedInput(dropsReflectedInput).addAllReplacedSplits(replacedSplits);
+      completion
+          .setDropsReflectedInput(dropsReflectedInput)
+          .addAllReplacedOffsets(
+              ReplacedPositions.listOffsets(replacedSplits, completion.getInput()));
     }
 
     @Override
@@ -696,23 +706,38 @@ public final class RestoreProcedure {
                           split.getNextOffset() > 0
                               && !identities.contains(split.getIdentity())
                               && !repair.droppedSplits().contains(split));
-      long lastDropId =
-          Math.max(
-              operations.getMetadata().getDroppedInputCheckpointId(),
-              DropMarkers.readLastCheckpointId(store, start.findLostCluster().orElse(clusterId)));
-      inheritsDrop =
-          (lastDropId > 0 && start.findLostCluster().isPresent())
-              || (!isOwn && DropMarkers.hasSavepointMarker(source));
-      dropsSplit =
-          dropsReflectedInput
-              || repair.droppedSplits().stream().anyMatch(split -> split.getNextOffset() > 0);
+      DroppedSplits earlierDrops = start.droppedSplits();
+      if (start.request().uri() != null) {
+        earlierDrops =
+            earlierDrops.mergeWith(
+                DroppedSplits.readObjects(source, DroppedSplits.SAVEPOINT_PREFIX));
+      }
+      InputPosition replacedInput =
+          start.findLostCluster().isPresent()
+              ? start.previous()
+              : operations.getMetadata().getInput();
+      InputRepair reachable =
+          start.isOlderState() || start.request().empty()
+              ? ReplacedPositions.repairPositions(replacedInput, deployment.sources())
+              : repair;
+      Set<String> droppedIdentities = new HashSet<>(reachable.listDroppedIdentities(replacedInput));
+      droppedIdentities.addAll(repair.listDroppedIdentities(originalInput));
       CheckpointObject kept =
           keepsState && isOwn
               ? CheckpointObject.getDefaultInstance()
-              : keepRecords(repair, isOwn, lastDropId, nextName.get(), checkpointId);
-      if (dropsSplit || inheritsDrop) {
-        DropMarkers.writeMarker(store, clusterId, checkpointId);
-      }
+              : keepRecords(
+                  repair,
+                  isOwn,
+                  earlierDrops,
+                  !droppedIdentities.isEmpty(),
+                  nextName.get(),
+                  checkpointId);
+      earlierDrops
+          .mergeWith(
+              droppedIdentities.isEmpty()
+                  ? DroppedSplits.NONE
+                  : new DroppedSplits(checkpointId, droppedIdentities))
+          .writeObject(store, DroppedSplits.getClusterPrefix(clusterId));
       if (kept.getOutputsCount() > 0) {
         manifest.addObjects(kept);
         keptCount += kept.getOutputs(0).getRecordCount();
@@ -720,13 +745,8 @@ public final class RestoreProcedure {
       if (start.findLostCluster().isPresent()) {
         inheritReplays(continued, clusterId, checkpointId);
       }
-      if (start.request().uri() != null || start.request().checkpointId() != null) {
-        replacedSplits =
-            ReplacedPositions.listReachablePositions(
-                start.findLostCluster().isPresent()
-                    ? start.previous()
-                    : operations.getMetadata().getInput(),
-                deployment.sources());
+      if (start.isOlderState()) {
+        replacedSplits = reachable.manifest().getInput().getSplitsList();
         List<SplitPosition> starts =
             ReplacedPositions.listMissingStarts(
                 replacedSplits, manifest.getInput(), deployment.sources());
@@ -766,7 +786,12 @@ public final class RestoreProcedure {
     }
 
     private CheckpointObject keepRecords(
-        InputRepair repair, boolean isOwn, long lastDropId, String objectName, long checkpointId)
+        InputRepair repair,
+        boolean isOwn,
+        DroppedSplits earlierDrops,
+        boolean dropsSplit,
+        String objectName,
+        long checkpointId)
         throws IOException {
       Manifest restored = repair.manifest();
       long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
@@ -806,23 +831,13 @@ public final class RestoreProcedure {
       List<SplitPosition> starts = new ArrayList<>(restored.getInput().getSplitsList());
       starts.removeIf(split -> !deployment.sources().containsKey(split.getId().getSource()));
       starts.addAll(InputMigration.discoverSplits(deployment.sources()));
-      Set<String> identities =
-          starts.stream()
-              .map(SplitPosition::getIdentity)
-              .collect(Collectors.toCollection(HashSet::new));
-      restored.getInput().getSplitsList().forEach(split -> identities.add(split.getIdentity()));
-      boolean dropsReplacedSplit =
-          replaced.input().getSplitsList().stream()
-              .anyMatch(
-                  split -> split.getNextOffset() > 0 && !identities.contains(split.getIdentity()));
-      dropsSplit |= dropsReplacedSplit;
       // Another cluster's savepoint of release 0.2.0 does not tell which records its state lacks.
       boolean areRecordsKnown = isOwn || restored.hasRejectedRecords() || start.request().empty();
-      boolean isAnySkipped =
-          !areRecordsKnown || dropsReplacedSplit || !repair.skippedInput().isEmpty();
+      boolean isAnySkipped = !areRecordsKnown || dropsSplit || !repair.skippedInput().isEmpty();
       boolean areDropsUnknown =
           !areRecordsKnown
               || (start.findLostCluster().isPresent() && (isAnySkipped || start.request().empty()));
+      long lastDropId = earlierDrops.lastCheckpointId();
       long droppingId = isOwn && lastDropId <= restored.getCheckpointId() ? 0 : lastDropId;
       var skipped =
           new SkippedInput(
@@ -832,7 +847,8 @@ public final class RestoreProcedure {
               starts,
               isAnySkipped,
               areDropsUnknown && droppingId == 0 ? Long.MAX_VALUE : droppingId,
-              lastDropId > 0 || inheritsDrop);
+              lastDropId > 0,
+              earlierDrops.identities());
       if (skipped.mayLackInput()) {
         checkDamage(checkpoint);
       }

@@ -74,7 +74,8 @@ public final class SavepointProcedure {
                 .copyToSavepoint(
                     copy, target, Savepoints.getObjectName(copy, copy.getObjectsCount()));
         SavepointMarkers.writeMarker(store, copy);
-        DropMarkers.copyToSavepoint(store, copy.getClusterId(), target);
+        DroppedSplits.readObjects(store, DroppedSplits.getClusterPrefix(copy.getClusterId()))
+            .writeObject(target, DroppedSplits.SAVEPOINT_PREFIX);
         new ManifestStore(target)
             .writeManifest(
                 Savepoints.MANIFEST_NAME, copy.toBuilder().setRejectedRecords(records).build());

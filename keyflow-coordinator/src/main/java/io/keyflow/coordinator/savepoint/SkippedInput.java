@@ -64,6 +64,7 @@ public final class SkippedInput {
   private final boolean isAnySkipped;
   private final long lastDropCheckpointId;
   private final boolean wasAnySplitDropped;
+  private final Set<String> droppedIdentities;
 
   /**
    * Compares three sets of positions.
@@ -83,7 +84,9 @@ public final class SkippedInput {
       List<SplitPosition> starts,
       boolean isAnySkipped,
       long lastDropCheckpointId,
-      boolean wasAnySplitDropped) {
+      boolean wasAnySplitDropped,
+      Set<String> droppedIdentities) {
+    this.droppedIdentities = droppedIdentities;
     this.wasAnySplitDropped = wasAnySplitDropped;
     this.sources = sources;
     this.lastDropCheckpointId = lastDropCheckpointId;
@@ -122,7 +125,7 @@ public final class SkippedInput {
    * split.
    */
   public boolean isSplitDropped(ReplayRecord record) {
-    if (wasAnySplitDropped && hasOnlySplitName(record)) {
+    if (mayBeOfDroppedSplit(record)) {
       return true;
     }
     return !record.getPartition().isEmpty()
@@ -163,7 +166,7 @@ public final class SkippedInput {
       return includesOrigin(record)
           && (record.getStage().isEmpty() ? !isAnySkipped : !isAllSkipped);
     }
-    if (mayLackDroppedSplit() && hasOnlySplitName(record) && !includesOrigin(record)) {
+    if (mayLackDroppedSplit() && mayBeOfDroppedSplit(record) && !includesOrigin(record)) {
       return true;
     }
     if (hasUniqueIdentity(record)) {
@@ -264,10 +267,21 @@ public final class SkippedInput {
   }
 
   /**
-   * Release 0.2.0 stored no identity, and a stage does not know that of a held or replayed event.
+   * Returns whether a split that an earlier restore has dropped can be mistaken for one with a
+   * position. Release 0.2.0 stored no identity, a stage does not know that of a held or replayed
+   * event, and files with the same first line share one.
    */
-  private static boolean hasOnlySplitName(ReplayRecord record) {
-    return !record.getPartition().isEmpty() && record.getSplitIdentity().isEmpty();
+  private boolean mayBeOfDroppedSplit(ReplayRecord record) {
+    String identity = record.getSplitIdentity();
+    if (identity.isEmpty()) {
+      return wasAnySplitDropped && !record.getPartition().isEmpty();
+    }
+    return droppedIdentities.contains(identity)
+        && canBeRenamed(record)
+        && (readIdentities.contains(identity)
+            || previous.byIdentity().containsKey(identity)
+            || listByIdentity(reflected, record).stream()
+                .anyMatch(position -> !position.getId().getSplit().equals(record.getPartition())));
   }
 
   /** If the job lacks {@code sourceName}, any of its sources can be the successor. */

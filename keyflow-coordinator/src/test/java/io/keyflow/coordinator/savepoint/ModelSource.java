@@ -61,6 +61,12 @@ final class ModelSource implements Source {
   public PositionVerifier createPositionVerifier() {
     return resume -> {
       SplitPosition start = getStart(resume.position().splitId());
+      int endOffset = getSplit(start.splitId()).eventIds.size();
+      if (start.identity().equals(resume.position().identity())
+          && resume.position().offset() > endOffset) {
+        return Optional.of(
+            new PositionVerifier.Repair(start.withOffset(endOffset), "it was truncated"));
+      }
       return start.identity().equals(resume.position().identity())
               && start.offset() <= resume.position().offset()
           ? Optional.empty()

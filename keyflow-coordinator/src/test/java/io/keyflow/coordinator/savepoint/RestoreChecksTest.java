@@ -10,6 +10,8 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore that would lose state or input is refused before the job stops. */
 class RestoreChecksTest extends RestoreScenario {
@@ -33,8 +35,9 @@ class RestoreChecksTest extends RestoreScenario {
         .withMessageContaining("checksum");
   }
 
-  @Test
-  void remembersThatAnEarlierRestoreHasDroppedASplit() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void remembersThatAnEarlierRestoreHasDroppedASplit(int logLossCount) throws Exception {
     cluster.writeSavepoint("savepoint");
     cluster.process.killProcess();
     ClusterMetadata.Builder log = cluster.getMetadata().toBuilder();
@@ -47,6 +50,11 @@ class RestoreChecksTest extends RestoreScenario {
     cluster = startCluster("first", log.build());
     cluster.completeCheckpoint(10, "alerts");
     cluster.restoreState(SKIP_MISSING_INPUT);
+    cluster.writeSavepoint("later");
+    for (int count = 0; count < logLossCount; count++) {
+      loseLog();
+      assertThat(cluster.restoreState(requestSavepoint("later", false)).skippedInput()).isEmpty();
+    }
 
     assertThatIOException()
         .isThrownBy(() -> cluster.restoreState(requestSavepoint("savepoint", false)))

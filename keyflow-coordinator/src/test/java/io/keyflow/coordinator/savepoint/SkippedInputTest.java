@@ -12,6 +12,7 @@ import io.keyflow.protocol.rejected.ReplayRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -63,7 +64,8 @@ class SkippedInputTest {
             List.of(remaining.toBuilder().clearNextOffset().build()),
             true,
             0,
-            false);
+            false,
+            Set.of());
     ReplayRecord record =
         ReplayRecord.newBuilder()
             .setSource("input")
@@ -74,6 +76,31 @@ class SkippedInputTest {
 
     assertThat(skipped.isOriginAmbiguous(record)).isEqualTo(isAmbiguous);
     assertThat(skipped.mayIncludeOrigin(record)).isEqualTo(isAmbiguous);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first line,true", "other line,false"})
+  void recordIsAmbiguousIfADroppedFileHadTheFirstLineOfTheRemainingOne(
+      String droppedIdentity, boolean isAmbiguous) {
+    SplitPosition remaining = createSplit("b.jsonl", "first line");
+    var skipped =
+        new SkippedInput(
+            Map.of("input", new FileSource()),
+            InputPosition.newBuilder().addSplits(remaining).build(),
+            InputPosition.getDefaultInstance(),
+            List.of(remaining.toBuilder().clearNextOffset().build()),
+            true,
+            2,
+            true,
+            Set.of(droppedIdentity));
+    ReplayRecord record =
+        ReplayRecord.newBuilder()
+            .setSource("input")
+            .setPartition("a.jsonl")
+            .setSplitIdentity("first line")
+            .build();
+
+    assertThat(skipped.isOriginAmbiguous(record)).isEqualTo(isAmbiguous);
   }
 
   private static SplitPosition createSplit(String name, String identity) {
@@ -99,7 +126,8 @@ class SkippedInputTest {
             List.of(start),
             true,
             2,
-            true)
+            true,
+            Set.of())
         .includesOrigin(
             ReplayRecord.newBuilder()
                 .setCheckpointId(1)

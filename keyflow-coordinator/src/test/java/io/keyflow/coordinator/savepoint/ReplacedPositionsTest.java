@@ -1,0 +1,80 @@
+package io.keyflow.coordinator.savepoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.SplitPosition;
+import java.util.Collections;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ReplacedPositionsTest {
+  private final RestoreFixture.Services services = new RestoreFixture.Services();
+
+  @ParameterizedTest
+  @CsvSource({",5,10,0", "savepoint,5,5,10", "savepoint,15,10,0"})
+  void regainsNothingBeyondTheEndOfATruncatedSplit(
+      String uri, long savedOffset, long expectedOffset, long expectedRegainOffset)
+      throws Exception {
+    var source = new ModelSource(/* hasFiles= */ false);
+    ModelSource.Split split = addSplit(source, "0");
+    RestoreFixture cluster = startCluster(source);
+    cluster.completeCheckpoint(savedOffset, "alerts");
+    cluster.writeSavepoint("savepoint");
+    cluster.completeCheckpoint(20, "alerts");
+    split.eventIds.subList(10, 20).clear();
+
+    cluster.restoreState(new RestoreRequest(uri, null, false, true, false, null));
+
+    SplitPosition position = cluster.getMetadata().getInput().getSplits(0);
+    assertThat(position.getNextOffset()).isEqualTo(expectedOffset);
+    assertThat(position.getRegainOffset()).isEqualTo(expectedRegainOffset);
+  }
+
+  @Test
+  void reportsADeletedFileOfASourceThatTheSavepointFoundEmpty() throws Exception {
+    var source = new ModelSource(/* hasFiles= */ true);
+    RestoreFixture cluster = startCluster(source);
+    cluster.writeSavepoint("savepoint");
+    addSplit(source, "b.jsonl");
+    cluster.runForSeconds(11);
+    cluster.completeCheckpoint(20, "alerts");
+    source.splitsByName.clear();
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> cluster.restoreState(RestoreScenario.requestSavepoint("savepoint", false)))
+        .withMessageContaining("b.jsonl");
+  }
+
+  @Test
+  void logEntryDoesNotRepeatNamesOrFingerprints() {
+    InputPosition.Builder input = InputPosition.newBuilder();
+    input
+        .addSplitsBuilder()
+        .setIdentity("i".repeat(36))
+        .setFingerprint("f".repeat(100))
+        .setNextOffset(1000)
+        .getIdBuilder()
+        .setSplit("n".repeat(200));
+
+    assertThat(ReplacedPositions.listOffsets(input.getSplitsList(), input.build()))
+        .singleElement()
+        .matches(offsets -> offsets.getNextOffset() == 1000 && offsets.getSerializedSize() < 10);
+  }
+
+  private static ModelSource.Split addSplit(ModelSource source, String name) {
+    var split = new ModelSource.Split("identity");
+    split.eventIds.addAll(Collections.nCopies(20, 0));
+    source.splitsByName.put(name, split);
+    return split;
+  }
+
+  private RestoreFixture startCluster(ModelSource source) {
+    services.sourceFactory = () -> source;
+    return new RestoreFixture(services, "first", "store", RestoreScenario.EMPTY_LOG, Map.of());
+  }
+}
