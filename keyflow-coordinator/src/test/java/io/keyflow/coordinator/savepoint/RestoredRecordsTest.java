@@ -1,8 +1,12 @@
 package io.keyflow.coordinator.savepoint;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.checkpoint.BlockContent;
+import io.keyflow.checkpoint.CheckpointObjectWriter;
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.Savepoints;
@@ -672,6 +676,43 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster.restoreState(LATEST);
 
     assertOnlyReplayableOffsets(2);
+  }
+
+  /** Parsing 8 million records took most of a minute. Parsing this one would throw. */
+  @Test
+  void newClusterCopiesASavepointsRecordsWithoutParsingThem() throws Exception {
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.writeSavepoint("savepoint");
+    var savepoint = services.getStore("savepoint");
+    String line = "{\"kept_by_restore\":true,  \"value_base64\":\"?\"}";
+    var block = new ByteWriter();
+    OutputRecords.appendRecord(block, null, 0, line.getBytes(UTF_8), line.length());
+    try (var writer = new CheckpointObjectWriter(savepoint, "records.data", 1)) {
+      writer.writeOutputBlock(
+          OutputRecords.REJECTED_SINK,
+          1,
+          1,
+          BlockContent.wrapArray(block.getArray()),
+          block.getPosition());
+      var manifests = new ManifestStore(savepoint);
+      manifests.writeManifest(
+          Savepoints.MANIFEST_NAME,
+          manifests.readManifest(Savepoints.MANIFEST_NAME).toBuilder()
+              .setRejectedRecords(writer.commitObject())
+              .build());
+    }
+    cluster = new RestoreFixture(services, "second", "other", EMPTY_LOG, INITIAL_SAVEPOINT);
+
+    long checkpointId = cluster.restoreState(requestSavepoint("savepoint", false)).checkpointId();
+
+    assertThat(
+            cluster.store.readObject(
+                RejectedFile.getName(
+                    cluster.getMetadata().getClusterId(),
+                    checkpointId,
+                    OutputRecords.REJECTED_SINK)))
+        .asString(UTF_8)
+        .isEqualTo(line + "\n");
   }
 
   private void deleteObjects(String prefix, String suffix) throws IOException {

@@ -18,6 +18,9 @@ public final class CounterJob implements Job {
 
   public record Upgraded(long idSum, long added, long count, String label) {}
 
+  /** One upgrade cannot both remove and add fields. */
+  public record Reduced(long idSum, long count) {}
+
   public record Incompatible(String count) {}
 
   @Override
@@ -41,6 +44,12 @@ public final class CounterJob implements Job {
                       state.added() + 1,
                       state.count() + 1,
                       state.label()));
+      case "reduced" ->
+          defineCounter(
+              job,
+              Reduced.class,
+              new Reduced(0, 0),
+              (state, event) -> new Reduced(state.idSum() + event.id(), state.count() + 1));
       default -> defineCounter(job, Incompatible.class, new Incompatible(""), (state, _) -> state);
     }
   }

@@ -55,7 +55,7 @@ class SavepointIT {
               "kafka.bootstrap.servers",
               oldCluster.getBootstrapServers(),
               VERSION_KEY,
-              "upgraded",
+              "reduced",
               "checkpoint.initial-savepoint",
               savepoint.toString());
       try (var newCluster = new CounterCluster(directory.resolve("new"), 1, 2, settings)) {
@@ -65,8 +65,7 @@ class SavepointIT {
             .isGreaterThan(stoppedId);
 
         Files.move(savepoint, directory.resolve("removed"));
-        newCluster.restartNodes(NodeRole.COORDINATOR);
-        newCluster.restartNodes(NodeRole.WORKER);
+        deployVersion(newCluster, "upgraded");
         traffic.produceEvents(1);
         traffic.awaitExactState(newCluster);
         traffic.awaitExactOutput();
@@ -124,6 +123,10 @@ class SavepointIT {
       traffic.awaitExactState(cluster);
       traffic.awaitExactOutput();
       cluster.restartNodes(NodeRole.WORKER);
+      traffic.awaitExactState(cluster);
+
+      deployVersion(cluster, "reduced");
+      traffic.produceEvents(1);
       traffic.awaitExactState(cluster);
     }
   }
