@@ -213,8 +213,12 @@ public final class ReplicationChecker {
       countRestore(next);
       copies.applyRestore(attempt.getAssignment());
     } else {
+      boolean restoresSameCopies =
+          replicatedId == durableId
+              && isRestorable
+              && copies.isHeldByOwners(attempt.getAssignment());
       events.checkInvariant(
-          !isRestorable,
+          !isRestorable || restoresSameCopies,
           () ->
               "M4: attempt %d (%s) restores checkpoint %d, although its members hold %s"
                   .formatted(attempt.getNumber(), attempt.getCause(), durableId, copies));
