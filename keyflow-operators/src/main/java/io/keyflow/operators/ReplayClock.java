@@ -106,7 +106,8 @@ public final class ReplayClock {
     }
     return ReplayTimeline.isEncodedRange(metadata.getSourceTimestamp())
         ? timeline.decodeRange(metadata.getSourceTimestamp())
-        : timeline.findRecordRange(metadata.getSplit(), metadata.getSourceOffset());
+        : timeline.findRecordRange(
+            HeldSplitNumbers.removeMark(metadata.getSplit()), metadata.getSourceOffset());
   }
 
   /** Returns the processing time at the end of {@code range}. */

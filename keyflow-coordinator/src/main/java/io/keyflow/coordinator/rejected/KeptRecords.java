@@ -64,6 +64,10 @@ public final class KeptRecords {
   private final ReplacedState replaced;
   private final SkippedInput skipped;
   private final boolean isStateEmpty;
+
+  /** Another cluster's savepoint of release 0.2.0 does not tell which replays it reflects. */
+  private final boolean areReplaysUnknown;
+
   private final RepeatedRejections repetitions;
   private final Map<Occurrence, Integer> occurrenceCounts = new HashMap<>();
   private final Map<Long, Integer> keptCountsByDigest = new HashMap<>();
@@ -96,6 +100,7 @@ public final class KeptRecords {
     this.isOwn = isOwn;
     this.replaced = replaced;
     this.skipped = skipped;
+    this.areReplaysUnknown = !isOwn && !restored.hasRejectedRecords();
     this.isStateEmpty = restored.getObjectsCount() == 0;
   }
 
@@ -262,7 +267,10 @@ public final class KeptRecords {
             && !repetitions.isSuperseded(ownCheckpoint.getCheckpointId())
             && !repetitions.isSuperseded(record.getCheckpointId());
     // Any other state can precede a dropped split, or have all of its records.
-    boolean mayBeInState = mayDeriveFromTimer || (!followsState && skipped.isSplitDropped(record));
+    boolean mayBeInState =
+        mayDeriveFromTimer
+            || (areReplaysUnknown && !json.has("id"))
+            || (!followsState && skipped.isSplitDropped(record));
     if (skipped.isOriginAmbiguous(record)
         || repetitions.mayBeRepetition(record, digest)
         || (mayBeInState && !isStateEmpty)) {

@@ -13,6 +13,7 @@ import io.keyflow.protocol.metadata.SplitChanges;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -165,12 +166,8 @@ final class InputMigration {
     }
     Set<String> storedSources =
         storedIds.stream().map(SplitId::getSource).collect(Collectors.toSet());
-    // Files with the same first line share an identity, so only their content tells which is gone.
-    Set<SplitId> droppedIds =
-        ReplacedPositions.repairPositions(previous, sources).droppedSplits().stream()
-            .map(SplitPosition::getId)
-            .filter(id -> sources.containsKey(id.getSource()) && !storedIds.contains(id))
-            .collect(Collectors.toSet());
+    Set<SplitId> droppedIds = new HashSet<>(ReplacedPositions.listDroppedIds(previous, sources));
+    droppedIds.removeAll(storedIds);
     return previous.getSplitsList().stream()
         .filter(
             split ->

@@ -83,6 +83,17 @@ final class ReplacedPositions {
     return missing;
   }
 
+  /**
+   * Files with the same first line share an identity, so only their content tells which is gone.
+   */
+  static Set<SplitId> listDroppedIds(InputPosition replaced, Map<String, Source> sources)
+      throws IOException {
+    return repairPositions(replaced, sources).droppedSplits().stream()
+        .map(SplitPosition::getId)
+        .filter(id -> sources.containsKey(id.getSource()))
+        .collect(Collectors.toSet());
+  }
+
   private static SplitPosition reduceToOffset(SplitPosition position) {
     return SplitPosition.newBuilder()
         .setIdentity(position.getIdentity())

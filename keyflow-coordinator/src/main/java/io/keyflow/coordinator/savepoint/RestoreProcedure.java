@@ -33,6 +33,7 @@ import io.keyflow.coordinator.store.TakeoverCheck;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
@@ -324,6 +325,8 @@ public final class RestoreProcedure {
 
   private Result restoreEmptyState(Start restore, OperationProgress progress) throws IOException {
     List<SplitPosition> starts = InputMigration.discoverSplits(deployment.sources());
+    Set<SplitId> droppedIds =
+        ReplacedPositions.listDroppedIds(restore.previous(), deployment.sources());
     claimStore(restore);
     publishAllOutput(restore, progress);
     List<String> skippedInput =
@@ -340,7 +343,8 @@ public final class RestoreProcedure {
     Set<String> identities =
         starts.stream().map(SplitPosition::getIdentity).collect(Collectors.toSet());
     for (SplitPosition split : restore.previous().getSplitsList()) {
-      if (split.getNextOffset() > 0 && !identities.contains(split.getIdentity())) {
+      if (split.getNextOffset() > 0
+          && (!identities.contains(split.getIdentity()) || droppedIds.contains(split.getId()))) {
         skippedInput.add(
             "source %s, split %s: it was read, and is no longer among the job's input"
                 .formatted(split.getId().getSource(), split.getId().getSplit()));

@@ -83,9 +83,15 @@ class RestoredRecordsTest extends RestoreScenario {
     assertOnlyReplayableOffsets(1);
   }
 
-  @Test
-  void keepsTheRecordsBeforeAnotherClustersSavepointThatHasNoList() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false,rejected true", "true,ambiguous false"})
+  void keepsTheRecordsBeforeAnotherClustersSavepointThatHasNoList(
+      boolean isReplayed, String expectedKind) throws Exception {
     rejectOffsets(10, 1);
+    if (isReplayed) {
+      replayOffset(1);
+      cluster.completeCheckpoint(10, "alerts");
+    }
     cluster.writeSavepoint("savepoint");
     var manifests = new ManifestStore(services.getStore("savepoint"));
     manifests.writeManifest(
@@ -97,7 +103,9 @@ class RestoredRecordsTest extends RestoreScenario {
 
     cluster.restoreState(requestSavepoint("savepoint", false));
 
-    assertOnlyReplayableOffsets(1);
+    assertThat(listRecords())
+        .map(record -> record.path("kind").asString() + " " + record.path("replayable"))
+        .containsExactly(expectedKind);
   }
 
   @ParameterizedTest

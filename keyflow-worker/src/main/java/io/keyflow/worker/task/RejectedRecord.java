@@ -3,6 +3,7 @@ package io.keyflow.worker.task;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.checkpoint.RejectedRecordJson;
+import io.keyflow.operators.HeldSplitNumbers;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.operators.RejectedEvent;
 import io.keyflow.operators.ReplayedOffsets;
@@ -21,7 +22,7 @@ public final class RejectedRecord {
     this(
         splits.findSplit(splitNumber).orElse(null),
         offset,
-        SplitCatalog.isHeldNumber(splitNumber),
+        HeldSplitNumbers.hasMark(splitNumber),
         cause);
   }
 

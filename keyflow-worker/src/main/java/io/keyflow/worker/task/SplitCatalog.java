@@ -1,5 +1,6 @@
 package io.keyflow.worker.task;
 
+import io.keyflow.operators.HeldSplitNumbers;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.ReplayedOffsets;
 import io.keyflow.protocol.control.Assignment;
@@ -13,9 +14,6 @@ import java.util.Optional;
 public final class SplitCatalog {
   private static final Comparator<SplitId> ORDER =
       Comparator.comparing(SplitId::getSource).thenComparing(SplitId::getSplit);
-
-  /** Marks the split number of what derives from a held event, without enlarging any event. */
-  private static final int HELD_MARK = 1 << 30;
 
   private final List<SplitId> splits;
 
@@ -39,16 +37,6 @@ public final class SplitCatalog {
   /** Returns -1 for an unknown split. */
   public int getNumber(SplitId split) {
     return Math.max(-1, Collections.binarySearch(splits, split, ORDER));
-  }
-
-  /** Returns the marked number, or {@link RecordLayout#NO_SPLIT} for an unknown split. */
-  public int getHeldNumber(SplitId split) {
-    int number = getNumber(split);
-    return number < 0 ? RecordLayout.NO_SPLIT : number | HELD_MARK;
-  }
-
-  static boolean isHeldNumber(int splitNumber) {
-    return splitNumber >= HELD_MARK;
   }
 
   public boolean isFirstOfSource(int splitNumber) {
@@ -80,7 +68,7 @@ public final class SplitCatalog {
   public Optional<SplitId> findSplit(int splitNumber) {
     return splitNumber == RecordLayout.NO_SPLIT
         ? Optional.empty()
-        : Optional.of(splits.get(splitNumber & ~HELD_MARK));
+        : Optional.of(splits.get(HeldSplitNumbers.removeMark(splitNumber)));
   }
 
   public String describeOrigin(int splitNumber, long offset) {

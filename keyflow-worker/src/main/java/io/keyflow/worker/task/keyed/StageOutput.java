@@ -6,8 +6,10 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.api.codec.CapacityExceededException;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.HeldSplitNumbers;
 import io.keyflow.operators.KeyedFunctionException;
 import io.keyflow.operators.OperatorOutput;
+import io.keyflow.operators.RecordLayout;
 import io.keyflow.operators.RecordMetadata;
 import io.keyflow.operators.RecordOrigin;
 import io.keyflow.operators.RejectedEvent;
@@ -136,9 +138,14 @@ final class StageOutput<O> implements OperatorOutput<O> {
 
   @Override
   public int findSplit(RecordOrigin origin) {
-    return requireNonNull(splits)
-        .getHeldNumber(
-            SplitId.newBuilder().setSource(origin.source()).setSplit(origin.partition()).build());
+    int number =
+        requireNonNull(splits)
+            .getNumber(
+                SplitId.newBuilder()
+                    .setSource(origin.source())
+                    .setSplit(origin.partition())
+                    .build());
+    return number < 0 ? RecordLayout.NO_SPLIT : HeldSplitNumbers.addMark(number);
   }
 
   @Override
