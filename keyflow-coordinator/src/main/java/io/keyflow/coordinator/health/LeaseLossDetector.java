@@ -3,6 +3,7 @@ package io.keyflow.coordinator.health;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -38,12 +39,26 @@ final class LeaseLossDetector {
     }
     return lossTimesNanos.entrySet().stream()
         .min(Map.Entry.comparingByValue())
-        .map(
-            loss ->
-                new WorkerFault(
-                    loss.getKey(),
-                    WorkerFault.Kind.UNREACHABLE,
-                    "gets no lease, because it does not reach a majority of the coordinators",
-                    loss.getValue()));
+        .map(loss -> createFault(loss.getKey(), loss.getValue(), nowNanos));
+  }
+
+  /**
+   * Includes the members of the same machine whose loss has lasted at least half as long, so that
+   * one broken link costs one attempt (S4).
+   */
+  private WorkerFault createFault(WorkerSession first, long sinceNanos, long nowNanos) {
+    String machine = first.getDescriptor().getMachine();
+    List<WorkerSession> workers =
+        lossTimesNanos.entrySet().stream()
+            .filter(loss -> 2 * (nowNanos - loss.getValue()) >= nowNanos - sinceNanos)
+            .map(Map.Entry::getKey)
+            .filter(member -> member.getDescriptor().getMachine().equals(machine))
+            .toList();
+    String subject = workers.size() == 1 ? first.getName() : "machine " + machine;
+    return new WorkerFault(
+        workers,
+        WorkerFault.Kind.UNREACHABLE,
+        subject + " gets no lease, because it does not reach a majority of the coordinators",
+        sinceNanos);
   }
 }

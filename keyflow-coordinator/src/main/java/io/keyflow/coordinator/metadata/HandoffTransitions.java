@@ -86,8 +86,10 @@ record HandoffTransitions(ClusterMetadata current, ClusterMetadata.Builder next)
             && !ReplicaIndex.isHandoffReplicated(current))) {
       return false;
     }
-    for (WorkerDescriptor worker : current.getHandoff().getLeavingWorkersList()) {
-      if (ReplicaIndex.hasUnsavedOutput(current, worker)) {
+    // A leaving worker without output can hold the only copy of another's, so all stay (M7).
+    if (MetadataQueries.listLeavingWorkers(current).stream()
+        .anyMatch(worker -> ReplicaIndex.hasUnsavedOutput(current, worker))) {
+      for (WorkerDescriptor worker : current.getHandoff().getLeavingWorkersList()) {
         next.addRetainedWorkersBuilder()
             .setWorker(worker)
             .setHandoffEpoch(epoch)

@@ -6,8 +6,10 @@ import io.keyflow.protocol.metadata.AllocateCheckpoint;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Handoff;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Refusals that the simulation cannot show, because no correct leader sends these commands. */
+/** Cases that the simulation reaches rarely, or never because no correct leader causes them. */
 class HandoffTransitionsTest {
   private static final long EPOCH = 2;
   private static final long BARRIER_ID = 7;
@@ -25,6 +27,27 @@ class HandoffTransitionsTest {
   @Test
   void doesNotFinishBeforeACheckpointHasTheBarrier() {
     assertThat(createTransitions(Handoff.Phase.PHASE_SWITCHED).finishHandoff(EPOCH)).isFalse();
+  }
+
+  /** M7. Worker 2 has no output, but may hold the copy of worker 1's. */
+  @ParameterizedTest
+  @CsvSource({"0, 0", "7, 2"})
+  void retainsAllLeavingWorkersIfOneHasUnsavedOutput(
+      long lastOutputCheckpointId, int expectedCount) {
+    ClusterMetadata.Builder metadata = createTransitions(Handoff.Phase.PHASE_SWITCHED).next();
+    metadata.addCheckpointsBuilder();
+    metadata.getHandoffBuilder().addLeavingWorkersBuilder().setIncarnation(1);
+    metadata.getHandoffBuilder().addLeavingWorkersBuilder().setIncarnation(2);
+    metadata
+        .getReplicatedCheckpointBuilder()
+        .setCheckpointId(BARRIER_ID + 1)
+        .addHoldingsBuilder()
+        .setIncarnation(1)
+        .setLastOutputCheckpointId(lastOutputCheckpointId);
+
+    assertThat(new HandoffTransitions(metadata.build(), metadata).finishHandoff(EPOCH)).isTrue();
+
+    assertThat(metadata.getRetainedWorkersList()).hasSize(expectedCount);
   }
 
   private static HandoffTransitions createTransitions(Handoff.Phase phase) {

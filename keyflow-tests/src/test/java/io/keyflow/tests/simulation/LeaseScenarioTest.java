@@ -79,6 +79,32 @@ class LeaseScenarioTest extends SimulationScenario {
     assertThat(cluster.getMembers()).containsExactly(getWorker(0), getWorker(2));
   }
 
+  @Test
+  void evictsAMachineThatReachesOnlyTheLeaderInOneAttempt() {
+    startCluster(9, 3, Map.of());
+
+    for (int index = 0; index < 3; index++) {
+      cluster
+          .getNetwork()
+          .isolateHost(getWorker(index).getName(), getFollowerHosts()::contains, PERMANENT);
+    }
+
+    assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(5));
+    assertThat(getAttempt()).isEqualTo(2);
+    assertThat(cluster.getMembers()).isEqualTo(cluster.getWorkers().subList(3, 9));
+    driver.verifyFinalState();
+  }
+
+  @Test
+  void keepsTheWorkersOfAMachineThatHaveALease() {
+    startCluster(9, 3, Map.of());
+
+    cluster.getNetwork().isolateHost("worker-1", getFollowerHosts()::contains, PERMANENT);
+    driver.waitUntilServing(2);
+
+    assertThat(cluster.getMembers()).hasSize(8).doesNotContain(getWorker(1));
+  }
+
   /** L6. */
   @Test
   void evictsNobodyAndNamesTheCauseIfNoWorkerReachesAMajority() {
