@@ -1,5 +1,7 @@
 package io.keyflow.client;
 
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.AnnotatedType;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.Omittable;
@@ -61,10 +63,15 @@ final class CanonicalRecordReader {
   /** Returns whether a job omits {@code component} if it is empty. */
   static boolean isOptional(RecordComponent component) {
     ConvertedField field = ConvertedField.findConverter(component);
-    return NullableTypes.isNullable(component.getAnnotatedType())
-        || (field != null
-            ? field.hasWireClass(Omittable.class)
-            : component.getType() == Optional.class || component.getType() == Omittable.class);
+    return field == null
+        ? isOptionalType(component.getAnnotatedType())
+        : NullableTypes.isNullable(component.getAnnotatedType()) || field.hasWireClass(Omittable.class);
+  }
+
+  static boolean isOptionalType(AnnotatedType type) {
+    return NullableTypes.isNullable(type)
+        || (type.getType() instanceof ParameterizedType generic
+            && (generic.getRawType().equals(Optional.class) || generic.getRawType().equals(Omittable.class)));
   }
 
   boolean hasComponent(String name) {

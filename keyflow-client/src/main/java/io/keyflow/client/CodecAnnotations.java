@@ -1,5 +1,10 @@
 package io.keyflow.client;
 
+import java.lang.invoke.MethodType;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.Executable;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -121,28 +126,14 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
 
   @Override
   public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
-    if (annotated instanceof AnnotatedParameter parameter
-        && parameter.getDeclaringClass().isRecord()) {
-      RecordComponent[] components =
-          requireNonNull(parameter.getDeclaringClass().getRecordComponents());
-      if (parameter.getOwner().getParameterCount() == components.length) {
-        JsonProperty property = parameter.getAnnotation(JsonProperty.class);
-        RecordComponent component =
-            Stream.of(components)
-                .filter(
-                    named ->
-                        property != null
-                            && parameter.getOwner() instanceof AnnotatedMethod
-                            && JsonNames.getName(named).equals(property.value()))
-                .findFirst()
-                .orElse(components[parameter.getIndex()]);
-        ValueDeserializer<Object> converter = findWireConverter(component);
-        if (converter != null) {
-          return converter;
-        }
-      }
-    }
-    return super.findDeserializer(config, annotated);
+    RecordComponent component =
+        annotated instanceof AnnotatedParameter ? findComponent(annotated) : null;
+    ValueDeserializer<Object> converter = component == null || !wrapPrimitive(annotated.getRawType()).isAssignableFrom(wrapPrimitive(component.getType())) ? null : findWireConverter(component);
+    return converter != null ? converter : super.findDeserializer(config, annotated);
+  }
+
+  private static Class<?> wrapPrimitive(Class<?> type) {
+    return MethodType.methodType(type).wrap().returnType();
   }
 
   static @Nullable ValueDeserializer<Object> findWireConverter(RecordComponent component) {
@@ -155,22 +146,41 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
   /** The job omits an empty component, whatever other libraries are told to require. */
   @Override
   public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
-    Boolean isRequired = super.hasRequiredMarker(config, member);
-    JsonProperty property = member.getAnnotation(JsonProperty.class);
-    if (isRequired == null || property == null || !isRecordProperty(member)) {
-      return isRequired;
+    RecordComponent component = findComponent(member);
+    return component != null && CanonicalRecordReader.isOptional(component)
+        ? null
+        : super.hasRequiredMarker(config, member);
+  }
+
+  /** A null is a value where the component's type allows it. */
+  @Override
+  public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated annotated) {
+    JsonSetter.Value setter = super.findSetterInfo(config, annotated);
+    RecordComponent component = findComponent(annotated);
+    if (component == null || setter.equals(JsonSetter.Value.empty())) {
+      return setter;
     }
-    String javaName =
-        member instanceof AnnotatedParameter
-            ? findImplicitPropertyName(config, member)
-            : member.getName();
-    return isRequired
-        && Stream.of(requireNonNull(member.getDeclaringClass().getRecordComponents()))
-            .filter(
-                component ->
-                    component.getName().equals(javaName)
-                        || JsonNames.getName(component).equals(property.value()))
-            .noneMatch(CanonicalRecordReader::isOptional);
+    boolean hasOptionalElements =
+        component.getAnnotatedType() instanceof AnnotatedParameterizedType type
+            && Stream.of(type.getAnnotatedActualTypeArguments())
+                .anyMatch(CanonicalRecordReader::isOptionalType);
+    return JsonSetter.Value.construct(
+        CanonicalRecordReader.isOptional(component) ? Nulls.DEFAULT : setter.getValueNulls(),
+        hasOptionalElements ? Nulls.DEFAULT : setter.getContentNulls());
+  }
+
+  /** Returns the component of a record's field, accessor or creator parameter, or null. */
+  private static @Nullable RecordComponent findComponent(Annotated annotated) {
+    if (!isRecordProperty(annotated)) {
+      return null;
+    }
+    if (annotated instanceof AnnotatedParameter parameter) {
+      return CreatorParameters.findComponent((Executable) parameter.getMember(), parameter.getIndex());
+    }
+    return Stream.of(requireNonNull(((AnnotatedMember) annotated).getDeclaringClass().getRecordComponents()))
+        .filter(component -> component.getName().equals(annotated.getName()))
+        .findFirst()
+        .orElse(null);
   }
 
   /** The job writes every component of a record, whatever other libraries are told to omit. */

@@ -83,34 +83,15 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
     }
     List<String> parameterNames =
         listExecutables(type)
-            .flatMap(creator -> Stream.of(creator.getParameters()))
-            .flatMap(parameter -> Stream.of(parameter.getAnnotationsByType(JsonProperty.class)))
-            .map(JsonProperty::value)
+            .filter(CreatorParameters::bindsProperties)
+            .flatMap(CreatorParameters::listJsonNames)
             .toList();
     return parameterNames::contains;
   }
 
-  /**
-   * A delegating creator gets the whole value, and the canonical constructor renames components.
-   */
   private static boolean omitsComponent(Executable creator, String name) {
-    JsonCreator annotation = creator.getAnnotation(JsonCreator.class);
-    boolean isCanonical =
-        creator instanceof Constructor<?>
-            && creator.getParameterCount()
-                == requireNonNull(creator.getDeclaringClass().getRecordComponents()).length;
-    return annotation != null
-        && (annotation.mode() == JsonCreator.Mode.DEFAULT
-            || annotation.mode() == JsonCreator.Mode.PROPERTIES)
-        && !isCanonical
-        && Stream.of(creator.getParameters())
-            .allMatch(
-                parameter -> {
-                  JsonProperty property = parameter.getAnnotation(JsonProperty.class);
-                  return property != null
-                      && !property.value().isEmpty()
-                      && !property.value().equals(name);
-                });
+    return CreatorParameters.bindsProperties(creator)
+        && CreatorParameters.listJsonNames(creator).noneMatch(name::equals);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.keyflow.client;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -258,6 +260,10 @@ class CodecRulesTest {
         new ConvertedProof(List.of(new Photo(1))),
         new WithIgnored("fragile"),
         new WithFactory("a", 7),
+        new WithImplicitNames("a", "fragile"),
+        new WithSecondConstructor("a", "fragile"),
+        new WithImplicitOrder(Instant.EPOCH, Instant.MAX),
+        new WithSkippedNulls(Omittable.of(null), Arrays.asList("a", null), List.of("b")),
         new WithAnySetter("a", Map.of("b", "c")),
         new WithMisnamedParameter("a"),
         new WithRequired(null, Optional.empty(), Omittable.absent(), 1),
@@ -485,6 +491,37 @@ class CodecRulesTest {
     static <T> WithGenericFactory<T> createRecord(@JsonProperty("id") String id) {
       throw new AssertionError("The creator was called for " + id);
     }
+  }
+
+  record WithImplicitNames(String parcelId, @Nullable String note) {
+    @JsonCreator
+    static WithImplicitNames createRecord(String parcelId) {
+      return new WithImplicitNames(parcelId, null);
+    }
+  }
+
+  record WithSecondConstructor(String id, @Nullable String note) {
+    WithSecondConstructor(@JsonProperty("id") String id, @JsonProperty("code") Integer code) {
+      this(id, "code " + code);
+    }
+  }
+
+  record WithImplicitOrder(@ConvertWith(EpochSeconds.class) Instant startTime, Instant endTime) {
+    @JsonCreator
+    static WithImplicitOrder createRecord(Instant endTime, Instant startTime, Instant deadline) {
+      return new WithImplicitOrder(startTime, endTime == null ? deadline : endTime);
+    }
+  }
+
+  record WithSkippedNulls(
+      @JsonSetter(nulls = Nulls.SKIP) Omittable<String> note,
+      @JsonSetter(contentNulls = Nulls.SKIP) List<@Nullable String> tags,
+      @JsonSetter(contentNulls = Nulls.SKIP) List<String> labels) {}
+
+  @Test
+  void skipsANullThatTheElementTypeExcludes() {
+    assertThat(readValue(WithSkippedNulls.class, "{\"tags\":[],\"labels\":[null]}"))
+        .isEqualTo(new WithSkippedNulls(Omittable.absent(), List.of(), List.of()));
   }
 
   record WithRequired(

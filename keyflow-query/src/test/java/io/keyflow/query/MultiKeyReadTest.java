@@ -51,7 +51,7 @@ class MultiKeyReadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"MGET", "EXISTS", "SSUBSCRIBE"})
+  @ValueSource(strings = {"MGET", "EXISTS"})
   void refusesKeysOfTwoSlotsAndRedirectsThoseOfAnotherOwner(String command) throws IOException {
     assertThat(connection.executeCommand(command, "a", "b")).startsWith("-CROSSSLOT");
     try (var other = new FakeNode()) {

@@ -1,5 +1,7 @@
 package io.keyflow.query;
 
+import static org.assertj.core.api.Assertions.assertThatCode;
+import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -69,6 +71,48 @@ class SubscriptionTest {
     subscribeToKey();
     node.suspendJob();
 
+    assertThat(connection.readReply()).isEqualTo("*[sunsubscribe, k, :0]");
+  }
+
+  @Test
+  void closesTheConnectionOfAChannelThatHasNoOtherOwner() throws IOException {
+    var endpoint = node.getAddress().getRespEndpoint();
+    try (var socket = new Socket(endpoint.host(), endpoint.port())) {
+      new RawConnection(socket).executeCommand("SSUBSCRIBE", "k");
+      node.suspendJob();
+
+      assertThatCode(() -> socket.getInputStream().readAllBytes()).doesNotThrowAnyException();
+    }
+  }
+
+  @Test
+  void subscribesToKeysOfSeveralSlots() throws IOException {
+    assertThat(connection.executeCommand("SSUBSCRIBE", "a", "b")).isEqualTo("*[ssubscribe, a, :1]");
+    assertThat(connection.readReply()).isEqualTo("*[ssubscribe, b, :2]");
+    assertThat(connection.readReply()).startsWith("*[smessage, a, {");
+    assertThat(connection.readReply()).startsWith("*[smessage, b, {");
+  }
+
+  @Test
+  void endsTheKeysOfSeveralSlotsThatAnotherNodeOwns() throws IOException {
+    try (var other = new FakeNode()) {
+      node.setTable(FakeNode.createTable("cluster", 2, other, node));
+
+      assertThat(connection.executeCommand("SSUBSCRIBE", "{b}1", "{b}2"))
+          .isEqualTo("-MOVED 3300 " + other.getAddress());
+      assertThat(connection.executeCommand("SSUBSCRIBE", "b", "a")).isEqualTo("*[ssubscribe, b, :1]");
+      assertThat(connection.readReply()).isEqualTo("*[ssubscribe, a, :2]");
+      assertThat(connection.readReply()).isEqualTo("*[sunsubscribe, b, :1]");
+      assertThat(connection.readReply()).startsWith("*[smessage, a, {");
+    }
+  }
+
+  @Test
+  void endsANewSubscriptionWithoutATable() throws IOException {
+    node.suspendJob();
+    node.isolate();
+
+    assertThat(connection.executeCommand("SSUBSCRIBE", "k")).isEqualTo("*[ssubscribe, k, :1]");
     assertThat(connection.readReply()).isEqualTo("*[sunsubscribe, k, :0]");
   }
 

@@ -79,7 +79,7 @@ enum Command {
   }
 
   boolean requiresOneKeyGroup() {
-    return this == MGET || this == EXISTS || this == SSUBSCRIBE;
+    return this == MGET || this == EXISTS;
   }
 
   boolean requiresAuthentication() {

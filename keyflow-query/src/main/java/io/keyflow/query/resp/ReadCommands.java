@@ -68,10 +68,17 @@ final class ReadCommands {
 
   /** Returns whether all arguments are keys of one key group. Otherwise writes the error. */
   static boolean checkSameKeyGroup(RespRequest request, RespWriter writer) {
+    boolean isValid = hasOneKeyGroup(request);
+    if (!isValid) {
+      writer.writeError("CROSSSLOT", "Keys in request don't hash to the same slot");
+    }
+    return isValid;
+  }
+
+  static boolean hasOneKeyGroup(RespRequest request) {
     int keyGroup = request.getKeyGroup(KEY_INDEX);
     for (int index = KEY_INDEX + 1; index < request.getArgumentCount(); index++) {
       if (request.getKeyGroup(index) != keyGroup) {
-        writer.writeError("CROSSSLOT", "Keys in request don't hash to the same slot");
         return false;
       }
     }

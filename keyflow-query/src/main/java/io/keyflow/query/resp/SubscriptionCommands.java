@@ -1,5 +1,9 @@
 package io.keyflow.query.resp;
 
+import io.keyflow.query.execution.Outcome;
+import java.util.concurrent.TimeUnit;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.keyflow.http.ApiResponse;
 import io.keyflow.query.execution.AnswerEncoder;
 import io.keyflow.query.execution.Query;
@@ -24,15 +28,24 @@ final class SubscriptionCommands implements PushWriter {
   private static final int ID_INDEX = 4;
   private static final int MAX_ID_BYTES = 20;
 
+  /** Limits the rate at which a client reconnects while the job is stopped. */
+  private static final long CLOSE_DELAY_MILLIS = 1_000;
+
+  private final Channel channel;
+  private final SubscriptionRegistry registry;
   private final RespConnection connection;
   private final RespWriter writer;
   private final Subscriber subscriber;
+  private boolean usesShardChannels;
+  private boolean isCloseScheduled;
 
   SubscriptionCommands(
       Channel channel,
       RespConnection connection,
       RespWriter writer,
       SubscriptionRegistry registry) {
+    this.channel = channel;
+    this.registry = registry;
     this.connection = connection;
     this.writer = writer;
     subscriber = registry.createSubscriber(channel, connection, this);
@@ -42,8 +55,17 @@ final class SubscriptionCommands implements PushWriter {
     return subscriber.getSubscriptionCount() > 0;
   }
 
-  /** {@code SSUBSCRIBE key...}. It subscribes to all keys, or changes nothing. */
+  /**
+   * {@code SSUBSCRIBE key...}. It confirms all keys, or changes nothing.
+   *
+   * <p>After a reconnection, Lettuce sends all of its channels in one command, and only logs an
+   * error. So the keys may be of several slots, and such a key that this node cannot serve is
+   * confirmed and ended at once. So is any key while the node has no location table.
+   */
   void executeShardSubscribe(RespRequest request) {
+    usesShardChannels = true;
+    boolean hasOneSlot = ReadCommands.hasOneKeyGroup(request);
+    Set<String> refusedNames = new LinkedHashSet<>();
     List<String> names = listKeys(request);
     var counts = new int[names.size()];
     List<String> addedNames = new ArrayList<>();
@@ -55,17 +77,28 @@ final class SubscriptionCommands implements PushWriter {
           request.getOffset(index + 1),
           request.getLength(index + 1));
       int previousCount = subscriber.getSubscriptionCount();
-      if (!trySubscribe(names.get(index), query)) {
-        addedNames.forEach(subscriber::unsubscribe);
-        return;
-      }
-      counts[index] = subscriber.getSubscriptionCount();
-      if (counts[index] > previousCount) {
+      QueryResult refusal = subscriber.subscribe(names.get(index), query);
+      if (refusal != null) {
+        Outcome outcome = refusal.getOutcome();
+        if (outcome == Outcome.INVALID || (hasOneSlot && outcome != Outcome.ISOLATED)) {
+          ReadReplies.writeError(query, refusal, writer);
+          addedNames.forEach(subscriber::unsubscribe);
+          return;
+        }
+        refusedNames.add(names.get(index));
+      } else if (subscriber.getSubscriptionCount() > previousCount) {
         addedNames.add(names.get(index));
       }
+      counts[index] = subscriber.getSubscriptionCount() + refusedNames.size();
     }
     for (int index = 0; index < names.size(); index++) {
       startPush("ssubscribe", names.get(index)).writeInteger(counts[index]);
+    }
+    refusedNames.forEach(subscriber::unsubscribe);
+    int remainingCount = subscriber.getSubscriptionCount() + refusedNames.size();
+    for (String name : refusedNames) {
+      startPush("sunsubscribe", name).writeInteger(--remainingCount);
+      closeIfNoNodeServes();
     }
   }
 
@@ -130,6 +163,15 @@ final class SubscriptionCommands implements PushWriter {
                 .writeBulkString("sunsubscribe")
                 .writeBulkString(name)
                 .writeInteger(remainingCount));
+    closeIfNoNodeServes();
+  }
+
+  /** ioredis subscribes again only after a change of the slots or the loss of its connection. */
+  private void closeIfNoNodeServes() {
+    if (usesShardChannels && !isCloseScheduled && registry.getTableOfRunningJob() == null) {
+      isCloseScheduled = true;
+      var _ = channel.eventLoop().schedule(connection::closeAfterReplies, CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private static List<String> listKeys(RespRequest request) {

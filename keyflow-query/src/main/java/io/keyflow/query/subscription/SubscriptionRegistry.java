@@ -81,9 +81,13 @@ public final class SubscriptionRegistry {
     return subscriber;
   }
 
+  public @Nullable LocationTable getTableOfRunningJob() {
+    return backend.isJobSuspended() ? null : locations.getCurrentTable();
+  }
+
   /** Applies a change of the node's table, attempt or served key groups. */
   public void checkOwnership() {
-    LocationTable table = backend.isJobSuspended() ? null : locations.getCurrentTable();
+    LocationTable table = getTableOfRunningJob();
     List<Subscription> ended = new ArrayList<>();
     for (WatchedKey key : watchedKeys.keySet()) {
       long attempt = backend.getServedAttempt(key.keyGroup);
