@@ -13,3 +13,6 @@ Found by an independent tester (a model). An enum's creator changed a constant, 
 **Rerun.** The job now refuses two of the tester's types at its start, so one was removed and one corrected. Of the 21 records, 15 are equal and 6 give an error, so the case still failed.
 
 **A second tester (a model).** The first version refused records with a delegating or disabled creator. It also missed enums as map keys, a factory with other names or another order, and subtypes with `@JsonName`. Five tests in `CodecRulesTest` failed before their fixes. Of that tester's 20 records, 17 are equal and 2 give an error. The wrong one is [`omittable-wire-type`](bug-new-omittable-wire-type.md).
+
+**A third tester (a model).** Components were still dropped, and converters skipped or swapped, by creators with implicit names or another parameter count, by a second constructor and by `@JsonSetter`'s handling of nulls.
+Parameters are now matched by their JSON names, and a null is kept where the component's type allows it. Four more records in `CodecRulesTest` failed before that fix. On real processes, all 8 of that tester's records are equal.

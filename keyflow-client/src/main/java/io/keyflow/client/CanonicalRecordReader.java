@@ -1,15 +1,15 @@
 package io.keyflow.client;
 
-import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.AnnotatedType;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.JsonNames;
 import io.keyflow.codec.NullableTypes;
+import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.util.List;
 import java.util.Optional;
@@ -65,13 +65,15 @@ final class CanonicalRecordReader {
     ConvertedField field = ConvertedField.findConverter(component);
     return field == null
         ? isOptionalType(component.getAnnotatedType())
-        : NullableTypes.isNullable(component.getAnnotatedType()) || field.hasWireClass(Omittable.class);
+        : NullableTypes.isNullable(component.getAnnotatedType())
+            || field.hasWireClass(Omittable.class);
   }
 
   static boolean isOptionalType(AnnotatedType type) {
     return NullableTypes.isNullable(type)
         || (type.getType() instanceof ParameterizedType generic
-            && (generic.getRawType().equals(Optional.class) || generic.getRawType().equals(Omittable.class)));
+            && (generic.getRawType().equals(Optional.class)
+                || generic.getRawType().equals(Omittable.class)));
   }
 
   boolean hasComponent(String name) {

@@ -1,23 +1,23 @@
 package io.keyflow.client;
 
-import java.lang.invoke.MethodType;
-import java.lang.reflect.AnnotatedParameterizedType;
-import java.lang.reflect.Executable;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.keyflow.api.codec.JsonName;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.JsonNames;
 import io.keyflow.codec.NullableTypes;
 import io.keyflow.codec.SealedType;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.Executable;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
@@ -128,7 +128,12 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
   public @Nullable Object findDeserializer(MapperConfig<?> config, Annotated annotated) {
     RecordComponent component =
         annotated instanceof AnnotatedParameter ? findComponent(annotated) : null;
-    ValueDeserializer<Object> converter = component == null || !wrapPrimitive(annotated.getRawType()).isAssignableFrom(wrapPrimitive(component.getType())) ? null : findWireConverter(component);
+    ValueDeserializer<Object> converter =
+        component == null
+                || !wrapPrimitive(annotated.getRawType())
+                    .isAssignableFrom(wrapPrimitive(component.getType()))
+            ? null
+            : findWireConverter(component);
     return converter != null ? converter : super.findDeserializer(config, annotated);
   }
 
@@ -175,9 +180,11 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
       return null;
     }
     if (annotated instanceof AnnotatedParameter parameter) {
-      return CreatorParameters.findComponent((Executable) parameter.getMember(), parameter.getIndex());
+      return CreatorParameters.findComponent(
+          (Executable) parameter.getMember(), parameter.getIndex());
     }
-    return Stream.of(requireNonNull(((AnnotatedMember) annotated).getDeclaringClass().getRecordComponents()))
+    return Stream.of(
+            requireNonNull(((AnnotatedMember) annotated).getDeclaringClass().getRecordComponents()))
         .filter(component -> component.getName().equals(annotated.getName()))
         .findFirst()
         .orElse(null);

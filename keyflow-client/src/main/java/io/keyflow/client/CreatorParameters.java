@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class CreatorParameters {
   private CreatorParameters() {}
 
-  /** Returns whether Jackson passes single properties to {@code creator}, in place of the canonical constructor. */
+  /**
+   * Returns whether Jackson passes single properties to {@code creator}, in place of the canonical
+   * constructor.
+   */
   static boolean bindsProperties(Executable creator) {
     if (isCanonical(creator)) {
       return false;
@@ -57,7 +60,8 @@ final class CreatorParameters {
     JsonProperty property = parameter.getAnnotation(JsonProperty.class);
     return property != null && !property.value().isEmpty()
         ? property.value()
-        : JsonNames.getName(parameter.getDeclaringExecutable().getDeclaringClass(), parameter.getName());
+        : JsonNames.getName(
+            parameter.getDeclaringExecutable().getDeclaringClass(), parameter.getName());
   }
 
   private static boolean isCanonical(Executable creator) {

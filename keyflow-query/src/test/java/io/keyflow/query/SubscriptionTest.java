@@ -1,12 +1,12 @@
 package io.keyflow.query;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
-import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -100,7 +100,8 @@ class SubscriptionTest {
 
       assertThat(connection.executeCommand("SSUBSCRIBE", "{b}1", "{b}2"))
           .isEqualTo("-MOVED 3300 " + other.getAddress());
-      assertThat(connection.executeCommand("SSUBSCRIBE", "b", "a")).isEqualTo("*[ssubscribe, b, :1]");
+      assertThat(connection.executeCommand("SSUBSCRIBE", "b", "a"))
+          .isEqualTo("*[ssubscribe, b, :1]");
       assertThat(connection.readReply()).isEqualTo("*[ssubscribe, a, :2]");
       assertThat(connection.readReply()).isEqualTo("*[sunsubscribe, b, :1]");
       assertThat(connection.readReply()).startsWith("*[smessage, a, {");

@@ -1,11 +1,8 @@
 package io.keyflow.query.resp;
 
-import io.keyflow.query.execution.Outcome;
-import java.util.concurrent.TimeUnit;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.keyflow.http.ApiResponse;
 import io.keyflow.query.execution.AnswerEncoder;
+import io.keyflow.query.execution.Outcome;
 import io.keyflow.query.execution.Query;
 import io.keyflow.query.execution.QueryExecutor;
 import io.keyflow.query.execution.QueryResult;
@@ -15,7 +12,10 @@ import io.keyflow.query.subscription.Subscription;
 import io.keyflow.query.subscription.SubscriptionRegistry;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
@@ -170,7 +170,10 @@ final class SubscriptionCommands implements PushWriter {
   private void closeIfNoNodeServes() {
     if (usesShardChannels && !isCloseScheduled && registry.getTableOfRunningJob() == null) {
       isCloseScheduled = true;
-      var _ = channel.eventLoop().schedule(connection::closeAfterReplies, CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      var _ =
+          channel
+              .eventLoop()
+              .schedule(connection::closeAfterReplies, CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 

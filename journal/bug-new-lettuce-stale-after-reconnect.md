@@ -1,0 +1,15 @@
+# Bug: Lettuce subscribers got no push after a reconnection
+
+**Found by** an independent tester (a model), also in 0.2.0. After one reset connection, 27 of 80 keys stayed outdated.
+
+**Cause.** Lettuce subscribes again to all channels of a connection in one command. It only logged the reply `-CROSSSLOT`, as it does any other error.
+
+**Fix.** `SSUBSCRIBE` accepts keys of several slots. Those that the worker cannot serve are confirmed and ended at once, which the application is told. So is any key while the worker has no table.
+
+**Cost.** `SSUBSCRIBE` no longer answers `-CROSSSLOT` or `-CLUSTERDOWN`.
+
+**Limit.** By reading, Lettuce still only logs `-TRYAGAIN` if all channels of the connection have one slot and the worker's memory for subscriptions is full.
+
+**Test.** `SubscriptionTest.subscribesToKeysOfSeveralSlots`, `endsTheKeysOfSeveralSlotsThatAnotherNodeOwns` and `endsANewSubscriptionWithoutATable`. The first two were seen to fail without the fix.
+
+**Rerun.** On real processes, every client had every key's latest value after a reset, and after restarts of all workers and of all nodes.
