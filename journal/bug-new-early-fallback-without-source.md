@@ -9,7 +9,7 @@
 **Fix.** The early fallback needs evidence: no reader reports a failure, a listing of each source's splits that began in the last 1.2 s has succeeded, and the store has replied since the pause began.
 Otherwise the leader keeps the timeout of 10 s.
 
-**Cost.** The paused workers' keys can wait 10 s during an outage, and always if listing a source takes over 1.2 s. A listing does not show that a partition is offline; only a reader that is not paused reports that.
+**Cost.** The paused workers' keys can wait 10 s during an outage, and always if listing a source takes over 1.2 s. An offline partition needed [another fix](bug-new-offline-partition-fallback.md).
 
 **Test.** `PausedWorkerScenarioTest`: `waitsForPausedCopiesWhileTheSourceIsUnavailable`, `...WhileTheSourceHangs` and `...IfTheStoreFailsAtTheSameTime`.
 

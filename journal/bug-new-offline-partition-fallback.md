@@ -1,11 +1,13 @@
-# Bug: an offline partition does not prevent an early fallback (open: `offline-partition-fallback`)
+# Bug new: An offline partition did not prevent an early fallback (`offline-partition-fallback`)
 
-**Found by** a developer (a model), by reading, and shown in the simulation. It is the remainder of [an earlier fix](bug-new-early-fallback-without-source.md).
+**Found by** a developer (a model), by reading, and shown in the simulation. It was the remainder of [an earlier fix](bug-new-early-fallback-without-source.md).
 
-**Symptom.** A partition goes offline, and its reader pauses together with its backup before it reports that. The leader falls back after 3.2 s instead of 10 s, and keys are refused until the partition can be replayed.
+**Symptom.** A partition went offline, and its reader paused together with its backup before it reported that. The leader fell back after 3.2 s instead of 10 s, and keys were refused until the partition returned.
 
-**Cause.** `PauseTimeouts` relies on a listing of the splits and on the readers' reports. Neither shows that partition.
+**Cause.** `PauseTimeouts` took any successful listing as evidence that the input could be replayed.
 
-**Why it is open.** The leader would have to probe each partition of the paused workers, which was not tried. Waiting 10 s for every paused reader would undo the fix of bug 104.
+**Fix.** A Kafka listing already asks each partition's leader for an offset. `SplitEnumerator.hasUnavailableSplit` now reports a missing reply, and such a listing is no evidence. Neither is one in which a split with unsaved progress is missing, or a rename is pending.
 
-**Test.** `PausedWorkerScenarioTest.waitsForPausedCopiesThatIncludeTheReaderOfAnOfflinePartition`, an expected failure. Its control, with an outage that was reported before the pause, passes.
+**Cost.** The paused workers' keys then wait for up to 10 s, as in 0.2.0. A custom connector that lists offline splits must implement the method to get that wait.
+
+**Tests.** `PausedWorkerScenarioTest.waitsForPausedCopiesThatIncludeTheReaderOfAnOfflinePartition`, an expected failure before, and `BrokerFaultTest` for the Kafka listing.

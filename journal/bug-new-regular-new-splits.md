@@ -4,12 +4,10 @@
 
 **Cause.** A split's first time is a jump, so each file held the watermark at its minimum until it was idle, after 10 s. By then the next file did.
 
-**Fix.** A split follows its first jump at once, up to the watermark of an idle split of the same task. The source would reach that time anyway once the new split is idle.
+**Fix.** A split follows its first jump at once, as far as the other splits have advanced. A first fix looked only at the idle splits of the same task, and a second tester showed that event time still stopped with 6 workers (`new-splits-delay-event-time`). The first jumps now travel in the watermark, and the keyed task applies them after it has merged all input. Later jumps still wait for their delay. A new split without a time also no longer cancels the watermarks that wait in `WatermarkGate`.
 
-**Cost.** With only such files, event time lags by the jump delay and one file for each source task. If a new split's latest record has a wrong, later time, and the split then pauses, it holds event time only at that sibling's time.
+**Cost.** 8 bytes in each watermark. With only such files, event time lags by the jump delay. If a new split starts with a wrong, later time and then pauses, it holds back no other split until its next record.
 
-**Open** as `new-splits-delay-event-time`: event time still waits while each new split is its task's first, which a tester showed with 6 workers. `advancesWhileEachNewPartitionIsTheFirstOfItsTask` is expected to fail.
+**Tests.** `DataflowLatenessTest.advancesWhileEachNewPartitionIsTheFirstOfItsTask`, an expected failure before, and `...AndNoneBecomesIdle`; `SplitWatermarkTest`; `WatermarkGateTest`.
 
-**Test.** `DataflowLatenessTest.advancesWhileSomeNewPartitionIsAlwaysInItsFirstJump`.
-
-**Rerun.** `regular_files_stop_time.py` passed: the first window closed within 35 s.
+**Rerun.** The first window closed within 35 s with 6 workers. With 4 workers it took 42 s, and 35 s with a new file every second, each with the same header.

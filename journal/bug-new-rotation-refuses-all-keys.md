@@ -13,3 +13,5 @@ Found by an independent tester (a model). It did so indefinitely if a line was r
 **Rerun.** Both cases pass on real processes.
 
 **A second tester (a model).** If all copies of the state are lost before that checkpoint, the line exists nowhere, so keys are still refused. Status now names the remedy, which worked on real processes.
+
+**A third tester (a model).** The rename of a file whose position was already saved needed no checkpoint. It stopped the job early in a store outage, or rolled it back at the outage's end. Every move now waits for a saved checkpoint that began after its discovery, and after the store's last failure. `SplitRenameTest.keepsTheAttemptUntilACheckpointAfterAStoreOutage` shows both cases. On real processes, keys were refused for at most 0.4 s.

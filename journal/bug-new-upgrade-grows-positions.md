@@ -12,4 +12,6 @@
 
 **Test.** `FileEditTest.keepsTheSizeOfAFingerprintOfFormatV1` fails without the fix. `LogEntrySizeTest.checkpointsAllStoredSplitsAlthoughTheyExceedTheLimit` shows that the coordinator keeps 24,000 stored splits through a leader change and a recovery.
 
+[A later fix](bug-new-rotation-with-old-fingerprint.md) replaced this one and its first test, once log entries could have 16 MiB.
+
 **Rerun.** The case passed in one run, with all 40,000 events and further checkpoints. So did a tester's upgrade with rotated and truncated files.

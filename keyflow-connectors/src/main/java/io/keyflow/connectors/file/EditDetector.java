@@ -45,6 +45,11 @@ final class EditDetector {
     this.budget = budget;
   }
 
+  /** Returns the result of the latest pass if that has ended and found no edit, or null. */
+  @Nullable FileFingerprint getVerifiedFingerprint() {
+    return expected == null && !isEdited ? actual : null;
+  }
+
   /** Continues the comparison with {@code read}, and returns the result of the last full pass. */
   boolean isEdited(JsonLinesFile file, FileFingerprint read) throws IOException {
     boolean isSmall = read.endOffset() <= FileFingerprint.STEP_BYTES;

@@ -136,6 +136,11 @@ final class FileCursor {
           "the lines at offsets 0 to %d were edited after they were read"
               .formatted(fingerprint.endOffset() - 1));
     }
+    FileFingerprint verified = editDetector.getVerifiedFingerprint();
+    if (verified != null && fingerprint.isFormatV1()) {
+      fingerprint = fingerprint.withPrefixesOf(verified);
+      resumePosition = null;
+    }
     if (fingerprint.endOffset() == endOffset) {
       return false;
     }

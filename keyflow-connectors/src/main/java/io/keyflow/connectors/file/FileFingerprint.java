@@ -24,8 +24,7 @@ import java.util.zip.CRC32C;
  * @param lineChecksum the {@link #hashLine} of the last line that is not blank, by which a repair
  *     finds that line again
  * @param prefixChecksums cover the first 32, 64, 128 and so on up to {@link #MAX_PREFIX_BYTES}
- *     bytes, so that a shorter file can be compared too. Format v1 has none, and gains none when it
- *     is extended: the positions of an upgraded job can already fill a log entry
+ *     bytes, so that a shorter file can be compared too. Format v1 has none
  */
 record FileFingerprint(
     long endOffset,
@@ -98,8 +97,13 @@ record FileFingerprint(
         + (isFormatV1() ? "" : formatPrefixes());
   }
 
-  private boolean isFormatV1() {
+  boolean isFormatV1() {
     return endOffset >= MIN_PREFIX_BYTES && prefixChecksums.isEmpty();
+  }
+
+  /** Adds the prefix checksums of {@code verified}, which covers the same first bytes. */
+  FileFingerprint withPrefixesOf(FileFingerprint verified) {
+    return new FileFingerprint(endOffset, headChecksum, tailChecksum, lineChecksum, verified.prefixChecksums);
   }
 
   private String formatPrefixes() {
@@ -161,7 +165,7 @@ record FileFingerprint(
         head,
         computeCrc(bytes, tailIndex, endIndex),
         hashLine(bytes, tailIndex, endIndex),
-        getTailStart() == 0 && !isFormatV1()
+        getTailStart() == 0
             ? computePrefixChecksums(bytes, endIndex)
             : prefixChecksums);
   }

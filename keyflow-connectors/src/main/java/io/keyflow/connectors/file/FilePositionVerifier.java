@@ -19,6 +19,10 @@ final class FilePositionVerifier implements PositionVerifier {
   private static final Pattern BACKUP_SUFFIX =
       Pattern.compile("(?i)~|\\.~\\d+~|-e|[._-]?(bak|bk|bkp|back|backup|orig|original|save)");
 
+  /** Omits suffixes that can end an ordinary name, as in {@code feedback} or {@code zone-e}. */
+  private static final Pattern BACKUP_NAME =
+      Pattern.compile("(?i).+(~|\\.(bak|backup|orig)|\\.(jsonl?|ndjson|log)(" + BACKUP_SUFFIX + "))");
+
   private static final int BACKUP_TAIL_BYTES = 128 << 10;
   private static final int EDITED_SAMPLE_BYTES = 1 << 20;
 
@@ -102,10 +106,14 @@ final class FilePositionVerifier implements PositionVerifier {
       // be more than a header, with which the original would start again.
       int comparedBytes = expected.getComparedPrefixBytes(file.getSize());
       String originalId = read.position().splitId();
-      return !splitId.equals(originalId)
-              && (comparedBytes == FileFingerprint.MAX_PREFIX_BYTES
+      if (splitId.equals(originalId) || !Files.exists(FileNames.resolveSplit(sourcePath, originalId))) {
+        return Match.AMBIGUOUS;
+      }
+      if (expected.isFormatV1()) {
+        return hasOtherFirstLine(read.position()) ? Match.INCOMPLETE : Match.AMBIGUOUS;
+      }
+      return (comparedBytes == FileFingerprint.MAX_PREFIX_BYTES
                   || file.findLineEnd(file.findSecondLineStart()) < comparedBytes)
-              && Files.exists(FileNames.resolveSplit(sourcePath, originalId))
               && !startsWith(getFirstBytes(originalId), file.readRange(0, comparedBytes))
           ? Match.INCOMPLETE
           : Match.AMBIGUOUS;
@@ -170,14 +178,31 @@ final class FilePositionVerifier implements PositionVerifier {
     }
   }
 
+  private boolean hasOtherFirstLine(SplitPosition read) throws IOException {
+    try (JsonLinesFile file = JsonLinesFile.openSplit(sourcePath, read.splitId())) {
+      return !file.computeIdentity().orElse(read.identity()).equals(read.identity());
+    }
+  }
+
+  /** Returns whether {@code name} is that of a backup, whichever other files exist. */
+  static boolean isBackupName(String name) {
+    return BACKUP_NAME.matcher(name).matches();
+  }
+
   private static boolean isBackupName(String name, String originalName) {
     return name.startsWith(originalName)
         && BACKUP_SUFFIX.matcher(name.substring(originalName.length())).matches();
   }
 
   private LineSample getSample(String splitId) throws IOException {
-    byte[] bytes = getFirstBytes(splitId);
-    return samplesBySplit.computeIfAbsent(splitId, _ -> LineSample.parseLines(bytes));
+    LineSample sample = samplesBySplit.get(splitId);
+    if (sample == null) {
+      try (JsonLinesFile file = JsonLinesFile.openSplit(sourcePath, splitId)) {
+        sample = LineSample.readLines(file);
+      }
+      samplesBySplit.put(splitId, sample);
+    }
+    return sample;
   }
 
   private byte[] getFirstBytes(String splitId) throws IOException {

@@ -2,6 +2,7 @@ package io.keyflow.connectors.file;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.keyflow.api.connector.AccessProbe;
 import io.keyflow.api.connector.PositionVerifier;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
@@ -34,6 +35,8 @@ public final class JsonLinesSource implements Source {
   private static final Pattern SED_TEMPORARY_NAME =
       Pattern.compile("sed(?![a-z]*[0-9]*$)[A-Za-z0-9]{6}");
 
+  private static final int MAX_PROBED_FILE_COUNT = 1000;
+
   private final Path path;
 
   public JsonLinesSource(Path path) {
@@ -56,7 +59,7 @@ public final class JsonLinesSource implements Source {
         omissions.clear();
         fileKeysBySplit.clear();
         List<SplitPosition> splits =
-            JsonLinesSource.this.discoverSplits(omissions, fileKeysBySplit);
+            JsonLinesSource.this.discoverSplits(Long.MAX_VALUE, omissions, fileKeysBySplit);
         prefixVersions.keySet().removeIf(pair -> !splits.containsAll(pair));
         return splits;
       }
@@ -99,8 +102,19 @@ public final class JsonLinesSource implements Source {
   }
 
   @Override
+  public boolean isBackupName(String splitId) {
+    return !splitId.equals(FileNames.getSplitId(path)) && FilePositionVerifier.isBackupName(splitId);
+  }
+
+  @Override
   public SourceReader createReader() {
     return new JsonLinesReader(path);
+  }
+
+  /** Opening every file of a large directory would exceed the probe's timeout. */
+  @Override
+  public AccessProbe createProbe() {
+    return () -> discoverSplits(MAX_PROBED_FILE_COUNT, new ArrayList<>(), new HashMap<>());
   }
 
   @Override
@@ -109,10 +123,10 @@ public final class JsonLinesSource implements Source {
   }
 
   private List<SplitPosition> discoverSplits(
-      List<String> omissions, Map<String, Object> fileKeysBySplit) throws IOException {
+      long maxFileCount, List<String> omissions, Map<String, Object> fileKeysBySplit) throws IOException {
     List<SplitPosition> splits = new ArrayList<>();
     Set<Object> fileKeys = new HashSet<>();
-    for (Path filePath : listFiles()) {
+    for (Path filePath : listFiles(maxFileCount)) {
       if (!filePath.equals(path) && SED_TEMPORARY_NAME.matcher(getFileName(filePath)).matches()) {
         omissions.add(
             "File %s is not read, because it may be the temporary file of `sed -i`. If it is new input, rename it."
@@ -138,7 +152,7 @@ public final class JsonLinesSource implements Source {
     return splits;
   }
 
-  private List<Path> listFiles() throws IOException {
+  private List<Path> listFiles(long maxFileCount) throws IOException {
     if (!Files.isDirectory(path)) {
       return List.of(path);
     }
@@ -146,7 +160,8 @@ public final class JsonLinesSource implements Source {
       Map<Boolean, List<Path>> filesByIsLink =
           entries
               .filter(JsonLinesSource::isInputFile)
-              .sorted()
+.limit(maxFileCount)
+.sorted()
               .collect(Collectors.partitioningBy(Files::isSymbolicLink));
       return Stream.of(false, true)
           .flatMap(isLink -> filesByIsLink.getOrDefault(isLink, List.of()).stream())

@@ -2,6 +2,7 @@ package io.keyflow.connectors.file;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -24,8 +25,14 @@ record LineSample(
   /** Unrelated files may share this many lines after the first. */
   static final int MAX_PREAMBLE_LINE_COUNT = 16;
 
-  static LineSample parseLines(byte[] firstBytes) {
-    String text = new String(firstBytes, ISO_8859_1);
+  /** Long lines can start alike, so the last one ends with a hash of its remaining bytes. */
+  static LineSample readLines(JsonLinesFile file) throws IOException {
+    long sampleEnd = Math.min(file.getSize(), FileFingerprint.MAX_PREFIX_BYTES);
+    long lineEnd = Math.min(file.findLineEnd(Math.max(0, sampleEnd - 1)), JsonLinesFile.MAX_LINE_BYTES);
+    String text = new String(file.readRange(0, sampleEnd), ISO_8859_1);
+    if (file.findNonBlank(sampleEnd) < lineEnd) {
+      text += Arrays.hashCode(file.readRange(sampleEnd, lineEnd));
+    }
     List<String> lines = text.lines().filter(line -> !line.isBlank()).skip(1).toList();
     return new LineSample(
         text.lines().takeWhile(String::isBlank).count(),

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -91,20 +92,20 @@ class FileEditTest {
     assertThat(source.createPositionVerifier().verifyPosition(expected)).isEmpty();
   }
 
-  /** The positions of an upgraded job can already fill a checkpoint's log entry. */
   @ParameterizedTest
   @CsvSource({"20, 0", "20, 3000", "3000, 0", "3000, 1"})
-  void keepsTheSizeOfAFingerprintOfFormatV1(int lineCount, int appendedLineCount)
+  void addsPrefixChecksumsToAFingerprintOfFormatV1(int lineCount, int appendedLineCount)
       throws IOException {
     readNumberedLines(lineCount);
     ResumePosition stored = convertToFormatV1(reader.getResumePosition(0));
     Files.writeString(file, "[0]\n".repeat(appendedLineCount), StandardOpenOption.APPEND);
     assertThat(readToEnd()).hasSize(appendedLineCount);
-    ResumePosition expected = convertToFormatV1(reader.getResumePosition(0));
+    ResumePosition expected = reader.getResumePosition(0);
 
     resumeOnNewReader(stored);
 
     assertThat(readToEnd()).hasSize(appendedLineCount);
+    reader.poll(Duration.ZERO, handler);
     assertThat(reader.getResumePosition(0)).isEqualTo(expected);
     assertThat(source.createPositionVerifier().verifyPosition(expected)).isEmpty();
   }

@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.assignment;
 
 import io.keyflow.protocol.manifest.SplitId;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -20,7 +21,7 @@ public final class LoadProfile {
       double[] loadByKeyGroup, double[] bytesByKeyGroup, Map<SplitId, Double> loadBySplit) {
     this.loadByKeyGroup = loadByKeyGroup.clone();
     this.bytesByKeyGroup = bytesByKeyGroup.clone();
-    this.loadBySplit = Map.copyOf(loadBySplit);
+    this.loadBySplit = new HashMap<>(loadBySplit);
   }
 
   public boolean hasLoads() {

@@ -7,6 +7,7 @@ import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.manifest.SplitId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +44,7 @@ final class Replacements {
             .flatMap(share -> share.getSplitsList().stream())
             .collect(Collectors.toSet());
     if (workers.stream().allMatch(worker -> owners.contains(worker.getIncarnation()))
-        || !formerSplits.equals(Set.copyOf(splits))) {
+        || !formerSplits.equals(new HashSet<>(splits))) {
       return Optional.empty();
     }
     joining.sort(AssignmentUpdates.WORKER_ORDER);

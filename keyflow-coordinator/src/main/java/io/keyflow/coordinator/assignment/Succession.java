@@ -8,6 +8,7 @@ import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.manifest.SplitId;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,7 +51,7 @@ record Succession(Assignment inherited, List<BitSet> remainingShares, int succes
             > MAX_COUNT_DIFFERENCE_FRACTION * unclaimed.size()) {
       return Optional.empty();
     }
-    Set<SplitId> knownSplits = Set.copyOf(splits);
+    Set<SplitId> knownSplits = new HashSet<>(splits);
     Assignment.Builder inherited = Assignment.newBuilder();
     List<BitSet> remainingShares = new ArrayList<>();
     int joiningIndex = 0;

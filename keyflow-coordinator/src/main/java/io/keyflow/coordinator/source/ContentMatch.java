@@ -50,6 +50,8 @@ public final class ContentMatch {
   /** For each backup of an edited split, that split. Its position does not move to the backup. */
   private final Map<SplitId, SplitId> editedSplitsByBackup = new LinkedHashMap<>();
 
+  private final Map<SplitId, SplitPosition> unverifiedPositionsBySplit = new HashMap<>();
+
   private ContentMatch(String sourceName, List<SplitPosition> discovered) {
     this.sourceName = sourceName;
     this.discovered = discovered;
@@ -148,6 +150,14 @@ public final class ContentMatch {
     return prefixMatchIds.contains(split);
   }
 
+  /**
+   * Returns a position without a fingerprint that another split continues, although a rotation may
+   * have given its data the name {@code split}.
+   */
+  Optional<SplitPosition> findUnverifiedPosition(SplitId split) {
+    return Optional.ofNullable(unverifiedPositionsBySplit.get(split));
+  }
+
   /** Returns whether this result is obsolete once positions have moved. */
   boolean dependsOnPositions() {
     return !targetsByPosition.isEmpty();
@@ -197,6 +207,11 @@ public final class ContentMatch {
       for (SplitPosition position : positions) {
         if (matchSplit(verifier, position, split.getSplit()) == Match.COMPLETE) {
           prefixMatchIds.add(split);
+          if (position.getFingerprint().isEmpty()
+              && position.getNextOffset() > 0
+              && split.getSplit().startsWith(position.getId().getSplit())) {
+            unverifiedPositionsBySplit.put(split, position);
+          }
         }
       }
     }
@@ -204,6 +219,16 @@ public final class ContentMatch {
 
   /** Finds edits that have changed a split's data ID, which {@link #compareGroup} cannot see. */
   private void findEditedSplits(Source source, List<SplitPosition> positions) throws IOException {
+    Set<SplitId> continuedIds = new HashSet<>();
+    positions.forEach(position -> findTarget(position).ifPresent(continuedIds::add));
+    for (SplitPosition split : discovered) {
+      if (!continuedIds.contains(split.getId()) && source.isBackupName(split.getId().getSplit())) {
+        ambiguitiesBySplit.putIfAbsent(
+            split.getId(),
+            "Split %s of source %s is not read, because it has the name of a backup. If it is new input, rename it. Otherwise remove it."
+                .formatted(split.getId().getSplit(), sourceName));
+      }
+    }
     List<EditCandidate> candidates = listEditCandidates(positions);
     try (PositionVerifier verifier =
         candidates.isEmpty() ? null : source.createPositionVerifier()) {
@@ -238,8 +263,7 @@ public final class ContentMatch {
     Map<SplitId, SplitId> targetsByFormerId = new HashMap<>();
     NavigableMap<String, SplitId> readIdsByName = new TreeMap<>();
     for (SplitPosition position : positions) {
-      targetsByPosition
-          .getOrDefault(position.getId(), Optional.of(getNamesake(position)))
+      findTarget(position)
           .filter(target -> position.getIdentity().equals(identitiesBySplit.get(target)))
           .ifPresent(
               target -> {
@@ -338,6 +362,10 @@ public final class ContentMatch {
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<SplitId> findTarget(SplitPosition position) {
+    return targetsByPosition.getOrDefault(position.getId(), Optional.of(getNamesake(position)));
   }
 
   private SplitId getNamesake(SplitPosition position) {

@@ -9,6 +9,7 @@ import io.keyflow.coordinator.leader.CommandWriter;
 import io.keyflow.coordinator.leader.LeaderComponent;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
+import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.id.CheckpointId;
@@ -151,7 +152,7 @@ public final class SplitDiscovery implements LeaderComponent {
           });
     }
     SplitChanges changes = getChanges();
-    if (changes.getMovesCount() == 0) {
+    if (changes.getMovesCount() == 0 || context.getStoreAccess() != StoreAccess.OWNED) {
       lastCheckpointIdBeforeMoves = metadata.getLastCheckpointId();
     } else if (!hasRequestedCheckpoint && hasUnsavedMoves()) {
       hasRequestedCheckpoint = true;
@@ -208,16 +209,12 @@ public final class SplitDiscovery implements LeaderComponent {
     context.getEnvironment().getBlockingExecutor().execute(enumerator::close);
   }
 
+  /** Only a later checkpoint shows that the store works, and that the restart replays little. */
   private boolean hasUnsavedMoves() {
-    List<SplitMove> moves = getChanges().getMovesList();
     ClusterMetadata metadata = context.getMetadata();
-    if (moves.isEmpty()
-        || !hasWorkers(metadata)
-        || MetadataQueries.getDurableCheckpointId(metadata).value() > lastCheckpointIdBeforeMoves) {
-      return false;
-    }
-    Set<SplitId> movedIds = moves.stream().map(SplitMove::getFrom).collect(Collectors.toSet());
-    return streamUnsavedSplitIds(metadata).anyMatch(movedIds::contains);
+    return getChanges().getMovesCount() > 0
+        && hasWorkers(metadata)
+        && MetadataQueries.getDurableCheckpointId(metadata).value() <= lastCheckpointIdBeforeMoves;
   }
 
   private static Stream<SplitId> streamUnsavedSplitIds(ClusterMetadata metadata) {

@@ -63,6 +63,10 @@ public final class SplitMatch {
         continuedSources.add(split.getId().getSource());
       } else {
         unmatched.add(split);
+        for (ContentMatch content : contentMatches) {
+          content.findUnverifiedPosition(split.getId()).ifPresent(position -> addConflict(split, List.of(position),
+"that position has no fingerprint. Give the split that was read its former name, and the other one a name that does not start with it"));
+        }
       }
     }
     matchOrphans(unmatched);

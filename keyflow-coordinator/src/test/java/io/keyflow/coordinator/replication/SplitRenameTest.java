@@ -7,6 +7,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Moving a position restarts the job from the store, which must therefore have that position. */
 class SplitRenameTest {
@@ -24,12 +26,13 @@ class SplitRenameTest {
         .isGreaterThanOrEqualTo(readOffset);
   }
 
-  @Test
-  void keepsTheAttemptUntilTheStoreReturns() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void keepsTheAttemptUntilACheckpointAfterAStoreOutage(int renameDelaySeconds) {
     long attempt = leader.getMetadata().getAttempt().getNumber();
     leader.workers.forEach(worker -> worker.maxSplitOffset = 0);
     leader.store.getOutage().activate();
-    leader.events.runFor(Duration.ofSeconds(30));
+    leader.events.runFor(Duration.ofSeconds(renameDelaySeconds));
 
     leader.source.renameSplits();
     leader.events.runFor(Duration.ofSeconds(25));
@@ -37,7 +40,10 @@ class SplitRenameTest {
     assertThat(leader.getMetadata().getAttempt().getNumber())
         .as("attempt in the outage")
         .isEqualTo(attempt);
+    long durableId = leader.getDurableId();
     leader.store.getOutage().deactivate();
+    leader.waitUntil(() -> leader.getMetadata().getAttempt().getNumber() > attempt);
+    assertThat(leader.getDurableId()).as("restored checkpoint").isGreaterThan(durableId);
     leader.waitUntil(() -> findMovedPosition().isPresent());
   }
 

@@ -8,6 +8,7 @@ import io.keyflow.routing.KeyGroups;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -88,7 +89,7 @@ public record Move(
         BitSet keyGroups = KeyGroupSets.decode(member.getKeyGroups());
         keyGroups.andNot(KeyGroupSets.decode(other.getKeyGroups()));
         List<SplitId> splits = new ArrayList<>(member.getSplitsList());
-        splits.removeAll(other.getSplitsList());
+        splits.removeAll(new HashSet<>(other.getSplitsList()));
         shares.add(new Share(worker, keyGroups, splits, hasReplays));
       }
     }

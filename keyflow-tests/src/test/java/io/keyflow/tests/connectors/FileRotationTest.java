@@ -2,6 +2,7 @@ package io.keyflow.tests.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.ResumePosition;
@@ -346,6 +347,67 @@ class FileRotationTest implements RecordHandler {
     return IntStream.range(0, 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", HEADER})
+  void doesNotReadABackupAfterItsOriginalWasRotated(String header) throws IOException {
+    writeFile("log", header, 20);
+    Files.writeString(
+        directory.resolve("log.bak"), Files.readString(directory.resolve("log")).replace(":1", ":2"));
+    readDirectory();
+    renameFile("log", "log.1");
+    writeFile("feedback", header, 20);
+    assertEventsAreReadOnce("Split log.bak of source events is not read");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 5000", "5, 2000", "5, 9000"})
+  void readsRotatedFilesWhoseLongLinesStartAlike(int headerLineCount, int prefixLength) throws IOException {
+    for (int rotation = 1; rotation <= 3; rotation++) {
+      List<String> lines = new ArrayList<>();
+      IntStream.range(0, headerLineCount).forEach(index -> lines.add("[" + index + "]"));
+      for (int index = 0; index < 10; index++) {
+        lines.add("{\"schema\":\"%s\",\"id\":%d}".formatted("x".repeat(prefixLength), 10 * rotation + index));
+      }
+      Files.write(directory.resolve("log"), lines);
+      writtenEvents.addAll(lines);
+      assertEventsAreReadOnce();
+      renameFile("log", "log." + rotation);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void continuesAfterAnIncompleteCopyOfAFileWithAFingerprintOfFormatV1(boolean isReadAgain) throws IOException {
+    String header = isReadAgain ? HEADER : "";
+    writeFile("log", header, 1000);
+    Files.copy(directory.resolve("log"), directory.resolve("log.1"));
+    appendEvents("log", 1);
+    readDirectory();
+    InputPosition.Builder released = input.toBuilder();
+    released.getSplitsBuilder(0).setFingerprint(input.getSplits(0).getFingerprint().replaceAll("v2(.*) prefixes=.*", "v1$1"));
+    input = released.build();
+    if (isReadAgain) {
+      readDirectory();
+    }
+
+    writeFile("log", header, 5);
+    assertEventsAreReadOnce("truncated");
+  }
+
+  @Test
+  void refusesAPositionWithoutAFingerprintUntilItsRotatedFileHasItsNameAgain() throws IOException {
+    writeFile("log", HEADER, 20);
+    readDirectory();
+    input = input.toBuilder().setSplits(0, input.getSplits(0).toBuilder().clearFingerprint()).build();
+    renameFile("log", "log.1");
+    writeFile("log", HEADER, 30);
+    assertThatThrownBy(this::readDirectory).hasMessageContainingAll("conflicts", "no fingerprint");
+
+    renameFile("log", "next");
+    renameFile("log.1", "log");
+    assertEventsAreReadOnce();
+  }
+
   @Test
   void doesNotReadTheTemporaryFileOfAnEditInProgress() throws IOException {
     writeFile("sediments", "", 20);
@@ -417,7 +479,7 @@ class FileRotationTest implements RecordHandler {
     var match =
         new SplitMatch(
             input.getSplitsList(), sources, content.listIdentifiedSplits(), List.of(content));
-    assertThat(match.getConflicts()).isEmpty();
+    assertThat(match.getConflicts()).as("conflicts").isEmpty();
     waitCauses.clear();
     waitCauses.addAll(content.describeAmbiguities());
     waitCauses.addAll(enumerator.describeOmittedSplits());

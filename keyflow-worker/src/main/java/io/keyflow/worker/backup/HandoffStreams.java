@@ -16,6 +16,7 @@ import io.keyflow.runtime.transport.ConnectionHandler;
 import io.keyflow.state.CopyLoader;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -151,7 +152,7 @@ public final class HandoffStreams {
   private PlannedPromotion.Builder createPromotion(Move move, InputPosition input) {
     PlannedPromotion.Builder promotion =
         PlannedPromotion.newBuilder().addAllClocks(input.getWatermarksList());
-    Set<SplitId> splits = Set.copyOf(move.splits());
+    Set<SplitId> splits = new HashSet<>(move.splits());
     input.getSplitsList().stream()
         .filter(position -> splits.contains(position.getId()))
         .forEach(promotion.getInputBuilder()::addSplits);

@@ -16,6 +16,7 @@ import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.dataflow.DataflowPlan;
 import io.keyflow.worker.dataflow.Handoff;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -233,7 +234,7 @@ final class HandoffLifecycle implements Handoff.Listener {
   }
 
   private void addMovingSources(List<SplitId> splits, List<SplitId> keptSplits) {
-    Set<SplitId> kept = Set.copyOf(keptSplits);
+    Set<SplitId> kept = new HashSet<>(keptSplits);
     splits.stream()
         .filter(split -> !kept.contains(split))
         .forEach(split -> unprobedSources.add(split.getSource()));

@@ -1,0 +1,22 @@
+# Bug new: An edit with a backup such as `NAME.1` counted a file twice (partly open: `edit-resembles-rotation`)
+
+**Found by** a developer and an independent tester (both models), for a short file, removed first lines, and a change of most lines.
+
+**Cause.** Only the first 8 KiB were compared, at nearly equal line numbers, and up to 17 shared lines always counted as a header.
+
+**Fix.** `LineSequence` looks for a run of the backup's lines anywhere in the file whose name it extends. A short run counts if the files have no header or footer, which the field names show. The unread file then waits, and status names it. So does the temporary file of `sed -i`, which a discovery during a long edit took for new input.
+
+**What cannot be fixed.** Take a file `log` with the events of day 1, which was read.
+
+1. An operator corrects the date with `sed -i.1 s/day1/day2/ log`. That writes a temporary file, renames `log` to `log.1`, and renames the temporary file to `log`. No line may be read.
+2. A producer has the same events on day 2. It writes them to a temporary file, renames `log` to `log.1`, and renames the temporary file to `log`. Every line must be read.
+
+Between two discoveries, both leave the same names, bytes, inodes and times. So a rule that waits in the first case refuses the second, which is an ordinary rotation. The same holds for each edit that keeps only what rotated files share too: no line, a header or a footer, lines that recur within a file, or scattered lines, as in two daily snapshots. `FileRotationTest` performs the same operations twice: `readsARotatedFileWhoseEventsDifferFromTheOldOnesInOneDigit` passes, and the test after it is the expected failure.
+
+**What is not detected by choice.** That proof does not cover these. A run counts only in the backup's last 128 KiB and the file's first or last MiB, because a discovery must not read whole files. So a wait ends if a file that lost its first lines is over 1 MiB and then grows by another. A backup with an unrelated name is still compared by its first 8 KiB only.
+
+**Cost.** While a rotated name is unread, each discovery reads up to 2 MiB of it, and 128 KiB of each predecessor. A rotation waits if its new file repeats such a run, as with a footer of 18 lines.
+
+**Tests.** `FileRotationTest`: 100 random edits must wait, and 100 random series of rotations with headers, footers and recurring events must not. `doesNotReadTheTemporaryFileOfAnEditInProgress`.
+
+**Rerun.** The tester's edit of the last of 15 lines passes on real processes.

@@ -1,0 +1,93 @@
+package io.keyflow.tests.operations;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.client.KeyflowClient;
+import io.keyflow.client.KeyflowException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A rotation and a crash together destroy every copy of events that were already served (R2). */
+@Tag("long")
+class IncompleteRotationIT {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private long eventCount;
+
+  @Test
+  void refusesQueriesUntilTheRestoreThatStatusNamesAcceptsTheLoss() throws Exception {
+    Path input = Files.createDirectory(directory.resolve("input"));
+    Path log = Files.createFile(input.resolve("log"));
+    for (int index = 0; index < 20; index++) {
+      appendEvent(log);
+    }
+    Path copy = Files.copy(log, directory.resolve("copy"));
+    var settings = Map.of("sources.events", input.toUri().toString(), "checkpoint.interval", "10m");
+    try (var cluster = new CounterCluster(directory.resolve("cluster"), 1, 2, settings);
+        KeyflowClient client =
+            KeyflowClient.builder(cluster.getCoordinatorAddresses())
+                .timeout(Duration.ofSeconds(3))
+                .build()) {
+      appendEvent(log);
+      waitForCount(client, 21);
+      // The barrier in progress may precede that event.
+      long checkpointId = fetchReplicatedId(cluster) + 2;
+      await()
+          .atMost(CounterCluster.TIMEOUT)
+          .until(
+              () -> {
+                appendEvent(log);
+                return fetchReplicatedId(cluster) > checkpointId;
+              });
+
+      cluster.killNodes(NodeRole.WORKER);
+      Files.move(copy, input.resolve("log.1"));
+      Files.writeString(log, "");
+      appendEvent(log);
+      cluster.restartNodes(NodeRole.WORKER);
+
+      cluster.awaitStatus(
+          status ->
+              status.path("wait_reasons").findValuesAsString("message").stream()
+                  .anyMatch(
+                      message ->
+                          message.contains("'log.1'")
+                              && message.contains("`keyflow restore --skip-missing-input`")));
+      assertThatThrownBy(() -> CounterTraffic.fetchCount(client, "0"))
+          .isInstanceOf(KeyflowException.class);
+
+      cluster.runCommand("restore", "--skip-missing-input").assertSuccess();
+      waitForCount(client, 21);
+      appendEvent(log);
+      waitForCount(client, 22);
+    }
+  }
+
+  /** Every event has the key "0". */
+  private void appendEvent(Path file) throws Exception {
+    String event = CounterTraffic.formatEvent(eventCount++ * CounterTraffic.KEY_COUNT);
+    Files.write(file, List.of(event), StandardOpenOption.APPEND);
+  }
+
+  private static long fetchReplicatedId(CounterCluster cluster) {
+    return cluster.awaitStatus(_ -> true).path("replicated_checkpoint_id").asLong(0);
+  }
+
+  private static void waitForCount(KeyflowClient client, long expectedCount) {
+    await()
+        .atMost(CounterCluster.TIMEOUT)
+        .ignoreExceptionsInstanceOf(KeyflowException.class)
+        .until(() -> CounterTraffic.fetchCount(client, "0") == expectedCount);
+  }
+}
