@@ -14,4 +14,4 @@ Found by an independent tester (a model). It did so indefinitely if a line was r
 
 **A second tester (a model).** If all copies of the state are lost before that checkpoint, the line exists nowhere, so keys are still refused. Status now names the remedy, which worked on real processes.
 
-**A third tester (a model).** The rename of a file whose position was already saved needed no checkpoint. It stopped the job early in a store outage, or rolled it back at the outage's end. Every move now waits for a saved checkpoint that began after its discovery, and after the store's last failure. `SplitRenameTest.keepsTheAttemptUntilACheckpointAfterAStoreOutage` shows both cases. On real processes, keys were refused for at most 0.4 s.
+**A third tester (a model).** The rename of a file whose position was already saved needed no checkpoint. It stopped the job early in a store outage, or rolled it back at the outage's end. A move now waits for a reply of the store after its discovery, and for a saved checkpoint that began after the store's last failure. Demanding a new checkpoint for every move was tried first, and stopped rotations during a slow upload. `SplitRenameTest.keepsTheAttemptUntilACheckpointAfterAStoreOutage` shows both cases. On real processes, keys were refused for at most 0.4 s.

@@ -12,4 +12,4 @@
 
 **Tests.** `FileEditTest.addsPrefixChecksumsToAFingerprintOfFormatV1`; in `FileRotationTest`, `continuesAfterAnIncompleteCopyOfAFileWithAFingerprintOfFormatV1` and `refusesAPositionWithoutAFingerprintUntilItsRotatedFileHasItsNameAgain`.
 
-**Rerun.** The three cases of the upgrade from 0.2.0 pass.
+**Rerun.** The three cases of the upgrade from 0.2.0 pass, as does the second tester's. The restore of the savepoint of 4909ef5 is refused with the conflict, which that script reports as its own error.

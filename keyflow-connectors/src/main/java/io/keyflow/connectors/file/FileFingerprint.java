@@ -103,7 +103,8 @@ record FileFingerprint(
 
   /** Adds the prefix checksums of {@code verified}, which covers the same first bytes. */
   FileFingerprint withPrefixesOf(FileFingerprint verified) {
-    return new FileFingerprint(endOffset, headChecksum, tailChecksum, lineChecksum, verified.prefixChecksums);
+    return new FileFingerprint(
+        endOffset, headChecksum, tailChecksum, lineChecksum, verified.prefixChecksums);
   }
 
   private String formatPrefixes() {
@@ -165,9 +166,7 @@ record FileFingerprint(
         head,
         computeCrc(bytes, tailIndex, endIndex),
         hashLine(bytes, tailIndex, endIndex),
-        getTailStart() == 0
-            ? computePrefixChecksums(bytes, endIndex)
-            : prefixChecksums);
+        getTailStart() == 0 ? computePrefixChecksums(bytes, endIndex) : prefixChecksums);
   }
 
   private static List<Integer> computePrefixChecksums(byte[] bytes, int endIndex) {

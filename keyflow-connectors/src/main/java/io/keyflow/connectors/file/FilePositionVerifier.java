@@ -21,7 +21,8 @@ final class FilePositionVerifier implements PositionVerifier {
 
   /** Omits suffixes that can end an ordinary name, as in {@code feedback} or {@code zone-e}. */
   private static final Pattern BACKUP_NAME =
-      Pattern.compile("(?i).+(~|\\.(bak|backup|orig)|\\.(jsonl?|ndjson|log)(" + BACKUP_SUFFIX + "))");
+      Pattern.compile(
+          "(?i).+(~|\\.(bak|backup|orig)|\\.(jsonl?|ndjson|log)(" + BACKUP_SUFFIX + "))");
 
   private static final int BACKUP_TAIL_BYTES = 128 << 10;
   private static final int EDITED_SAMPLE_BYTES = 1 << 20;
@@ -106,7 +107,8 @@ final class FilePositionVerifier implements PositionVerifier {
       // be more than a header, with which the original would start again.
       int comparedBytes = expected.getComparedPrefixBytes(file.getSize());
       String originalId = read.position().splitId();
-      if (splitId.equals(originalId) || !Files.exists(FileNames.resolveSplit(sourcePath, originalId))) {
+      if (splitId.equals(originalId)
+          || !Files.exists(FileNames.resolveSplit(sourcePath, originalId))) {
         return Match.AMBIGUOUS;
       }
       if (expected.isFormatV1()) {

@@ -103,7 +103,8 @@ public final class JsonLinesSource implements Source {
 
   @Override
   public boolean isBackupName(String splitId) {
-    return !splitId.equals(FileNames.getSplitId(path)) && FilePositionVerifier.isBackupName(splitId);
+    return !splitId.equals(FileNames.getSplitId(path))
+        && FilePositionVerifier.isBackupName(splitId);
   }
 
   @Override
@@ -123,7 +124,8 @@ public final class JsonLinesSource implements Source {
   }
 
   private List<SplitPosition> discoverSplits(
-      long maxFileCount, List<String> omissions, Map<String, Object> fileKeysBySplit) throws IOException {
+      long maxFileCount, List<String> omissions, Map<String, Object> fileKeysBySplit)
+      throws IOException {
     List<SplitPosition> splits = new ArrayList<>();
     Set<Object> fileKeys = new HashSet<>();
     for (Path filePath : listFiles(maxFileCount)) {
@@ -160,8 +162,8 @@ public final class JsonLinesSource implements Source {
       Map<Boolean, List<Path>> filesByIsLink =
           entries
               .filter(JsonLinesSource::isInputFile)
-.limit(maxFileCount)
-.sorted()
+              .limit(maxFileCount)
+              .sorted()
               .collect(Collectors.partitioningBy(Files::isSymbolicLink));
       return Stream.of(false, true)
           .flatMap(isLink -> filesByIsLink.getOrDefault(isLink, List.of()).stream())

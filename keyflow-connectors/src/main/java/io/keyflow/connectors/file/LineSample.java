@@ -28,7 +28,8 @@ record LineSample(
   /** Long lines can start alike, so the last one ends with a hash of its remaining bytes. */
   static LineSample readLines(JsonLinesFile file) throws IOException {
     long sampleEnd = Math.min(file.getSize(), FileFingerprint.MAX_PREFIX_BYTES);
-    long lineEnd = Math.min(file.findLineEnd(Math.max(0, sampleEnd - 1)), JsonLinesFile.MAX_LINE_BYTES);
+    long lineEnd =
+        Math.min(file.findLineEnd(Math.max(0, sampleEnd - 1)), JsonLinesFile.MAX_LINE_BYTES);
     String text = new String(file.readRange(0, sampleEnd), ISO_8859_1);
     if (file.findNonBlank(sampleEnd) < lineEnd) {
       text += Arrays.hashCode(file.readRange(sampleEnd, lineEnd));

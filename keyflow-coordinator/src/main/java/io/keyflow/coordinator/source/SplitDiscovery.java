@@ -68,6 +68,8 @@ public final class SplitDiscovery implements LeaderComponent {
   private long discoveryStartNanos = Long.MIN_VALUE;
   private long nextDiscoveryNanos;
   private long lastCheckpointIdBeforeMoves;
+  private long lastNanosBeforeMoves;
+  private long lastCheckpointIdWithoutStore;
   private boolean hasRequestedCheckpoint;
 
   public SplitDiscovery(
@@ -120,7 +122,9 @@ public final class SplitDiscovery implements LeaderComponent {
    * A move restarts from the store, and a copy may lack the last records that were read.
    */
   public List<SplitMove> getMoves() {
-    return hasUnsavedMoves() ? List.of() : getChanges().getMovesList();
+    boolean mayLackStore =
+        hasWorkers(context.getMetadata()) && !context.hasReachedStoreSince(lastNanosBeforeMoves);
+    return mayLackStore || hasUnsavedMoves() ? List.of() : getChanges().getMovesList();
   }
 
   @Override
@@ -152,7 +156,11 @@ public final class SplitDiscovery implements LeaderComponent {
           });
     }
     SplitChanges changes = getChanges();
-    if (changes.getMovesCount() == 0 || context.getStoreAccess() != StoreAccess.OWNED) {
+    if (context.getStoreAccess() != StoreAccess.OWNED) {
+      lastCheckpointIdWithoutStore = metadata.getLastCheckpointId();
+    }
+    if (changes.getMovesCount() == 0) {
+      lastNanosBeforeMoves = context.getNowNanos();
       lastCheckpointIdBeforeMoves = metadata.getLastCheckpointId();
     } else if (!hasRequestedCheckpoint && hasUnsavedMoves()) {
       hasRequestedCheckpoint = true;
@@ -209,12 +217,18 @@ public final class SplitDiscovery implements LeaderComponent {
     context.getEnvironment().getBlockingExecutor().execute(enumerator::close);
   }
 
-  /** Only a later checkpoint shows that the store works, and that the restart replays little. */
+  /** A checkpoint from before the end of a store outage would make the job replay that outage. */
   private boolean hasUnsavedMoves() {
+    List<SplitMove> moves = getChanges().getMovesList();
     ClusterMetadata metadata = context.getMetadata();
-    return getChanges().getMovesCount() > 0
-        && hasWorkers(metadata)
-        && MetadataQueries.getDurableCheckpointId(metadata).value() <= lastCheckpointIdBeforeMoves;
+    if (moves.isEmpty() || !hasWorkers(metadata)) {
+      return false;
+    }
+    long durableId = MetadataQueries.getDurableCheckpointId(metadata).value();
+    Set<SplitId> movedIds = moves.stream().map(SplitMove::getFrom).collect(Collectors.toSet());
+    return durableId <= lastCheckpointIdWithoutStore
+        || (durableId <= lastCheckpointIdBeforeMoves
+            && streamUnsavedSplitIds(metadata).anyMatch(movedIds::contains));
   }
 
   private static Stream<SplitId> streamUnsavedSplitIds(ClusterMetadata metadata) {

@@ -64,8 +64,14 @@ public final class SplitMatch {
       } else {
         unmatched.add(split);
         for (ContentMatch content : contentMatches) {
-          content.findUnverifiedPosition(split.getId()).ifPresent(position -> addConflict(split, List.of(position),
-"that position has no fingerprint. Give the split that was read its former name, and the other one a name that does not start with it"));
+          content
+              .findUnverifiedPosition(split.getId())
+              .ifPresent(
+                  position ->
+                      addConflict(
+                          split,
+                          List.of(position),
+                          "that position has no fingerprint. Give the split that was read its former name, and the other one a name that does not start with it"));
         }
       }
     }

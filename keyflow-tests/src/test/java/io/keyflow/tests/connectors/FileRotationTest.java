@@ -352,7 +352,8 @@ class FileRotationTest implements RecordHandler {
   void doesNotReadABackupAfterItsOriginalWasRotated(String header) throws IOException {
     writeFile("log", header, 20);
     Files.writeString(
-        directory.resolve("log.bak"), Files.readString(directory.resolve("log")).replace(":1", ":2"));
+        directory.resolve("log.bak"),
+        Files.readString(directory.resolve("log")).replace(":1", ":2"));
     readDirectory();
     renameFile("log", "log.1");
     writeFile("feedback", header, 20);
@@ -361,12 +362,15 @@ class FileRotationTest implements RecordHandler {
 
   @ParameterizedTest
   @CsvSource({"0, 5000", "5, 2000", "5, 9000"})
-  void readsRotatedFilesWhoseLongLinesStartAlike(int headerLineCount, int prefixLength) throws IOException {
+  void readsRotatedFilesWhoseLongLinesStartAlike(int headerLineCount, int prefixLength)
+      throws IOException {
     for (int rotation = 1; rotation <= 3; rotation++) {
       List<String> lines = new ArrayList<>();
       IntStream.range(0, headerLineCount).forEach(index -> lines.add("[" + index + "]"));
       for (int index = 0; index < 10; index++) {
-        lines.add("{\"schema\":\"%s\",\"id\":%d}".formatted("x".repeat(prefixLength), 10 * rotation + index));
+        lines.add(
+            "{\"schema\":\"%s\",\"id\":%d}"
+                .formatted("x".repeat(prefixLength), 10 * rotation + index));
       }
       Files.write(directory.resolve("log"), lines);
       writtenEvents.addAll(lines);
@@ -377,14 +381,18 @@ class FileRotationTest implements RecordHandler {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void continuesAfterAnIncompleteCopyOfAFileWithAFingerprintOfFormatV1(boolean isReadAgain) throws IOException {
+  void continuesAfterAnIncompleteCopyOfAFileWithAFingerprintOfFormatV1(boolean isReadAgain)
+      throws IOException {
     String header = isReadAgain ? HEADER : "";
     writeFile("log", header, 1000);
     Files.copy(directory.resolve("log"), directory.resolve("log.1"));
     appendEvents("log", 1);
     readDirectory();
     InputPosition.Builder released = input.toBuilder();
-    released.getSplitsBuilder(0).setFingerprint(input.getSplits(0).getFingerprint().replaceAll("v2(.*) prefixes=.*", "v1$1"));
+    released
+        .getSplitsBuilder(0)
+        .setFingerprint(
+            input.getSplits(0).getFingerprint().replaceAll("v2(.*) prefixes=.*", "v1$1"));
     input = released.build();
     if (isReadAgain) {
       readDirectory();
@@ -398,7 +406,8 @@ class FileRotationTest implements RecordHandler {
   void refusesAPositionWithoutAFingerprintUntilItsRotatedFileHasItsNameAgain() throws IOException {
     writeFile("log", HEADER, 20);
     readDirectory();
-    input = input.toBuilder().setSplits(0, input.getSplits(0).toBuilder().clearFingerprint()).build();
+    input =
+        input.toBuilder().setSplits(0, input.getSplits(0).toBuilder().clearFingerprint()).build();
     renameFile("log", "log.1");
     writeFile("log", HEADER, 30);
     assertThatThrownBy(this::readDirectory).hasMessageContainingAll("conflicts", "no fingerprint");
