@@ -13,3 +13,10 @@
 **Test.** `PausedWorkerScenarioTest`. `RedundancyScenarioTest` demanded the 10 s, and now demands the new bounds.
 
 **Rerun.** The paused workers' keys were unanswered for 3.3 s, and the killed worker's for 1.7 s.
+
+## The third pause
+
+A tester (a model) paused two of four workers three times in a minute, and the third recovery took 10.4 s, although all four had returned in between.
+A cascade shrinks the cluster, so an eviction now stops counting once the cluster has its former size. `doesNotCountEarlyEvictionsWhoseWorkersHaveReturned` fails without that.
+
+Three such evictions without a return or a replacement look like a cascade, so the third still waits 10 s. That is open as `third-pause-waits`, with an expected failure.

@@ -6,10 +6,10 @@
 
 **Cause.** The leader planned from the log's copies while a checkpoint with other copies was committing. Under a backlog, barriers came as rarely as every 10 s, so a survivor's undo log might not reach the latest.
 
-**Fix.** While there are suspects, the leader plans only after that commit. Workers report how fast they fill their undo logs, and a backlog lengthens the interval to at most a third of that time.
+**Fix.** While there are suspects, the leader plans only after that commit. An attempt's entry also names the checkpoints of its plan. If another has committed first, the log refuses a fallback, and the leader plans again. Workers report how fast they fill their undo logs, and a backlog lengthens the interval to at most a third of that time.
 
-**Cost.** An attempt can wait for one log write. A fast catch-up takes more barriers, and so up to the CPU time of [ordinary replication](replication-cost.md); that was not measured again.
+**Cost.** An attempt can wait for one or two log writes. A fast catch-up takes more barriers, and so up to the CPU time of [ordinary replication](replication-cost.md); that was not measured again.
 
-**Test.** `ReplicatedRecoveryTest.promotesTheBackupsOfACheckpointThatIsStillCommitting`, `BarrierLifecycleTest.replicatesOncePerBacklogWhileTheJobCatchesUp` and `UndoLimitTest`. Neither case has a script for real processes.
+**Test.** `ReplicatedRecoveryTest.promotesTheBackupsOfACheckpointThatIsStillCommitting`, `ReplicationTransitionsTest`, `BarrierLifecycleTest.replicatesOncePerBacklogWhileTheJobCatchesUp` and `UndoLimitTest`. Neither case has a script for real processes.
 
-**Open.** A task that writes more than its undo limit, at least 64 MiB, before one barrier completes still needs the store (K2). An unlimited undo log would break the memory limit. `UndoLimitTest` shows it as an expected failure.
+**Open.** A task that writes more than its undo limit, at least 64 MiB, before one barrier completes still needs the store (K2). An unlimited undo log would break the memory limit, and at the limit a restore is about as fast as a rollback. Pausing the input until a barrier completes would let replication hold up the job (M6), and would not stop timers or records in flight. Neither was built. `UndoLimitTest` shows it as an expected failure.

@@ -18,11 +18,18 @@ Six of about 5,000 runs failed, none on an invariant.
 | Scenario | Seeds | Cause | State |
 |---|---|---|---|
 | `removesNoWorkerWhenWholeClusterIsSlow` | 9, 10 | The test. One worker had 1.5 times its share of the load, and the rebalancing counted as a removal | It requires that nobody is found unhealthy or removed, and permits one rebalancing |
-| `drainsSlowWorkerAndReturnsKeyGroupsAfterQuarantine` | 5, 6 | The test. Its "gap" of over 25 s ignored the handoff's own durable checkpoint, and ended at the next periodic one | The 25 s now end at the handoff's durable checkpoint. The next must follow within 12 s, and none may be aborted. Their sum is no longer limited to 25 s. Seeds 1-30 pass |
+| `drainsSlowWorkerAndReturnsKeyGroupsAfterQuarantine` | 5, 6; later 3 | The product, although the test was blamed first. Barriers took 5 s, and a periodic upload superseded the one that seeded the handoff | If alignments are that slow, the upload starts with the handoff. With the seeds 1-30, the greatest gap fell from 25.3 to 22.4 s. The test has its limit of 25 s again, beside newer assertions. It costs an earlier upload |
 | `drainsDegradedMachineInOneHandoffAndDoublesItsQuarantine` | 4 | The product. The steady rate is an average of 2.5 s, which was 14 records/s when the fault began. The usual 22 then counted as more input, which takes 60 s instead of 15 s | `SlownessHistory` adds the input's measured variation, at most 15%, as it did under a backlog. The scenario is unchanged, and passes with that change on the commit where it failed. `SlownessHistoryTest` fails without it |
-| `relievesTheOwnerOfAHotKeyOnceAndWithoutARollback` | 6 | The test. The owner kept only the hot key group and its last split, which no plan takes, so `INDIVISIBLE` was right, at 1.21 times the mean load | It accepts that state for exactly one key group and one split. The limit of 1.25 is unchanged |
+| `relievesTheOwnerOfAHotKeyOnceAndWithoutARollback` | 6 | The product, although the test was blamed first | [Fixed](bug-new-hot-key-imbalance.md). The test is that of 0.2.0 again |
 
 The product's fix has a cost: with uneven input, a rise of up to 1.725 times, instead of 1.5, does not excuse a delay. A deeper decrease before a fault still leads to the 60 s.
 
-The hot key's scenario still fails with three of the seeds 1-30. With 30, the skew is below 1.25 from the start. With 14, the planned move gains 14%, and a rebalancing needs 15%.
-With 12, a recipient ends at 1.26 times the mean and another worker at 0.76, and the planner finds no further move. That one is [open](bug-new-hot-key-imbalance.md).
+## The seeds 1-10 again, at dc4f59cb
+
+| Scenario | Seeds | Cause | Fix |
+|---|---|---|---|
+| `waitsForPausedCopiesIfTheStoreFailsAtTheSameTime` | 3 | The product. A reply of the store between the last heartbeat and the fault permitted the early fallback | The reply must come 500 ms after the silence began |
+| `drainsAMachineWithLongStallsWithoutLosingABackup` | 4 | The product. Short stalls around one of 3.9 s, and a fast clock, made a silence of 4.2 s | A starved worker is evicted after 4.5 s. That leaves 0.5 s instead of 0.8 s of the limit for the promotion |
+| `refusesQueriesWhileTheInputOfTheDiscardedCheckpointIsOutOfReach` | 4, 5, 9, 10 | The product. A failing record was retried every 500 ms, so queries resumed after up to 1.87 s | Every 200 ms while queries wait for it, as a source is |
+| `drainsAMachineInOneHandoff` | 3, 4, 6, 7 | The product. The order of the drained workers depended on the run | They are sorted by name |
+| `waitsLongerIfTheEvictionNeedsTheStore` | 2, 4, 6, 8 | The test. On a clock that is 2.4% fast, 75 s are 73.2 s | It measures on the leader's clock, with the same bounds |

@@ -37,11 +37,13 @@ final class PauseTimeouts {
   private static final Duration RATE_WINDOW = Duration.ofSeconds(60);
   private static final int MAX_EVICTION_COUNT_PER_WINDOW = 2;
 
+  private record Eviction(long timeNanos, int previousMemberCount) {}
+
   private final LeaderContext context;
   private final Membership membership;
   private final List<SplitDiscovery> discoveries;
   private final BooleanSupplier canPromoteBackups;
-  private final Deque<Long> evictionNanos = new ArrayDeque<>();
+  private final Deque<Eviction> evictions = new ArrayDeque<>();
   private long lastWidePauseNanos = Long.MIN_VALUE;
   private long lastNetworkFaultNanos = Long.MIN_VALUE;
   private boolean hasTimedOutInStep;
@@ -80,7 +82,11 @@ final class PauseTimeouts {
   }
 
   boolean hasTimedOut(WorkerSession suspect) {
-    evictionNanos.removeIf(timeNanos -> hasElapsed(timeNanos, RATE_WINDOW));
+    // A cascade shrinks the cluster, so an eviction counts only until its workers are replaced.
+    evictions.removeIf(
+        eviction ->
+            hasElapsed(eviction.timeNanos(), RATE_WINDOW)
+                || membership.getMembers().size() >= eviction.previousMemberCount());
     long startNanos = Math.max(suspect.getSilenceStartNanos(), lastWidePauseNanos);
     if (isPaused(suspect)
         && hasElapsed(startNanos, SOURCE_CHECK_DELAY)
@@ -91,7 +97,7 @@ final class PauseTimeouts {
     boolean hasTimedOut =
         isPaused(suspect)
             && suspect.getLiveness().getState().isFailed()
-            && evictionNanos.size() < MAX_EVICTION_COUNT_PER_WINDOW
+            && evictions.size() < MAX_EVICTION_COUNT_PER_WINDOW
             && hasElapsed(lastNetworkFaultNanos, context.getConfig().recovery().evictionTimeout())
             && hasElapsed(startNanos, FALLBACK_TIMEOUT)
             && (canPromoteBackups.getAsBoolean()
@@ -105,7 +111,7 @@ final class PauseTimeouts {
   /** Records that this step proposes an attempt without the suspects. */
   void recordEviction() {
     if (hasTimedOutInStep) {
-      evictionNanos.add(context.getNowNanos());
+      evictions.add(new Eviction(context.getNowNanos(), membership.getMembers().size()));
     }
   }
 

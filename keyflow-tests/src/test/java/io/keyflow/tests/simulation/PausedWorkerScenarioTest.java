@@ -1,5 +1,6 @@
 package io.keyflow.tests.simulation;
 
+import io.keyflow.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.WaitReason;
@@ -173,17 +174,51 @@ class PausedWorkerScenarioTest extends SimulationScenario {
 
   @Test
   void limitsTheRateOfEarlyEvictions() {
+    evictTwoPausedPairs();
+
+    pauseOwnerAndBackup();
+    runForSeconds(8);
+
+    assertThat(getAttempt()).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "third-pause-waits", message = "the third recovery")
+  void replacesAThirdPausedPairInAShrinkingCluster() {
+    evictTwoPausedPairs();
+
+    pauseOwnerAndBackup();
+
+    assertThat(driver.waitUntilServing(4)).as("the third recovery").isLessThan(LIMIT);
+  }
+
+  private void evictTwoPausedPairs() {
     startCluster(10);
     for (int assignmentCount = 2; assignmentCount <= 3; assignmentCount++) {
       pauseOwnerAndBackup();
       assertThat(driver.waitUntilServing(assignmentCount)).isLessThan(LIMIT);
       runForSeconds(5);
     }
+  }
 
-    pauseOwnerAndBackup();
-    runForSeconds(8);
+  @Test
+  void doesNotCountEarlyEvictionsWhoseWorkersHaveReturned() {
+    startCluster(4);
+    long startNanos = events.getNowNanos();
+    for (int pauseIndex = 0; pauseIndex < 3; pauseIndex++) {
+      driver.waitUntil(
+          () -> "four workers with backups",
+          () ->
+              cluster.getMembers().size() == 4
+                  && !cluster.getMetadata().hasHandoff()
+                  && cluster.getReplicationChecker().isProtected());
+      SimulatedWorker owner = cluster.getMembers().getFirst();
+      cluster.getBackups(owner).getFirst().getProcess().pauseFor(Duration.ofSeconds(7));
+      owner.getProcess().pauseFor(Duration.ofSeconds(7));
 
-    assertThat(getAttempt()).isEqualTo(3);
+      assertThat(driver.waitUntilServing(getAssignmentCount() + 1)).isLessThan(LIMIT);
+    }
+    assertThat(Duration.ofNanos(events.getNowNanos() - startNanos)).isLessThan(Duration.ofMinutes(1));
   }
 
   private void pauseOwnerAndBackup() {
