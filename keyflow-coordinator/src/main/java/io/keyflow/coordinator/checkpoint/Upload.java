@@ -33,6 +33,7 @@ final class Upload {
   private final Acknowledgements<CheckpointAcknowledgement> objects;
   private final Map<WorkerSession, String> declines = new LinkedHashMap<>();
   private final Map<WorkerSession, Long> progressNanosByWorker = new HashMap<>();
+  private long alignedNanos;
   private long progressNanos;
   private CheckpointStatus.@Nullable SlowestWorker slowestWorker;
 
@@ -44,6 +45,7 @@ final class Upload {
       boolean isAdopted) {
     this.header = header;
     this.startNanos = startNanos;
+    this.alignedNanos = startNanos;
     this.progressNanos = startNanos;
     this.result = result;
     this.isAdopted = isAdopted;
@@ -87,6 +89,12 @@ final class Upload {
   /** The last worker can start its upload only once the barrier is aligned. */
   void recordAlignment(long nowNanos) {
     progressNanos = nowNanos;
+    alignedNanos = nowNanos;
+  }
+
+  /** Returns the end of the alignment, or until then the start. */
+  long getAlignedNanos() {
+    return alignedNanos;
   }
 
   /** Records an acknowledgement, or that the store has accepted more of the worker's object. */
