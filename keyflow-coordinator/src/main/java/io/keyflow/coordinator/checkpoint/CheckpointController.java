@@ -110,7 +110,9 @@ public final class CheckpointController implements LeaderComponent {
     if (canTrigger()
         && lifecycle.findUpload().stream()
             .allMatch(
-                upload -> hasElapsed(upload.getStartNanos(), HANDOFF_WAIT.plus(uploadSpread)) && hasElapsed(upload.getAlignedNanos(), HANDOFF_WAIT))) {
+                upload ->
+                    hasElapsed(upload.getStartNanos(), HANDOFF_WAIT.plus(uploadSpread))
+                        && hasElapsed(upload.getAlignedNanos(), HANDOFF_WAIT))) {
       proposeAllocation(epoch, context.isStoreOwner());
     }
   }

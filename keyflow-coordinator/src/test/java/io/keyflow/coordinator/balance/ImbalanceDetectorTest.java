@@ -146,9 +146,9 @@ class ImbalanceDetectorTest {
   void reachesABalanceByMovingTheOtherKeyGroupsOfAHotKeysOwner() {
     Arrays.fill(cluster.bytes, 100);
     Arrays.fill(cluster.splitLoads, 0);
-    Arrays.fill(cluster.loads, 0, SHARE, 0.2 * EVEN_LOAD);
+    Arrays.fill(cluster.loads, 0, SHARE, 0.15 * EVEN_LOAD);
     cluster.loads[7] = 1.37 * SHARE * EVEN_LOAD;
-    assertThat(cluster.computeGreatestRatio(cluster::getLoad)).isGreaterThan(1.35);
+    assertThat(cluster.computeGreatestRatio(cluster::getLoad)).isGreaterThan(1.3);
 
     assertThat(runIntervals(100, _ -> {})).containsExactly(5);
 

@@ -1,11 +1,11 @@
 package io.keyflow.tests.simulation;
 
-import io.keyflow.testsupport.ExpectedFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -218,7 +218,8 @@ class PausedWorkerScenarioTest extends SimulationScenario {
 
       assertThat(driver.waitUntilServing(getAssignmentCount() + 1)).isLessThan(LIMIT);
     }
-    assertThat(Duration.ofNanos(events.getNowNanos() - startNanos)).isLessThan(Duration.ofMinutes(1));
+    assertThat(Duration.ofNanos(events.getNowNanos() - startNanos))
+        .isLessThan(Duration.ofMinutes(1));
   }
 
   private void pauseOwnerAndBackup() {
