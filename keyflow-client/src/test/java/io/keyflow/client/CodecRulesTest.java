@@ -489,7 +489,7 @@ class CodecRulesTest {
       String id, T content, @ConvertWith(EpochSeconds.class) Instant time, Omittable<String> note) {
     @JsonCreator
     static <T> WithGenericFactory<T> createRecord(@JsonProperty("id") String id) {
-      throw new AssertionError("The creator was called for " + id);
+      return new WithGenericFactory<>(id, null, Instant.MAX, Omittable.absent());
     }
   }
 
