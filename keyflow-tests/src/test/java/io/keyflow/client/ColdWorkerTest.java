@@ -37,7 +37,8 @@ class ColdWorkerTest implements QueryTransport, QueryListener {
   void getsAnswersOnceTheWorkerKeepsUp() {
     var router =
         new QueryRouter(
-            List.of(WORKER), new RouterEnvironment(this, this::scheduleTimer, new SplittableRandom(1)));
+            List.of(WORKER),
+            new RouterEnvironment(this, this::scheduleTimer, new SplittableRandom(1)));
     sendQueries(router, 800);
     assertThat(answerCount).as("answers before the first timeout").isPositive();
     answerCount = 0;
@@ -48,12 +49,15 @@ class ColdWorkerTest implements QueryTransport, QueryListener {
   }
 
   @Override
-  public void readKey(Endpoint node, String clusterId, byte[] viewName, byte[] key, ReadListener listener) {
+  public void readKey(
+      Endpoint node, String clusterId, byte[] viewName, byte[] key, ReadListener listener) {
     long nowMillis = events.getWallMillis();
     busyUntilMillis = Math.max(nowMillis, busyUntilMillis) + (readCount++ < 100 ? 20 : 5);
-    byte[] json = "{\"key\":\"k\",\"attempt\":1,\"version\":1,\"lag_ms\":0,\"value\":1}".getBytes(UTF_8);
+    byte[] json =
+        "{\"key\":\"k\",\"attempt\":1,\"version\":1,\"lag_ms\":0,\"value\":1}".getBytes(UTF_8);
     events.schedule(
-        Duration.ofMillis(busyUntilMillis - nowMillis), () -> listener.onAnswer(Envelope.parse(json)));
+        Duration.ofMillis(busyUntilMillis - nowMillis),
+        () -> listener.onAnswer(Envelope.parse(json)));
   }
 
   @Override
@@ -67,12 +71,15 @@ class ColdWorkerTest implements QueryTransport, QueryListener {
   @Override
   public void fetchTable(Endpoint node, TableListener listener) {
     var owner =
-        new WorkerLocation("worker", WORKER, WORKER, List.of(new KeyGroupRange(0, KeyGroups.COUNT)), true);
-    events.schedule(Duration.ZERO, () -> listener.onTable(new LocationTable("cluster", 1, List.of(owner))));
+        new WorkerLocation(
+            "worker", WORKER, WORKER, List.of(new KeyGroupRange(0, KeyGroups.COUNT)), true);
+    events.schedule(
+        Duration.ZERO, () -> listener.onTable(new LocationTable("cluster", 1, List.of(owner))));
   }
 
   @Override
-  public Cancellable subscribeToKey(Endpoint node, String clusterId, byte[] viewName, byte[] key, PushListener listener) {
+  public Cancellable subscribeToKey(
+      Endpoint node, String clusterId, byte[] viewName, byte[] key, PushListener listener) {
     throw new AssertionError("The test has no subscription");
   }
 
@@ -91,7 +98,8 @@ class ColdWorkerTest implements QueryTransport, QueryListener {
 
   private void sendQueries(QueryRouter router, int queryCount) {
     for (int index = 0; index < queryCount; index++) {
-      router.submitQuery(new byte[0], List.of("k".getBytes(UTF_8)), Duration.ofSeconds(1).toNanos(), this);
+      router.submitQuery(
+          new byte[0], List.of("k".getBytes(UTF_8)), Duration.ofSeconds(1).toNanos(), this);
       events.runFor(Duration.ofMillis(5));
     }
   }
