@@ -152,7 +152,7 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
   @Override
   public @Nullable Boolean hasRequiredMarker(MapperConfig<?> config, AnnotatedMember member) {
     RecordComponent component = findComponent(member);
-    return component != null && CanonicalRecordReader.isOptional(component)
+    return (component != null && CanonicalRecordReader.isOptional(component))
         ? null
         : super.hasRequiredMarker(config, member);
   }
