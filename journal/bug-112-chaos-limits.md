@@ -25,7 +25,16 @@ This also applies to a connection whose reads pass through the `ReadPool`.
 **Test.** `ConnectionSchedulerTest.continuesATurnWhoseThreadWasDescheduled`, `ReadAheadTest` and `SlowViewDetectorTest.ignoresTheFirstReadsOfAColdWorker`.
 
 **What remains.** On 4 saturated cores, most queries of the chaos run's Java clients still miss their timeout of 1 s for the first 5 s, although no view counts as slow.
-Those clients start cold too: in the sampled run, their thread was loading classes with 7% of a core. Their share of the delay was not measured separately.
+Those clients start cold too: in the sampled run, their thread was loading classes with 7% of a core.
+In a later run, query threads and client threads waited for a core about ten times as long as they ran, and compilers used about a third of the cores.
+Almost every timeout was of a worker that had not replied. Expired reads stay ahead of later ones on their connection, so a backlog of over 1 s makes all of them late.
+`ColdWorkerTest`, an expected failure, shows that part on a virtual clock. Neither of these attempts ended the timeouts, and both were dropped:
+
+| `old-coordinator-disk`, seed 270101, 4 cores of a busy machine | Unanswered queries, each run |
+|---|---|
+| Unchanged | 3,791 and 11,887 |
+| Compiler threads at a lower priority | 3,882, and a key waited for 4.5 s during the fault |
+| After a timeout, the client waits for the connection's backlog and then sends its newest reads first | 2,874 and 5,322. `ColdWorkerTest` passes |
 
 **Rerun.** `old-coordinator-disk` as the first fault: longest waits of 195 and 470 ms. In two runs of the recorder, no key was unanswered for over 3 s while status said `RUNNING`.
 Both failed another rule. In one, a fallback refused keys for 6.3 s, mostly while it waited for processing-time timers.
