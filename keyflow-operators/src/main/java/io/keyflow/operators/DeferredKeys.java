@@ -1,5 +1,6 @@
 package io.keyflow.operators;
 
+import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.HeldEntries;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the keyed task.
  */
 final class DeferredKeys {
-  /** Holding is slow. Beyond this count, only a possible expiry defers a key. */
+  /** Holding is slow. Beyond this count, only a possible expiry or a failure defers a key. */
   private static final int MAX_EVENT_COUNT_FOR_TIMERS = 20_000;
 
   private static final class DeferredKey {
@@ -39,15 +40,25 @@ final class DeferredKeys {
 
   private final Map<GroupedKey, DeferredKey> keys = new HashMap<>();
   private final Set<GroupedKey> keysWaitingForTimers = new LinkedHashSet<>();
-  private final Set<GroupedKey> keysWaitingForExpiry = new LinkedHashSet<>();
+  private final Set<GroupedKey> keysWaitingForAllInput = new LinkedHashSet<>();
   private long eventCount;
+
+  /** The timestamps of a stage's output can depend on the watermarks of the replay. */
+  private final boolean readsOnlySources;
+
+  DeferredKeys(StageNode<?> stage) {
+    readsOnlySources =
+        stage.inputs().stream()
+            .allMatch(
+                input -> input.origins().sourceNames().containsAll(input.origins().nodeNames()));
+  }
 
   int getKeyCount() {
     return keys.size();
   }
 
   boolean hasReleasedKeys() {
-    return keys.size() > keysWaitingForTimers.size() + keysWaitingForExpiry.size();
+    return keys.size() > keysWaitingForTimers.size() + keysWaitingForAllInput.size();
   }
 
   boolean acceptsKeysWithTimers() {
@@ -64,9 +75,9 @@ final class DeferredKeys {
   }
 
   /** Returns the form in which to store an item of a held key. A deferred event has its range. */
-  HeldItem addItem(GroupedKey key, HeldItem item, ReplayedCall call, boolean mayHaveExpired) {
-    if (mayHaveExpired && keysWaitingForTimers.remove(key)) {
-      keysWaitingForExpiry.add(key);
+  HeldItem addItem(GroupedKey key, HeldItem item, ReplayedCall call, boolean needsAllInput) {
+    if (needsAllInput && keysWaitingForTimers.remove(key)) {
+      keysWaitingForAllInput.add(key);
     }
     if (findKey(key) != null && item instanceof HeldItem.Event event) {
       eventCount++;
@@ -85,7 +96,7 @@ final class DeferredKeys {
                     timeline.decodeRange(event.sourceTimestamp()).endIndex()
                         == timeline.getBarrierCount());
     keys.put(key, deferred);
-    keysWaitingForExpiry.add(key);
+    keysWaitingForAllInput.add(key);
   }
 
   /** Creates the call of the first held event or a held timer of a deferred or failed key. */
@@ -146,7 +157,7 @@ final class DeferredKeys {
   void clearKeys() {
     keys.clear();
     keysWaitingForTimers.clear();
-    keysWaitingForExpiry.clear();
+    keysWaitingForAllInput.clear();
     eventCount = 0;
   }
 
@@ -156,7 +167,7 @@ final class DeferredKeys {
       drainKeys(keysWaitingForTimers, receiver);
     }
     if (releasesAll) {
-      drainKeys(keysWaitingForExpiry, receiver);
+      drainKeys(keysWaitingForAllInput, receiver);
     }
   }
 
@@ -193,10 +204,7 @@ final class DeferredKeys {
       BarrierRange range = events.get(index).range();
       // A later event that may have come first may have renewed the key.
       startIndex = Math.min(startIndex, range.startIndex());
-      long firstWatermark =
-          Math.min(
-              clock.getTimeline().getBarrier(startIndex).watermarkMillis(),
-              Math.max(event.timestamp(), Long.MIN_VALUE + 1) - 1);
+      long firstWatermark = selectFirstWatermark(event, range, clock.getTimeline());
       watermark = Math.min(watermark, Math.max(event.clocks().watermark(), firstWatermark));
       var clocks =
           new HeldItem.Clocks(
@@ -208,5 +216,18 @@ final class DeferredKeys {
       entries.writeEvent(
           key, header.firstSequence + index, event.withTimes(clocks, encodedRange).toBytes());
     }
+  }
+
+  /** Returns the greatest watermark that {@code event} can have had, unless that makes it late. */
+  private long selectFirstWatermark(
+      HeldItem.Event event, BarrierRange range, ReplayTimeline timeline) {
+    boolean wasLate =
+        readsOnlySources
+            && event.origin() != null
+            && range.startIndex() > 0
+            && event.timestamp() <= timeline.getBarrier(range.startIndex()).minWatermarkMillis();
+    return Math.min(
+        timeline.getMaxWatermarkMillis(range),
+        wasLate ? Long.MAX_VALUE : Math.max(event.timestamp(), Long.MIN_VALUE + 1) - 1);
   }
 }

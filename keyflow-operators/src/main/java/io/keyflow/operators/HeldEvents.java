@@ -46,7 +46,7 @@ public interface HeldEvents {
 
   /**
    * Treats each key's held events as if they had arrived at the greatest watermark so far at which
-   * none is late and none of its timers is due. A replay outruns its watermarks, so it would
+   * none becomes late and none of its timers is due. A replay outruns its watermarks, so it would
    * otherwise hold later stages below the watermark of a lost checkpoint (R2).
    */
   void raiseWatermarkLimits();

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,7 @@ final class HeldKeys<O> implements HeldEvents {
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
   private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
   private final HeldInputTimes inputTimes = new HeldInputTimes();
-  private final DeferredKeys deferredKeys = new DeferredKeys();
+  private final DeferredKeys deferredKeys;
   private final List<String> abandonedItemIds = new ArrayList<>();
   private List<String> returnedItemIds = List.of();
   private int keyCount;
@@ -67,6 +67,7 @@ final class HeldKeys<O> implements HeldEvents {
     this.operator = operator;
     this.store = store;
     this.jobFingerprint = jobFingerprint;
+    deferredKeys = new DeferredKeys(stage);
     inputMatcher = new InputMatcher(stage);
     inputSchemas = inputMatcher.encodeSchemas();
   }
@@ -97,20 +98,20 @@ final class HeldKeys<O> implements HeldEvents {
 
   /** Queues an event, or a timer that has become due, behind the items of a held key. */
   void appendItem(
-      GroupedKey key, HeldItem item, @Nullable ReplayedCall replayed, boolean mayHaveExpired) {
+      GroupedKey key, HeldItem item, @Nullable ReplayedCall replayed, boolean needsAllInput) {
     HeldKey header = readHeader(key);
     storeItem(
         key,
         header,
-        replayed == null ? item : deferredKeys.addItem(key, item, replayed, mayHaveExpired));
+        replayed == null ? item : deferredKeys.addItem(key, item, replayed, needsAllInput));
     getEntries().writeHeader(key, header.toBytes());
   }
 
   /** Makes a key that was not held one of the {@link DeferredKeys}. */
-  void deferKey(GroupedKey key, HeldItem item, ReplayedCall replayed, boolean mayHaveExpired) {
+  void deferKey(GroupedKey key, HeldItem item, ReplayedCall replayed, boolean needsAllInput) {
     HeldKey header = createHeader();
     deferredKeys.addKey(key);
-    storeItem(key, header, deferredKeys.addItem(key, item, replayed, mayHaveExpired));
+    storeItem(key, header, deferredKeys.addItem(key, item, replayed, needsAllInput));
     getEntries().writeHeader(key, header.toBytes());
     indexKey(key, header);
     inputTimes.retainPresentTime();
@@ -240,12 +241,17 @@ final class HeldKeys<O> implements HeldEvents {
     HeldKey header = readHeader(key);
     List<HeldItem.Event> events = header.readEvents(key, getEntries());
     long limit =
-        Stream.concat(
-                events.stream().map(HeldItem.Event::timestamp),
+        LongStream.concat(
+                events.stream()
+                    .mapToLong(
+                        event ->
+                            Math.max(
+                                event.clocks().watermark(),
+                                Math.max(event.timestamp(), Long.MIN_VALUE + 1) - 1)),
                 getEntries()
                     .getTimers(key, FunctionContext.getDomainId(TimeDomain.EVENT_TIME))
-                    .stream())
-            .mapToLong(timestamp -> Math.max(timestamp, Long.MIN_VALUE + 1) - 1)
+                    .stream()
+                    .mapToLong(timestamp -> Math.max(timestamp, Long.MIN_VALUE + 1) - 1))
             .reduce(operator.getClocks().watermark(), Math::min);
     if (limit <= header.watermarkLimit) {
       return;

@@ -31,6 +31,7 @@ public final class ReplayTimeline {
       long maxJobMillis,
       long sourceMillis,
       long watermarkMillis,
+      long minWatermarkMillis,
       boolean hasDelayedCalls) {}
 
   private final List<Barrier> barriers;
@@ -74,9 +75,16 @@ public final class ReplayTimeline {
     long unknown = Long.MIN_VALUE;
     return new ReplayTimeline(
         List.of(
-            new Barrier(0, startMillis, startMillis, 0, unknown, unknown, true),
+            new Barrier(0, startMillis, startMillis, 0, unknown, unknown, unknown, true),
             new Barrier(
-                1, endMillis, endMillis, endMillis - startMillis, unknown, Long.MAX_VALUE, true)),
+                1,
+                endMillis,
+                endMillis,
+                endMillis - startMillis,
+                unknown,
+                Long.MAX_VALUE,
+                unknown,
+                true)),
         Map.of(),
         false);
   }
@@ -161,6 +169,11 @@ public final class ReplayTimeline {
       }
     }
     return lowIndex;
+  }
+
+  /** Returns the greatest watermark of the lost checkpoints that a call in {@code range} had. */
+  long getMaxWatermarkMillis(BarrierRange range) {
+    return barriers.get(Math.min(range.endIndex(), barriers.size() - 1)).watermarkMillis();
   }
 
   /** Returns a barrier that followed every call that was due at barrier {@code index}. */

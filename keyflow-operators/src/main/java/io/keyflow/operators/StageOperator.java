@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.FunctionCaller.DeferredCallException;
@@ -508,7 +509,23 @@ final class StageOperator<O> implements KeyedOperator {
       return;
     }
     resetCaller(failure);
-    heldKeys.holdKey(key, item, failure);
+    if (call != null && defersFailedKeys() && !(failure instanceof CallTimeoutException)) {
+      heldKeys.deferKey(key, item, call, true);
+    } else {
+      heldKeys.holdKey(key, item, failure);
+    }
+  }
+
+  /**
+   * A replay outruns its watermarks. A key that was held at once would hold the timers that had
+   * fired before its failure, and later stages could not regain their watermarks (R2).
+   */
+  private boolean defersFailedKeys() {
+    ReplayClock clock = requireNonNull(replayClock);
+    ReplayTimeline timeline = clock.getTimeline();
+    return clock.areTimersSuspended()
+        && timeline.getMaxWatermarkMillis(timeline.getUnknownRange()) > Long.MIN_VALUE
+        && stage.outputs().stream().anyMatch(KeyedEdge.class::isInstance);
   }
 
   private GroupedKey getCurrentKey() {

@@ -84,6 +84,7 @@ public final class BarrierHistories {
               SnapshotTimes.newBuilder()
                   .setMinProcessingTimeMillis(durable.triggerTimeMillis())
                   .setMaxProcessingTimeMillis(durable.triggerTimeMillis())
+                  .setMinEventTimeMillis(Long.MIN_VALUE)
                   .setMaxJobTimeMillis(
                       JobTime.selectStartMillis(durable.input(), durable.triggerTimeMillis())));
     }

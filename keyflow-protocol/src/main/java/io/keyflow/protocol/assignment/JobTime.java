@@ -67,6 +67,8 @@ public final class JobTime {
         .setMaxProcessingTimeMillis(
             Math.max(left.getMaxProcessingTimeMillis(), right.getMaxProcessingTimeMillis()))
         .setMaxJobTimeMillis(Math.max(left.getMaxJobTimeMillis(), right.getMaxJobTimeMillis()))
+        .setMinEventTimeMillis(
+            Math.min(left.getMinEventTimeMillis(), right.getMinEventTimeMillis()))
         .setHasDelayedCalls(left.getHasDelayedCalls() || right.getHasDelayedCalls())
         .build();
   }

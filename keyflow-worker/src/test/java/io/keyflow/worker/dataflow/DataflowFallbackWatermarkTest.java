@@ -10,7 +10,6 @@ import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.time.TimeDomain;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.Map;
@@ -30,6 +29,9 @@ class DataflowFallbackWatermarkTest {
   private static final class TimerFunction implements KeyedFunction<Event, Event> {
     @Override
     public void processEvent(Event event, KeyedContext<Event> context) {
+      if (!event.second().isEmpty()) {
+        throw new IllegalArgumentException("second is " + event.second());
+      }
       context.registerTimer(TimeDomain.EVENT_TIME, event.time());
     }
 
@@ -46,35 +48,80 @@ class DataflowFallbackWatermarkTest {
     cluster.close();
   }
 
-  /** An event before the lost watermark can only be held if it had not failed the first time. */
-  @ParameterizedTest
-  @CsvSource({"5000, 2", "2000, 1"})
-  void regainsTheWatermarkUpToAHeldEventWithoutMakingItLate(
-      long heldMillis, long expectedFiredCount) {
+  @Test
+  void regainsTheWatermarkUpToAHeldEventWithoutMakingItLate() {
     var isFailing = new AtomicBoolean(true);
-    prepareFallbackWithAHeldEvent(heldMillis, isFailing);
+    prepareFallbackWithAHeldEvent(5000, isFailing);
 
     assertFallbackEnds();
 
-    assertThat(cluster.readCount(2, KEY)).isEqualTo(expectedFiredCount);
+    assertThat(cluster.readCount(2, KEY)).isEqualTo(2);
     isFailing.set(false);
     cluster.source.appendRecord(0, new Event(KEY, "", 5200).toJson());
     cluster.advanceMillis(30_000);
     assertThat(cluster.readCount(2, OTHER_KEY)).isEqualTo(1);
   }
 
+  /** An event before the lost watermark can only be held if it had not failed the first time. */
   @Test
-  @ExpectedFailure(bug = "fallback-held-key-timers", message = "fired timers in the answer")
   void servesOnlyWithAllTimersBeforeTheLostWatermark() {
-    prepareFallbackWithAHeldEvent(2000, new AtomicBoolean(true));
+    var isFailing = new AtomicBoolean(true);
+    prepareFallbackWithAHeldEvent(2000, isFailing);
 
     cluster.startAttempt(cluster.workers);
     cluster.advanceMillis(1000);
+    assertThat(cluster.workers).anyMatch(worker -> worker.caughtUpAttempt < cluster.attempt);
+    assertThat(cluster.workers)
+        .anyMatch(
+            worker ->
+                worker
+                    .dataflow
+                    .getWaitConditions(true)
+                    .toString()
+                    .contains("held event of an earlier stage"));
 
-    // A refusal would be correct too.
-    if (cluster.workers.stream().allMatch(worker -> worker.caughtUpAttempt == cluster.attempt)) {
-      assertThat(cluster.readCount(2, KEY)).as("fired timers in the answer").isEqualTo(2);
+    isFailing.set(false);
+    cluster.waitUntilCaughtUp();
+    assertThat(cluster.readCount(2, KEY)).as("fired timers in the answer").isEqualTo(2);
+    assertThat(cluster.readCount(2, OTHER_KEY)).isEqualTo(1);
+  }
+
+  /** The failing key has timers of its own, and its failing event is on time or late. */
+  @ParameterizedTest
+  @CsvSource({"0, 10", "0, 11", "0, 12", "0, 13", "0, 14", "2000, 50"})
+  void doesNotWaitForAKeyThatTheLostCheckpointHeld(long delayMillis, int failingIndex) {
+    cluster.startJob(
+        job ->
+            countFiredTimers(
+                readEvents(job)
+                    .withEventTime(EVENT_TIME)
+                    .keyBy(Event.class, Event::key)
+                    .process("earlier", new TimerFunction())),
+        2,
+        Map.of());
+    var checkpoints = new LostCheckpoints(cluster, Integer.MAX_VALUE);
+    // The first watermark waits for source.time-jump-delay.
+    for (int index = -400; index <= 100; index++) {
+      long nowMillis = cluster.events.getWallMillis();
+      cluster.source.appendRecord(0, new Event(KEY, "", nowMillis).toJson());
+      Event event =
+          index == failingIndex
+              ? new Event(OTHER_KEY, "invalid", nowMillis - delayMillis)
+              : new Event(OTHER_KEY, "", nowMillis);
+      cluster.source.appendRecord(0, event.toJson());
+      cluster.advanceMillis(50);
+      if (index == 0) {
+        checkpoints.saveCheckpoint();
+      } else if (index > 0 && index % 5 == 0) {
+        checkpoints.replicateCheckpoint();
+      }
     }
+    long lostCount = cluster.readCount(2, KEY);
+
+    checkpoints.startFallback();
+    checkpoints.waitUntilRegained();
+
+    assertThat(cluster.readCount(2, KEY)).isGreaterThanOrEqualTo(lostCount).isGreaterThan(400);
   }
 
   private void prepareFallbackWithAHeldEvent(long heldMillis, AtomicBoolean isFailing) {

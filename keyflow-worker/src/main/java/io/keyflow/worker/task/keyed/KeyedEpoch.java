@@ -356,6 +356,7 @@ final class KeyedEpoch<O> {
             .setMinProcessingTimeMillis(wallMillis)
             .setMaxProcessingTimeMillis(wallMillis)
             .setMaxJobTimeMillis(expiryRounding.addSnapshot(barrier, jobMillis))
+            .setMinEventTimeMillis(clocks.getEventTimeMillis())
             .setHasDelayedCalls(
                 heldEvents.getSizeBytes() > 0
                     || getTimerLimitMillis() < clocks.getEventTimeMillis()
@@ -380,12 +381,12 @@ final class KeyedEpoch<O> {
     input.consumeElement();
     if (progress.isCaughtUp() && !isInputCaughtUp) {
       memoryAccount.finishReplay();
-      if (clocks.hasRegainTimes()) {
-        // The lost checkpoint had this watermark with no more input (R2).
-        // An earlier stage may now hold an event, whose output must not become late.
-        long maxMillis = progress.eventTime().heldLimitMillis();
-        advanceEventTime(Math.min(clocks.getRegainTimes().getEventTimeMillis(), maxMillis));
-      }
+    }
+    if (progress.isCaughtUp() && clocks.hasRegainTimes()) {
+      // The lost checkpoint had this watermark with no more input (R2).
+      // An earlier stage may now hold an event, whose output must not become late.
+      long maxMillis = progress.eventTime().heldLimitMillis();
+      advanceEventTime(Math.min(clocks.getRegainTimes().getEventTimeMillis(), maxMillis));
     }
     isInputCaughtUp = progress.isCaughtUp();
     boolean hasLagDropped =
@@ -418,7 +419,7 @@ final class KeyedEpoch<O> {
   /** Returns whether the task has all input and has fired all timers of a lost checkpoint (R2). */
   private boolean checkRegained() {
     if (isInputCaughtUp && regainTracker != null) {
-      if (regainTracker.haveTimersFired(clocks.getEventTimeMillis(), clock.getWallMillis())) {
+      if (regainTracker.haveTimersFired(clock.getWallMillis())) {
         heldEvents.raiseWatermarkLimits();
         // Only now has the replay renewed every key whose next write was in time.
         long expiredMillis = clocks.getRegainTimes().getMaxExpiredTimeMillis();
@@ -434,6 +435,10 @@ final class KeyedEpoch<O> {
       }
       timerWaits.setAwaitedTimerMillis(
           regainTracker == null ? 0 : regainTracker.getAwaitedTimerMillis());
+      timerWaits.setAwaitsHeldEvent(
+          regainTracker != null
+              && regainTracker.awaitsEventTimer()
+              && operator.getNextEventTimerMillis() > clocks.getEventTimeMillis());
     }
     return isInputCaughtUp && !clocks.hasRegainTimes();
   }

@@ -48,12 +48,15 @@ final class RegainTracker {
     replayClock.advanceTime(wallMillis, isInputCaughtUp, hasFreeMemory);
   }
 
-  /** A held event of an earlier stage can keep {@code watermarkMillis} below the lost one. */
-  boolean haveTimersFired(long watermarkMillis, long wallMillis) {
-    long eventTimerMillis = operator.getNextEventTimerMillis();
+  /** Returns whether an event-time timer up to the lost watermark has not fired. */
+  boolean awaitsEventTimer() {
+    long timerMillis = operator.getNextEventTimerMillis();
+    return timerMillis != Long.MAX_VALUE && timerMillis <= times.getEventTimeMillis();
+  }
+
+  boolean haveTimersFired(long wallMillis) {
     return !operator.getHeldEvents().hasDeferredKeys()
-        && (eventTimerMillis == Long.MAX_VALUE
-            || eventTimerMillis > Math.min(times.getEventTimeMillis(), watermarkMillis))
+        && !awaitsEventTimer()
         && operator.getNextProcessingTimerMillis()
             > Math.max(Math.min(lostTimeMillis, wallMillis), getAwaitedTimerMillis());
   }

@@ -45,7 +45,8 @@ final class ReplayTimelines {
   private static List<ReplayTimeline.Barrier> listBarriers(
       BarrierHistory history, String stageName) {
     List<ReplayTimeline.Barrier> barriers = new ArrayList<>();
-    var latest = new ReplayTimeline.Barrier(0, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, false);
+    var latest =
+        new ReplayTimeline.Barrier(0, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, false);
     for (BarrierHistory.Barrier barrier : history.getBarriersList()) {
       for (StageWatermark stage : barrier.getStagesList()) {
         if (stage.getStage().equals(stageName)) {
@@ -58,6 +59,7 @@ final class ReplayTimelines {
                   Math.max(latest.maxJobMillis(), times.getMaxJobTimeMillis()),
                   Math.max(latest.sourceMillis(), stage.getSourceTimeMillis()),
                   Math.max(latest.watermarkMillis(), stage.getEventTimeMillis()),
+                  Math.max(latest.minWatermarkMillis(), times.getMinEventTimeMillis()),
                   times.getHasDelayedCalls());
           barriers.add(latest);
         }
