@@ -6,7 +6,7 @@
 
 **Fix.** Once a stage has regained its watermark, it treats held events as if they had arrived at the greatest watermark at which none is late and no timer of their key is due. The resulting limit travels beside the watermark. A later stage regains its own watermark up to that limit, and waits only for the timers that it has reached.
 
-**Cost.** A progress element has 8 more bytes, and a fallback rewrites held events once. If a held key has an event or timer before the lost watermark, as when it fails only in the replay, the next stage answers without its timers after that time, with the held event's `lag_ms`. Firing them would make the held output late, and waiting would refuse all keys.
+**Cost.** A progress element has 8 more bytes, and a fallback rewrites held events once. If a held key has an event or timer before the lost watermark, as when it fails only in the replay, the next stage answered without its timers after that time, until [a later fix](bug-new-fallback-held-key-timers.md).
 
 **Test.** `DataflowFallbackWatermarkTest.regainsTheWatermarkUpToAHeldEventWithoutMakingItLate`.
 

@@ -13,4 +13,4 @@ Such timers are overdue at once, so they wait for the events that may delete the
 
 **Test.** `DataflowFallbackClockTest`, with delays, periodic timers in two stages and inactivity timers.
 
-**Rerun.** `fallback_timers.py` and `fallback_waits_for_outage_duration.py` passed.
+**Rerun.** `fallback_timers.py` and `fallback_waits_for_outage_duration.py` passed. The recorded run of 9.1 s took 5.2 s, of which 3.2 s preceded the eviction, and passed with its slack of 1 s. Four more such fallbacks took 3.8, 4.3, 4.3 and 8.7 s. The last was the third in a minute, and the leader's rate limit delayed its eviction to 7.5 s.

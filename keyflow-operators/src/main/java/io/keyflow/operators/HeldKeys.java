@@ -53,6 +53,7 @@ final class HeldKeys<O> implements HeldEvents {
   private final RetrySchedule schedule = new RetrySchedule();
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
   private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
+  private final FailureBurst burst = new FailureBurst();
   private final HeldInputTimes inputTimes = new HeldInputTimes();
   private final DeferredKeys deferredKeys;
   private final List<String> abandonedItemIds = new ArrayList<>();
@@ -162,9 +163,25 @@ final class HeldKeys<O> implements HeldEvents {
       return;
     }
     storeItem(key, header, item);
-    scheduleRetry(key, header);
-    indexKey(key, header);
+    if (header.failureKind == HeldKey.FailureKind.EXCEPTION && burst.recordFailure(nowNanos)) {
+      burst.addKey(
+          new FailureBurst.FailedKey(key, header.id, nowNanos, storeRetryTime(key, header)));
+      countKey(header);
+    } else {
+      scheduleRetry(key, header);
+      indexKey(key, header);
+    }
     inputTimes.retainPresentTime();
+  }
+
+  /** Indexes and schedules up to {@code maxCount} keys of a {@link FailureBurst}. */
+  private void indexBurstKeys(int maxCount) {
+    for (int count = 0;
+        count < maxCount && burst.pollKey() instanceof FailureBurst.FailedKey failed;
+        count++) {
+      keysByFailedItemId.put(failed.id(), failed.key());
+      schedule.scheduleRetry(failed.key(), failed.failureNanos(), failed.retryDelayNanos());
+    }
   }
 
   /** Completes the call of a held item as failed. Returns false if none is in progress. */
@@ -185,6 +202,10 @@ final class HeldKeys<O> implements HeldEvents {
   public Outcome applyNextItem() {
     if (getNextDueNanos() > nowNanos || getOutput().isFull()) {
       return Outcome.IDLE;
+    }
+    if (burst.getNextDueNanos() <= nowNanos) {
+      indexBurstKeys(1);
+      return Outcome.PROGRESS;
     }
     GroupedKey key = requireNonNull(schedule.pollDueKey(nowNanos));
     // A timer that the previous item registered in the past must join its key's held timers first.
@@ -222,7 +243,7 @@ final class HeldKeys<O> implements HeldEvents {
   @Override
   public long getNextDueNanos() {
     rebuildIndexesIfInvalid();
-    return schedule.getNextDueNanos();
+    return Math.min(burst.getNextDueNanos(), schedule.getNextDueNanos());
   }
 
   @Override
@@ -338,6 +359,7 @@ final class HeldKeys<O> implements HeldEvents {
   @Override
   public List<HeldEventDescription> listFailedItems(String afterId, int limit) {
     rebuildIndexesIfInvalid();
+    indexBurstKeys(Integer.MAX_VALUE);
     return keysByFailedItemId.tailMap(afterId, false).values().stream()
         .limit(limit)
         .map(this::describeFailedItem)
@@ -380,6 +402,7 @@ final class HeldKeys<O> implements HeldEvents {
   /** Stores an operator's request. The item is listed until the request has had its effect. */
   private boolean markItemReady(String id, Consumer<HeldKey> request) {
     rebuildIndexesIfInvalid();
+    indexBurstKeys(Integer.MAX_VALUE);
     GroupedKey key = keysByFailedItemId.get(id);
     if (key != null) {
       HeldKey header = readHeader(key);
@@ -464,13 +487,18 @@ final class HeldKeys<O> implements HeldEvents {
 
   /** Schedules the retry after a failure, and stores the header. */
   private void scheduleRetry(GroupedKey key, HeldKey header) {
+    schedule.scheduleRetry(key, nowNanos, storeRetryTime(key, header));
+  }
+
+  /** Stores the header with the time of its next retry, and returns the delay until then. */
+  private long storeRetryTime(GroupedKey key, HeldKey header) {
     long delayNanos = RetrySchedule.getDelayNanos(header);
     header.retryJobMillis =
         delayNanos == RetrySchedule.NEVER
             ? HeldKey.UNSCHEDULED
             : operator.getJobTimeMillis() + NANOSECONDS.toMillis(delayNanos);
     getEntries().writeHeader(key, header.toBytes());
-    schedule.scheduleRetry(key, nowNanos, delayNanos);
+    return delayNanos;
   }
 
   private long computeRemainingDelayNanos(HeldKey header) {
@@ -687,6 +715,7 @@ final class HeldKeys<O> implements HeldEvents {
   private void rebuildIndexes(boolean areExceptionsDue) {
     areIndexesValid = true;
     schedule.clear();
+    burst.clearKeys();
     deferredKeys.clearKeys();
     keysByFailedItemId.clear();
     keyCountsByWatermarkLimit.clear();
@@ -699,8 +728,7 @@ final class HeldKeys<O> implements HeldEvents {
       if (replayClock != null && header.id.isEmpty()) {
         deferredKeys.restoreKey(
             key, header.readEvents(key, getEntries()), replayClock.getTimeline());
-      }
-      if (header.failureCount == 0
+      } else if (header.failureCount == 0
           || header.isFailedItemRejected
           || header.retryJobMillis == HeldKey.RETRY_NOW) {
         schedule.markReady(key);
@@ -714,10 +742,14 @@ final class HeldKeys<O> implements HeldEvents {
     inputTimes.removeUnusedTimes();
   }
 
-  private void indexKey(GroupedKey key, HeldKey header) {
+  private void countKey(HeldKey header) {
     keyCount++;
     inputTimes.addKey(header.readUpToMillis);
     keyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
+  }
+
+  private void indexKey(GroupedKey key, HeldKey header) {
+    countKey(header);
     if (header.failureCount > 0) {
       keysByFailedItemId.put(header.id, key);
     }

@@ -1,5 +1,7 @@
 package io.keyflow.protocol.assignment;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.protocol.manifest.BarrierHistory;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SnapshotTimes;
@@ -174,9 +176,10 @@ public final class BarrierHistories {
       NavigableMap<Long, Long> offsetsById = new TreeMap<>();
       offsetsById.put(ids.first(), split.getStartOffset());
       for (int index = 0; index < split.getOffsetsCount(); index++) {
-        offsetsById.put(ids.ceiling(split.getCheckpointIds(index)), split.getOffsets(index));
+        offsetsById.put(
+            requireNonNull(ids.ceiling(split.getCheckpointIds(index))), split.getOffsets(index));
       }
-      long startOffset = offsetsById.pollFirstEntry().getValue();
+      long startOffset = requireNonNull(offsetsById.pollFirstEntry()).getValue();
       if (!offsetsById.isEmpty() || split.getUnorderedCheckpointId() >= Math.max(1, ids.first())) {
         result.addSplits(
             split.toBuilder()

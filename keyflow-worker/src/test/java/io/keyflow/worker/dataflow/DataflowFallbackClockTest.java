@@ -141,18 +141,51 @@ class DataflowFallbackClockTest {
     startExpiringJob(seed, MAX_HISTORY_BYTES, Map.of());
     appendRandomEvents(30);
     List<List<Long>> lostCounts = List.of(readCounts(0), readCounts(1));
-    cluster.source.stallSplit(0);
-    checkpoints.startFallback();
-    cluster.advanceMillis(300);
-    checkpoints.saveCheckpoint();
 
-    checkpoints.startFallback();
-    cluster.source.resumeSplit(0);
-    checkpoints.waitUntilRegained();
+    fallBackAndRecoverDuringTheReplay();
 
     assertThat(readCounts(0)).isEqualTo(lostCounts.getFirst());
     // The first stage no longer knows the latest barrier of each key's output.
     assertCountsAbove(1, lostCounts.getLast(), 1000);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void firesEveryLostTimerAfterARecoveryDuringTheReplay(long seed) {
+    startJob(
+        seed,
+        job ->
+            countTimers(
+                "second",
+                countTimers("first", readEvents(job), Event::key, TimerFunction.PERIODIC),
+                Event::key,
+                TimerFunction.PERIODIC));
+    for (int barrierIndex = 0; barrierIndex < 40; barrierIndex++) {
+      appendEvent(new Event(selectKey(), "", PERIOD_MILLIS));
+      checkpoints.replicateCheckpoints(1);
+      if (barrierIndex == 5) {
+        checkpoints.saveCheckpoint();
+      }
+    }
+    List<List<Long>> lostCounts = List.of(readCounts(0), readCounts(1));
+
+    fallBackAndRecoverDuringTheReplay();
+
+    assertCountsAbove(0, lostCounts.getFirst(), 3);
+    assertCountsAbove(1, lostCounts.getLast(), 3);
+  }
+
+  private void fallBackAndRecoverDuringTheReplay() {
+    cluster.source.getFirstSplitOutage().activateFor(Duration.ofHours(1));
+    checkpoints.startFallback();
+    cluster.advanceMillis(300);
+    checkpoints.saveCheckpoint();
+    assertThat(cluster.saved.getClocks("first").hasRegainTimes()).isTrue();
+
+    checkpoints.startFallback();
+    checkpoints.replicateCheckpoints(2);
+    cluster.source.getFirstSplitOutage().deactivate();
+    checkpoints.waitUntilRegained();
   }
 
   @ParameterizedTest
@@ -389,12 +422,12 @@ class DataflowFallbackClockTest {
   }
 
   private void fallBackWithALatePartition() {
-    int partition = cluster.random.nextInt(PARTITION_COUNT);
-    cluster.source.stallSplit(partition);
+    cluster.source.getFirstSplitOutage().activateFor(Duration.ofHours(1));
     long startMillis = cluster.events.getWallMillis();
     checkpoints.startFallback();
     checkpoints.replicateCheckpoints(1);
-    cluster.source.resumeSplit(partition);
+    assertThat(cluster.workers).allMatch(worker -> worker.caughtUpAttempt < cluster.attempt);
+    cluster.source.getFirstSplitOutage().deactivate();
     checkpoints.waitUntilRegained();
     assertThat(cluster.events.getWallMillis() - startMillis)
         .as("simulated duration of the fallback")

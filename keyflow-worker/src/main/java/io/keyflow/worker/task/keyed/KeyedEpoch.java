@@ -434,7 +434,9 @@ final class KeyedEpoch<O> {
         isProgressPending = true;
       }
       timerWaits.setAwaitedTimerMillis(
-          regainTracker == null ? 0 : regainTracker.getAwaitedTimerMillis());
+          regainTracker == null || regainTracker.getAwaitedTimerMillis() < clock.getWallMillis()
+              ? 0
+              : regainTracker.getAwaitedTimerMillis());
       timerWaits.setAwaitsHeldEvent(
           regainTracker != null
               && regainTracker.awaitsEventTimer()
