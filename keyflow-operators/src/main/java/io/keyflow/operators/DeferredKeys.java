@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeferredKeys {
   /** Holding is slow. Beyond this count, only a possible expiry or a failure defers a key. */
-  private static final int MAX_EVENT_COUNT_FOR_TIMERS = 20_000;
+  private static final int MAX_EVENT_COUNT_FOR_TIMERS = 100_000;
 
   private static final class DeferredKey {
     /** Whether a restored event has no known end, and so must not be overtaken by later ones. */

@@ -163,14 +163,13 @@ final class FunctionCaller<O> {
         failure = e;
       }
     }
-    boolean hasOutput = context.takeOutputFlag();
     if (call != null) {
       context.setReplayedCall(null);
       if (failure == null) {
-        call.recordCommit(hasOutput);
+        call.recordCommit();
       }
     }
-    if (hasOutput) {
+    if (context.takeOutputFlag()) {
       if (failure == null) {
         output.commitOutput();
       } else {

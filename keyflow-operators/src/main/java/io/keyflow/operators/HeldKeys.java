@@ -106,11 +106,15 @@ final class HeldKeys<O> implements HeldEvents {
         header,
         replayed == null ? item : deferredKeys.addItem(key, item, replayed, needsAllInput));
     getEntries().writeHeader(key, header.toBytes());
+    if (replayed != null) {
+      releaseDeferredKeys(false);
+    }
   }
 
   /** Makes a key that was not held one of the {@link DeferredKeys}. */
   void deferKey(GroupedKey key, HeldItem item, ReplayedCall replayed, boolean needsAllInput) {
     HeldKey header = createHeader();
+    rebuildIndexesIfInvalid();
     deferredKeys.addKey(key);
     storeItem(key, header, deferredKeys.addItem(key, item, replayed, needsAllInput));
     getEntries().writeHeader(key, header.toBytes());
@@ -137,9 +141,12 @@ final class HeldKeys<O> implements HeldEvents {
   @Override
   public void releaseDeferredKeys(boolean isAtHeldLimit) {
     rebuildIndexesIfInvalid();
-    deferredKeys.releaseKeys(
-        isAtHeldLimit || !requireNonNull(operator.getReplayClock()).areTimersSuspended(),
-        schedule::markReady);
+    ReplayClock replayClock = requireNonNull(operator.getReplayClock());
+    boolean releasesAll = isAtHeldLimit || !replayClock.areTimersSuspended();
+    if (!replayClock.isInputComplete() && (releasesAll || !canDeferKeysWithTimers())) {
+      replayClock.advanceAllKeysToPresent();
+    }
+    deferredKeys.releaseKeys(releasesAll, schedule::markReady);
   }
 
   private HeldKey createHeader() {

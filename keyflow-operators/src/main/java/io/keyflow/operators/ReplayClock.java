@@ -21,8 +21,13 @@ public final class ReplayClock {
   /** Further keys share one entry of {@link #timesByKeyHash}, which postpones their timers. */
   private static final int MAX_KEY_COUNT = 100_000;
 
-  /** The least processing time and end index of a key's next call. */
-  private record KeyTimes(long processingMillis, int endIndex) {}
+  /**
+   * The least processing time and end index of a key's next call, and whether it has read a time.
+   */
+  private record KeyTimes(long processingMillis, int endIndex, boolean hasReadTime) {}
+
+  /** After this long, timers that had run late stop catching up, which may be impossible. */
+  private static final long MAX_LATE_TIMER_CATCH_UP_MILLIS = 1000;
 
   private static final long NO_TIME = Long.MIN_VALUE;
 
@@ -33,6 +38,13 @@ public final class ReplayClock {
   private long wallMillis;
   private boolean isInputComplete;
   private boolean hasFreeMemory = true;
+  private boolean usesPresentTime;
+
+  // The duration of consecutive steps in which timers have read a recorded time.
+  private long timerCatchUpMillis;
+  private long lastTimerStepMillis;
+  private boolean isTimerStep;
+
   private long maxEventDelayMillis;
   private long maxTimerDelayMillis;
   private long maxPostponedTimerMillis = NO_TIME;
@@ -52,8 +64,8 @@ public final class ReplayClock {
     this.lostDurationMillis = lostDurationMillis;
     otherKeyTimes =
         hasUnknownKeyTimes || !timeline.isRecorded()
-            ? new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount())
-            : new KeyTimes(NO_TIME, 0);
+            ? new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), true)
+            : new KeyTimes(NO_TIME, 0, false);
     if (awaitedTimerMillis > 0) {
       maxPostponedTimerMillis = awaitedTimerMillis;
       maxEventDelayMillis = Math.max(0, awaitedTimerMillis - timeline.getEndMillis());
@@ -68,6 +80,9 @@ public final class ReplayClock {
    */
   public void advanceTime(
       long newWallMillis, boolean newIsInputComplete, boolean newHasFreeMemory) {
+    timerCatchUpMillis += isTimerStep ? lastTimerStepMillis : 0;
+    lastTimerStepMillis = isTimerStep ? newWallMillis - wallMillis : 0;
+    isTimerStep = false;
     wallMillis = newWallMillis;
     isInputComplete = newIsInputComplete;
     hasFreeMemory = newHasFreeMemory;
@@ -143,9 +158,11 @@ public final class ReplayClock {
     if (timestamp > addTimerDelay(timeline.getEndMillis())) {
       return new ReplayedCall(this, keyHash, timeline.getNewInputRange(), wallMillis, 0, timer);
     }
-    long resumeMillis =
-        timeline.getResumeMillis(
-            timeline.findBarrierIndex(Barrier::maxProcessingMillis, timestamp));
+    int dueIndex = timeline.findBarrierIndex(Barrier::maxProcessingMillis, timestamp);
+    long resumeMillis = timeline.getResumeMillis(dueIndex);
+    usesPresentTime |=
+        timerCatchUpMillis > MAX_LATE_TIMER_CATCH_UP_MILLIS
+            && timeline.hasRunDelayedCalls(Math.min(dueIndex, timeline.getBarrierCount() - 1));
     long dueMillis = Math.min(wallMillis, Math.max(timestamp, resumeMillis));
     long millis = Math.max(dueMillis, getKeyMillis(keyHash));
     long minMillis =
@@ -164,10 +181,10 @@ public final class ReplayClock {
   }
 
   /** Records the effects of a call that has been committed. */
-  void recordCommit(ReplayedCall call, boolean hasOutput) {
+  void recordCommit(ReplayedCall call) {
     KeyTimes previous = getKeyTimes(call.keyHash);
     // An earlier call may have stored the time that it read.
-    boolean dependsOnTime = call.hasReadTime || previous.processingMillis() != NO_TIME;
+    boolean dependsOnTime = call.hasReadTime || previous.hasReadTime();
     boolean mayPostponeTimers;
     if (call.timer == null || call.timer.domain() == TimeDomain.EVENT_TIME) {
       mayPostponeTimers = dependsOnTime && !(isInputComplete && isNewInput(call.range));
@@ -175,19 +192,29 @@ public final class ReplayClock {
     } else {
       long delayMillis = call.hasReadTime ? call.delayMillis : 0;
       mayPostponeTimers = delayMillis > 0 || call.timer.timestamp() <= maxPostponedTimerMillis;
+      isTimerStep |= call.hasReadTime && call.processingMillis < wallMillis;
       maxTimerDelayMillis = Math.max(maxTimerDelayMillis, delayMillis);
     }
     if (mayPostponeTimers) {
       maxPostponedTimerMillis = Math.max(maxPostponedTimerMillis, call.maxRegisteredMillis);
     }
-    boolean setsTime = call.hasReadTime || call.hasRegisteredPastTime;
-    if (setsTime || call.hasRegisteredDueEventTimer || hasOutput) {
-      setKeyTimes(
-          call.keyHash,
-          new KeyTimes(
-              Math.max(previous.processingMillis(), setsTime ? call.processingMillis : NO_TIME),
-              Math.max(previous.endIndex(), call.range.endIndex())));
+    // A call that only changes state can decide what the key's next call does, as in a join.
+    var times =
+        new KeyTimes(
+            Math.max(previous.processingMillis(), call.processingMillis),
+            Math.max(previous.endIndex(), call.range.endIndex()),
+            dependsOnTime);
+    if (!times.equals(previous)) {
+      setKeyTimes(call.keyHash, times);
     }
+  }
+
+  /**
+   * Gives all later calls the present time. Without deferral, a timer from a recorded time could
+   * fire before the event of another split that had deleted it.
+   */
+  void advanceAllKeysToPresent() {
+    usesPresentTime = true;
   }
 
   /** Gives the key's later calls the present time. Returns false if {@code call} had it. */
@@ -195,7 +222,7 @@ public final class ReplayClock {
     if (call.processingMillis == wallMillis) {
       return false;
     }
-    setKeyTimes(call.keyHash, new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount()));
+    setKeyTimes(call.keyHash, new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), true));
     return true;
   }
 
@@ -229,7 +256,9 @@ public final class ReplayClock {
   }
 
   private long getKeyMillis(long keyHash) {
-    return Math.min(wallMillis, getKeyTimes(keyHash).processingMillis());
+    return usesPresentTime
+        ? wallMillis
+        : Math.min(wallMillis, getKeyTimes(keyHash).processingMillis());
   }
 
   private KeyTimes getKeyTimes(long keyHash) {

@@ -23,6 +23,7 @@ public final class ReplayTimeline {
    * The clocks of all tasks of the stage at one barrier. No time decreases from one to the next.
    *
    * @param hasDelayedCalls whether a held event or a due timer had not been applied
+   * @param delayedCallJobMillis rises whenever such a call has been applied
    */
   public record Barrier(
       long checkpointId,
@@ -32,7 +33,8 @@ public final class ReplayTimeline {
       long sourceMillis,
       long watermarkMillis,
       long minWatermarkMillis,
-      boolean hasDelayedCalls) {}
+      boolean hasDelayedCalls,
+      long delayedCallJobMillis) {}
 
   private final List<Barrier> barriers;
   private final Map<Integer, NavigableMap<Long, BarrierRange>> rangesBySplit;
@@ -65,8 +67,12 @@ public final class ReplayTimeline {
     completionIndexes = new int[count + 1];
     completionIndexes[count] = count;
     for (int index = count - 1; index >= 0; index--) {
-      completionIndexes[index] =
-          barriers.get(index).hasDelayedCalls() ? completionIndexes[index + 1] : index;
+      int nextIndex = index + 1;
+      boolean mayHaveRunLater =
+          barriers.get(index).hasDelayedCalls()
+              && nextIndex < count
+              && (completionIndexes[nextIndex] > nextIndex || hasRunDelayedCalls(nextIndex));
+      completionIndexes[index] = mayHaveRunLater ? completionIndexes[nextIndex] : index;
     }
   }
 
@@ -75,7 +81,7 @@ public final class ReplayTimeline {
     long unknown = Long.MIN_VALUE;
     return new ReplayTimeline(
         List.of(
-            new Barrier(0, startMillis, startMillis, 0, unknown, unknown, unknown, true),
+            new Barrier(0, startMillis, startMillis, 0, unknown, unknown, unknown, true, 0),
             new Barrier(
                 1,
                 endMillis,
@@ -84,7 +90,8 @@ public final class ReplayTimeline {
                 unknown,
                 Long.MAX_VALUE,
                 unknown,
-                true)),
+                true,
+                0)),
         Map.of(),
         false);
   }
@@ -176,7 +183,15 @@ public final class ReplayTimeline {
     return barriers.get(Math.min(range.endIndex(), barriers.size() - 1)).watermarkMillis();
   }
 
-  /** Returns a barrier that followed every call that was due at barrier {@code index}. */
+  /** Returns whether delayed calls ran between barrier {@code index} and its predecessor. */
+  boolean hasRunDelayedCalls(int index) {
+    return barriers.get(index).delayedCallJobMillis()
+        > barriers.get(index - 1).delayedCallJobMillis();
+  }
+
+  /**
+   * Returns a barrier that followed every call that was due at barrier {@code index} and has run.
+   */
   int getCompletionIndex(int index) {
     return completionIndexes[index];
   }

@@ -24,8 +24,6 @@ final class ReplayedCall {
   final HeldItem.@Nullable Timer timer;
 
   boolean hasReadTime;
-  boolean hasRegisteredPastTime;
-  boolean hasRegisteredDueEventTimer;
 
   /** The latest registered processing-time timer whose delay fits in the lost duration. */
   long maxRegisteredMillis = Long.MIN_VALUE;
@@ -56,12 +54,9 @@ final class ReplayedCall {
   }
 
   void recordTimer(TimeDomain domain, long timestamp) {
-    if (domain == TimeDomain.EVENT_TIME) {
-      hasRegisteredDueEventTimer |=
-          timestamp <= clock.getTimeline().getBarrier(range.endIndex() - 1).watermarkMillis();
-    } else if (timestamp < processingMillis) {
-      hasRegisteredPastTime = true;
-    } else if (timestamp - processingMillis <= clock.getLostDurationMillis()) {
+    if (domain == TimeDomain.PROCESSING_TIME
+        && timestamp >= processingMillis
+        && timestamp - processingMillis <= clock.getLostDurationMillis()) {
       maxRegisteredMillis = Math.max(maxRegisteredMillis, timestamp);
     }
   }
@@ -99,7 +94,7 @@ final class ReplayedCall {
     return clock.getTimeline().encodeRange(clock.getOutputRange(this));
   }
 
-  void recordCommit(boolean hasOutput) {
-    clock.recordCommit(this, hasOutput);
+  void recordCommit() {
+    clock.recordCommit(this);
   }
 }

@@ -47,7 +47,10 @@ public interface KeyedContext<O> extends StateReader {
    */
   long getWatermark();
 
-  /** Returns the worker's wall clock time. */
+  /**
+   * Returns the worker's wall clock time or, in the replay of a fallback, about the call's first
+   * time.
+   */
   long getProcessingTime();
 
   /**

@@ -69,6 +69,8 @@ public final class JobTime {
         .setMaxJobTimeMillis(Math.max(left.getMaxJobTimeMillis(), right.getMaxJobTimeMillis()))
         .setMinEventTimeMillis(
             Math.min(left.getMinEventTimeMillis(), right.getMinEventTimeMillis()))
+        .setDelayedCallJobTimeMillis(
+            Math.max(left.getDelayedCallJobTimeMillis(), right.getDelayedCallJobTimeMillis()))
         .setHasDelayedCalls(left.getHasDelayedCalls() || right.getHasDelayedCalls())
         .build();
   }

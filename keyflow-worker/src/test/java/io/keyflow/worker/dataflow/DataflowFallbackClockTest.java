@@ -168,11 +168,14 @@ class DataflowFallbackClockTest {
       }
     }
     List<List<Long>> lostCounts = List.of(readCounts(0), readCounts(1));
+    long lostMillis = cluster.events.getWallMillis();
 
     fallBackAndRecoverDuringTheReplay();
 
-    assertCountsAbove(0, lostCounts.getFirst(), 3);
-    assertCountsAbove(1, lostCounts.getLast(), 3);
+    // The second recovery can lose the keys' times, and then waits for the timers.
+    int periodCount = (int) ((cluster.events.getWallMillis() - lostMillis) / PERIOD_MILLIS);
+    assertCountsAbove(0, lostCounts.getFirst(), periodCount + 2);
+    assertCountsAbove(1, lostCounts.getLast(), periodCount + 2);
   }
 
   private void fallBackAndRecoverDuringTheReplay() {
@@ -370,6 +373,35 @@ class DataflowFallbackClockTest {
     checkpoints.waitUntilRegained();
 
     assertThat(readCounts(1).getFirst()).isEqualTo(1);
+  }
+
+  @Test
+  void repeatsEveryExpiryAfterAStageThatHoldsAnotherKey() {
+    isPartitionedByKey = true;
+    startJob(
+        1,
+        job ->
+            countEvents(
+                    "second",
+                    readEvents(job)
+                        .keyBy(Event.class, Event::key)
+                        .<Event>process(
+                            "first",
+                            (event, context) -> {
+                              if (event.time() < 0) {
+                                throw new IllegalArgumentException("time is negative");
+                              }
+                              context.emit(event);
+                            }),
+                    Event::key)
+                .withTimeToLive(Duration.ofSeconds(2)));
+    cluster.source.appendRecord(0, new Event(TestCluster.KEYS.getLast(), "", -1).toJson());
+    appendRandomEvents(30);
+    List<Long> lostCounts = readCounts(1);
+
+    fallBackWithALatePartition();
+
+    assertThat(readCounts(1)).isEqualTo(lostCounts);
   }
 
   private static Stage<Event> countTimers(

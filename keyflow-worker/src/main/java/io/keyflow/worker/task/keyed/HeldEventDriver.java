@@ -33,6 +33,7 @@ final class HeldEventDriver {
   private final HeldEvents heldEvents;
   private final Clock clock;
   private boolean hasAbandonedThreads;
+  private boolean hasAppliedItems;
   private long consecutiveFailureCount;
   private long lastLimitMillis = Long.MAX_VALUE;
   private long limitNanos;
@@ -82,6 +83,7 @@ final class HeldEventDriver {
       if (outcome == HeldEvents.Outcome.IDLE) {
         break;
       }
+      hasAppliedItems |= outcome == HeldEvents.Outcome.PROGRESS;
       long startNanos = nowNanos;
       nowNanos = clock.getElapsedNanos();
       failedNanos += outcome == HeldEvents.Outcome.FAILURE ? nowNanos - startNanos : 0;
@@ -94,6 +96,13 @@ final class HeldEventDriver {
             : Math.min(MAX_OUTAGE_IDLE_NANOS, IDLE_TIME_PER_FAILED_TIME_IN_OUTAGE * failedNanos);
     heldEvents.deferRetries(
         nowNanos + Math.max(outageIdleNanos, IDLE_TIME_PER_FAILED_TIME * failedNanos));
+  }
+
+  /** Returns whether an item may have been applied since the previous call. */
+  boolean takeAppliedItemsFlag() {
+    boolean result = hasAppliedItems;
+    hasAppliedItems = false;
+    return result;
   }
 
   /** Returns the longest wait before the next {@link #applyDueItems}. */

@@ -76,6 +76,7 @@ final class KeyedEpoch<O> {
   private boolean isInputCaughtUp;
   private boolean isCaughtUp;
   private boolean hasOverrunMemory;
+  private boolean hadDueTimers;
   private long forwardedWatermarkMillis = Long.MIN_VALUE;
   private long forwardedTimerLimitMillis = Watermark.NO_TIMER_LIMIT;
   private long forwardedHeldLimitMillis = Long.MAX_VALUE;
@@ -109,6 +110,7 @@ final class KeyedEpoch<O> {
       heldEvents.retryExceptions();
     }
     this.clocks = plan.clocks().toBuilder();
+    hadDueTimers = clocks.getSnapshotTimes().getHasDelayedCalls();
     timerWaits = new TimerWaits(definition.stage().name());
     statistics.setTimerWaits(timerWaits);
     statistics.setStateStatistics(operator.getStatistics());
@@ -351,16 +353,23 @@ final class KeyedEpoch<O> {
   }
 
   private void recordSnapshotTimes(Barrier barrier, long wallMillis, long jobMillis) {
+    boolean hasDueTimers =
+        getTimerLimitMillis() < clocks.getEventTimeMillis()
+            || operator.getNextProcessingTimerMillis() <= wallMillis;
+    boolean hasRunDelayedCalls =
+        heldEventDriver.takeAppliedItemsFlag() || hadDueTimers || hasDueTimers;
+    hadDueTimers = hasDueTimers;
     clocks.setSnapshotTimes(
         SnapshotTimes.newBuilder()
             .setMinProcessingTimeMillis(wallMillis)
             .setMaxProcessingTimeMillis(wallMillis)
             .setMaxJobTimeMillis(expiryRounding.addSnapshot(barrier, jobMillis))
             .setMinEventTimeMillis(clocks.getEventTimeMillis())
-            .setHasDelayedCalls(
-                heldEvents.getSizeBytes() > 0
-                    || getTimerLimitMillis() < clocks.getEventTimeMillis()
-                    || operator.getNextProcessingTimerMillis() <= wallMillis));
+            .setHasDelayedCalls(hasDueTimers || heldEvents.getSizeBytes() > 0)
+            .setDelayedCallJobTimeMillis(
+                hasRunDelayedCalls
+                    ? jobMillis
+                    : clocks.getSnapshotTimes().getDelayedCallJobTimeMillis()));
   }
 
   /**

@@ -46,7 +46,8 @@ final class ReplayTimelines {
       BarrierHistory history, String stageName) {
     List<ReplayTimeline.Barrier> barriers = new ArrayList<>();
     var latest =
-        new ReplayTimeline.Barrier(0, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, false);
+        new ReplayTimeline.Barrier(
+            0, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, false, 0);
     for (BarrierHistory.Barrier barrier : history.getBarriersList()) {
       for (StageWatermark stage : barrier.getStagesList()) {
         if (stage.getStage().equals(stageName)) {
@@ -60,7 +61,8 @@ final class ReplayTimelines {
                   Math.max(latest.sourceMillis(), stage.getSourceTimeMillis()),
                   Math.max(latest.watermarkMillis(), stage.getEventTimeMillis()),
                   Math.max(latest.minWatermarkMillis(), times.getMinEventTimeMillis()),
-                  times.getHasDelayedCalls());
+                  times.getHasDelayedCalls(),
+                  Math.max(latest.delayedCallJobMillis(), times.getDelayedCallJobTimeMillis()));
           barriers.add(latest);
         }
       }

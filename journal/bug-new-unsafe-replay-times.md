@@ -1,0 +1,14 @@
+# Bug new: a fallback's replay used recorded times where they were wrong
+
+**Found by** an independent tester (a model), on real processes. The first three were regressions of [the replay under recorded clocks](bug-new-fallback-revives-expired-key.md).
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A join's timer, and the expiry of its output, were 7 s early | Its events were replayed in reverse, and a call that only changed state did not advance its key's time | Every call does |
+| Overloaded periodic timers kept all keys refused for over 60 s | Each saw its own timestamp, so the replay made calls that the first run had skipped | Timers that had run late catch up for 1 s, and then see the present |
+| Completed sessions timed out | Above 20,000 deferred events, timers from recorded times fired before another split's events had deleted them | The limit is 100,000. Beyond any limit, calls see the present |
+| One held key revived expired state in later stages | Any output might have been held, so it had no known time | Only barriers at which held events were applied count |
+
+**Cost.** One hash table entry for each replayed key, up to 100,000 per task. Calls that see the present bring back the wait for their timers.
+
+**Test.** `ReplayClockTest`, and `DataflowFallbackClockTest.repeatsEveryExpiryAfterAStageThatHoldsAnotherKey`.

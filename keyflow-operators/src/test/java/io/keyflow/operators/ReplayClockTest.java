@@ -1,0 +1,91 @@
+package io.keyflow.operators;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.state.store.GroupedKey;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Barrier n was at second n, and the replay starts at {@link #WALL_MILLIS}. */
+class ReplayClockTest {
+  private static final GroupedKey KEY = new GroupedKey(0, "key");
+  private static final long WALL_MILLIS = 20_000;
+
+  @Test
+  void givesNoCallAnEarlierTimeThanOneThatOnlyChangedState() {
+    ReplayClock clock = createClock(false);
+    clock.createEventCall(KEY, new BarrierRange(7, 8)).recordCommit();
+
+    ReplayedCall call = clock.createEventCall(KEY, new BarrierRange(0, 1));
+
+    assertThat(call.readProcessingMillis()).isEqualTo(8000);
+    assertThat(clock.getOutputRange(call).endIndex()).isEqualTo(8);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsASlowCatchUpOnlyIfTheTimersHadRunLate(boolean wereTimersLate) {
+    ReplayClock clock = createClock(wereTimersLate);
+    long processingMillis = 0;
+    for (int step = 1; step <= 20; step++) {
+      clock.advanceTime(WALL_MILLIS + 100L * step, true, true);
+      ReplayedCall call =
+          clock.createTimerCall(KEY, new HeldItem.Timer(TimeDomain.PROCESSING_TIME, step));
+      processingMillis = call.readProcessingMillis();
+      call.recordCommit();
+    }
+
+    assertThat(processingMillis).isEqualTo(wereTimersLate ? WALL_MILLIS + 2000 : 20);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void givesADeferredKeyItsRecordedTimeOnlyWithAllInput(boolean isInputComplete) {
+    try (var test =
+        new TestOperator(
+            (_, context) -> {
+              context.registerTimer(TimeDomain.PROCESSING_TIME, context.getProcessingTime() + 2000);
+              context.emit("" + context.getProcessingTime());
+            },
+            _ -> {})) {
+      ReplayClock clock = createClock(false);
+      test.operator.setReplayClock(clock);
+      test.sendEvents("key", 0, "event");
+      assertThat(test.outputs).isEmpty();
+
+      clock.advanceTime(WALL_MILLIS, isInputComplete, true);
+      test.operator.getHeldEvents().releaseDeferredKeys(true);
+      test.applyDueItems();
+
+      assertThat(test.outputs).containsExactly((isInputComplete ? 1000 : WALL_MILLIS) + "@0");
+    }
+  }
+
+  private static ReplayClock createClock(boolean wereTimersLate) {
+    var timeline =
+        new ReplayTimeline(
+            LongStream.rangeClosed(0, 10)
+                .mapToObj(
+                    id ->
+                        new ReplayTimeline.Barrier(
+                            id,
+                            1000 * id,
+                            1000 * id,
+                            1000 * id,
+                            0,
+                            0,
+                            0,
+                            wereTimersLate,
+                            wereTimersLate ? 1000 * id : 0))
+                .toList(),
+            Map.of(3, new TreeMap<>(Map.of(0L, new BarrierRange(0, 1)))));
+    var clock = new ReplayClock(timeline, 11_000, 0, false);
+    clock.advanceTime(WALL_MILLIS, false, true);
+    return clock;
+  }
+}
