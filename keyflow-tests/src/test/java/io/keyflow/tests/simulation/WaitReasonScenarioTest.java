@@ -65,11 +65,13 @@ class WaitReasonScenarioTest extends SimulationScenario {
   void reportsAMoveThatMakesNoProgress() {
     startCluster(3, 1, NO_BACKUPS);
     cluster.startWorker(3);
-    driver.waitUntil(
-        () -> "the joining worker's probe object",
-        () ->
-            cluster.getStore().getObjectNames().stream()
-                .anyMatch(name -> name.startsWith("probes/")));
+    // The leader can delete the probe object between two checks of the driver.
+    for (int millis = 0;
+        cluster.getStore().getObjectNames().stream().noneMatch(name -> name.startsWith("probes/"));
+        millis++) {
+      assertThat(millis).as("milliseconds until the joining worker's probe object").isLessThan(10_000);
+      events.runFor(Duration.ofMillis(1));
+    }
 
     cluster.getStore().getFullDisk().activateFor(PERMANENT);
 
