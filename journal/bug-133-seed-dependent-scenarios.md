@@ -33,3 +33,4 @@ The product's fix has a cost: with uneven input, a rise of up to 1.725 times, in
 | `refusesQueriesWhileTheInputOfTheDiscardedCheckpointIsOutOfReach` | 4, 5, 9, 10 | The product. A failing record was retried every 500 ms, so queries resumed after up to 1.87 s | Every 200 ms while queries wait for it, as a source is |
 | `drainsAMachineInOneHandoff` | 3, 4, 6, 7 | The product. The order of the drained workers depended on the run | They are sorted by name |
 | `waitsLongerIfTheEvictionNeedsTheStore` | 2, 4, 6, 8 | The test. On a clock that is 2.4% fast, 75 s are 73.2 s | It measures on the leader's clock, with the same bounds |
+| `reportsAMoveThatMakesNoProgress` | 5, after these fixes | The test. It checked every 10 ms for an object that the leader deletes at once | It checks every millisecond. Its fault and assertion are unchanged, and the seeds 1-20 pass |

@@ -11,3 +11,5 @@
 **Cost.** None. Several such machines still take one attempt each: saturated cores also make leases lapse, and one attempt must not evict most of a cluster for that.
 
 **Test.** `LeaseScenarioTest.evictsAMachineThatReachesOnlyTheLeaderInOneAttempt`, which took 6.6 s without the fix, and `keepsTheWorkersOfAMachineThatHaveALease`.
+
+**Rerun.** `machine_without_followers.py` passed.

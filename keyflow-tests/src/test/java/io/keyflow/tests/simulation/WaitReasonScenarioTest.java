@@ -69,7 +69,9 @@ class WaitReasonScenarioTest extends SimulationScenario {
     for (int millis = 0;
         cluster.getStore().getObjectNames().stream().noneMatch(name -> name.startsWith("probes/"));
         millis++) {
-      assertThat(millis).as("milliseconds until the joining worker's probe object").isLessThan(10_000);
+      assertThat(millis)
+          .as("milliseconds until the joining worker's probe object")
+          .isLessThan(10_000);
       events.runFor(Duration.ofMillis(1));
     }
 
