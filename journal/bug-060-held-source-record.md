@@ -8,6 +8,6 @@ Found by an independent tester (a model). A record that failed for 16 s was appl
 
 **Cost.** One record that always fails stops its partition until the job is fixed or the record is set aside.
 
-**Test.** `DataflowSourceFailureTest.blocksThePartitionOfAFailingRecordByDefault`, and with real processes `RecordRepairIT.blocksThePartitionOfAFailingSourceRecordByDefault`.
+**Test.** `DataflowSourceFailureTest.blocksThePartitionOfAFailingRecordByDefault`, and with real processes `RecordRepairIT.blocksThePartitionOfAFailingSourceRecordByDefault`. With the former default of 2MiB, that test failed in its wait for the status.
 
 **On real processes.** `held_source_record_is_stale_and_reordered.py` passed.

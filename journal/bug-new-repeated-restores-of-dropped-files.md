@@ -9,6 +9,7 @@
 | A line was replayable under two names of its file | Records were compared by name | All but one are `ambiguous` |
 | Ambiguous copies grew with each restore, to 18 for one event | Equal records without an origin all counted as distinct events, also the copies that restores and failed replays had made | Only first rejections, records that are unresolved at the same time, and records of one checkpoint count as distinct |
 | After a lost log, a record that was replayed twice was listed twice | The inherited replay gave both copies one checkpoint ID | It uses a free ID |
+| A retained checkpoint got an ambiguous record back as replayable | A restore in between had cleared the mark | Each former ID tells whether the record was ambiguous there |
 
 **Cost and limits:** An operator decides about more records. One event can still have an ambiguous record for each stage and file name. A restore with ambiguous records reads the records once more.
 

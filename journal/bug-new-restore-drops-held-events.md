@@ -10,4 +10,4 @@
 
 **Cost and limits:** Such a restore reads both states twice more while the job is stopped, in batches of about 256 MiB off the coordinator's heap. Held events in a [damaged object](bug-new-restore-omits-damaged-state.md) are not kept. Held timers are replaced with their key's state, like all timers. A held event has only its split's name, so one of a file can become `ambiguous`.
 
-**Test:** `RestoredRecordsTest`, `HeldEventRestoreIT`. On real processes, an empty restore, and restores of a savepoint with and without a lost log, ended with each event applied once.
+**Test:** `RestoredRecordsTest`, `HeldEventRestoreIT`. Without the scan of held events, the latter failed on the count of kept records. On real processes, an empty restore, and restores of a savepoint with and without a lost log, ended with each event applied once.

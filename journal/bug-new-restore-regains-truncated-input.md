@@ -6,7 +6,7 @@
 
 **Cause.** The log's own positions applied wherever the restore named none, also unreachable ones. Those that it named repeated each name and fingerprint.
 
-**Fix.** The entry has only two offsets for each restored split, limited to what the source still has.
+**Fix.** The entry has only two offsets for each restored split, limited to what the source still has. The result also names unsaved input that a fallback can no longer read.
 
 **Cost.** None.
 

@@ -10,4 +10,4 @@
 
 **Cost and limits:** None. A cluster that has superseded records still parses them.
 
-**Test:** None of its own, as tests assert no speed. In one run each of the tester's case, on a shared machine, the time from the election to the attempt fell from 49.8 s to 3.6 s.
+**Test:** `RestoredRecordsTest.newClusterCopiesASavepointsRecordsWithoutParsingThem` has a record whose parsing throws, and expects its exact bytes. It failed with the comparison enabled again. In one run each of the tester's case, on a shared machine, the time from the election to the attempt fell from 49.8 s to 3.6 s.

@@ -34,6 +34,11 @@ final class DigestMultiset {
     return digests.length == 0;
   }
 
+  /** Ignores removals. */
+  boolean containsDigest(long digest) {
+    return Arrays.binarySearch(digests, digest) >= 0;
+  }
+
   /** Removes one occurrence of {@code digest}, and returns whether there was one. */
   boolean removeDigest(long digest) {
     // The search for an even number ends at the first of the equal digests that follow it.

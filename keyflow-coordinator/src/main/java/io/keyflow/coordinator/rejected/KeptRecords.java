@@ -71,12 +71,14 @@ public final class KeptRecords {
   private final RepeatedRejections repetitions;
   private final Map<Occurrence, Integer> occurrenceCounts = new HashMap<>();
   private final Map<Long, Integer> keptCountsByDigest = new HashMap<>();
+
+  /** The keys of this map and the next two are results of {@link #addAmbiguity}. */
   private final Map<Long, Integer> savepointCountsByDigest = new HashMap<>();
 
   /** The superseded records that the present pass has taken for the restored state's own. */
   private final Map<Long, Integer> matchedCountsByDigest = new HashMap<>();
 
-  private final Set<Long> ambiguousSavepointDigests = new HashSet<>();
+  private final Map<Long, Integer> writtenCountsByDigest = new HashMap<>();
   private final Set<String> movedIds = new HashSet<>();
   private final Set<Long> deferredDigests = new HashSet<>();
 
@@ -137,21 +139,19 @@ public final class KeptRecords {
           line -> {
             ObjectNode json = RecordJson.parseRecord(line, line.length);
             long digest = computeDigest(RecordJson.createReplayRecord(json, 0));
-            if (savepointCountsByDigest.containsKey(digest)
-                || supersededDigests.removeDigest(digest)) {
-              savepointCountsByDigest.merge(digest, 1, Integer::sum);
-              if (RecordJson.isAmbiguous(json)) {
-                ambiguousSavepointDigests.add(digest);
-              }
+            if (supersededDigests.containsDigest(digest)) {
+              savepointCountsByDigest.merge(
+                  addAmbiguity(digest, RecordJson.isAmbiguous(json)), 1, Integer::sum);
             }
           });
     }
     if (isOwn && !savepointCountsByDigest.isEmpty()) {
       // A superseded record is needed only in place of an original that was deleted since.
       StoredRecords.Visitor counter =
-          (_, record) ->
+          (json, record) ->
               savepointCountsByDigest.computeIfPresent(
-                  computeDigest(record), (_, count) -> count - 1);
+                  addAmbiguity(computeDigest(record), RecordJson.isAmbiguous(json)),
+                  (_, count) -> count - 1);
       LongPredicate isContinued = id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint);
       stored.visitFiles(isContinued, counter);
       stored.visitReplays(ownCheckpoint.getInput().getReplay(), isContinued, counter);
@@ -167,7 +167,7 @@ public final class KeptRecords {
       if (!isOwn) {
         visitSavepoint(
             line -> {
-              if (keptCountsByDigest.isEmpty() || !removeKeptOccurrence(line)) {
+              if (writtenCountsByDigest.isEmpty() || !removeKeptOccurrence(line)) {
                 writer.writeLine(line);
               }
             });
@@ -199,6 +199,7 @@ public final class KeptRecords {
     StoredRecords.Visitor selector =
         (json, record) -> {
           boolean wasAmbiguous = RecordJson.isAmbiguous(json);
+
           if (!selectRecord(json, record, checkpointId)) {
             return;
           }
@@ -215,7 +216,12 @@ public final class KeptRecords {
             if (json.has("id")) {
               movedIds.add(json.path("id").asString());
               formerIds.addAll(record.getFormerCheckpointIdsList());
-              formerIds.add(record.getCheckpointId());
+              formerIds.add(wasAmbiguous ? -record.getCheckpointId() : record.getCheckpointId());
+            }
+
+            if (!isOwn && !savepointCountsByDigest.isEmpty()) {
+              writtenCountsByDigest.merge(
+                  addAmbiguity(computeDigest(record), isAmbiguous), 1, Integer::sum);
             }
             writer.writeRecord(json, formerIds);
           }
@@ -241,18 +247,15 @@ public final class KeptRecords {
     long digest = computeDigest(record);
     Optional<Long> formerId =
         record.getFormerCheckpointIdsList().stream()
-            .filter(id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint))
-            .max(Long::compare);
-    formerId.ifPresent(id -> RecordJson.clearLaterAmbiguity(json, id));
-    if (formerId.isPresent()
-        || matchedCountsByDigest.getOrDefault(digest, 0)
-            < savepointCountsByDigest.getOrDefault(digest, 0)) {
-      if (ambiguousSavepointDigests.contains(digest)) {
-        RecordJson.markAmbiguous(json, checkpointId);
-      } else if (!isOwn && RecordJson.isAmbiguous(json)) {
-        return false; // The savepoint's replayable line is written instead.
-      }
-      matchedCountsByDigest.merge(digest, 1, Integer::sum);
+            .filter(id -> StoredRecords.precedesCheckpoint(Math.abs(id), ownCheckpoint))
+            .reduce((_, later) -> later);
+    if (formerId.isPresent() && formerId.get() < 0) {
+      RecordJson.markAmbiguous(json, checkpointId);
+    } else {
+      formerId.ifPresent(id -> RecordJson.clearLaterAmbiguity(json, id));
+    }
+    boolean isAmbiguous = RecordJson.isAmbiguous(json);
+    if (matchSavepointRecord(addAmbiguity(digest, isAmbiguous)) || formerId.isPresent()) {
       return true;
     }
     boolean mayDeriveFromTimer = record.getPartition().isEmpty() && !record.getStage().isEmpty();
@@ -266,11 +269,14 @@ public final class KeptRecords {
             && !record.getFromReplay()
             && !repetitions.isSuperseded(ownCheckpoint.getCheckpointId())
             && !repetitions.isSuperseded(record.getCheckpointId());
+    // The checkpoint of an empty restore has no position, but has the records of skipped input.
+    boolean lacksPositions = isOwn && !skipped.hasReflectedPositions();
     // Any other state can precede a dropped split, or have all of its records.
     boolean mayBeInState =
         mayDeriveFromTimer
+            || skipped.mayBeOfDroppedSplit(record)
             || (areReplaysUnknown && !json.has("id"))
-            || (!followsState && skipped.isSplitDropped(record));
+            || (!followsState && (lacksPositions || skipped.isSplitDropped(record)));
     if (skipped.isOriginAmbiguous(record)
         || repetitions.mayBeRepetition(record, digest)
         || (mayBeInState && !isStateEmpty)) {
@@ -279,10 +285,20 @@ public final class KeptRecords {
     return true;
   }
 
+  /** Returns whether the savepoint has such a record that the present pass has not matched yet. */
+  private boolean matchSavepointRecord(long digest) {
+    int count = savepointCountsByDigest.getOrDefault(digest, 0);
+    return count > 0
+        && requireNonNull(matchedCountsByDigest.merge(digest, 1, Integer::sum)) <= count;
+  }
+
   /** Returns whether a kept record stands for the savepoint's {@code line}. Each does so once. */
   private boolean removeKeptOccurrence(byte[] line) {
+    ObjectNode json = RecordJson.parseRecord(line, line.length);
+    long digest = computeDigest(RecordJson.createReplayRecord(json, 0));
     Integer remainingCount =
-        keptCountsByDigest.computeIfPresent(computeDigest(line), (_, count) -> count - 1);
+        writtenCountsByDigest.computeIfPresent(
+            addAmbiguity(digest, RecordJson.isAmbiguous(json)), (_, count) -> count - 1);
     return remainingCount != null && remainingCount >= 0;
   }
 
@@ -315,8 +331,9 @@ public final class KeptRecords {
         OutputRecords.REJECTED_SINK, (_, line) -> visitor.visitLine(requireNonNull(line)));
   }
 
-  private long computeDigest(byte[] line) {
-    return computeDigest(RecordJson.parseLine(line));
+  /** Digests are odd, so the lowest bit is free. */
+  private static long addAmbiguity(long digest, boolean isAmbiguous) {
+    return isAmbiguous ? digest - 1 : digest;
   }
 
   /** Omits what can differ when the same input is rejected again. */

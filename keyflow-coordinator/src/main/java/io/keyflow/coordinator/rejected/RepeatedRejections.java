@@ -132,7 +132,9 @@ public final class RepeatedRejections {
 
   private boolean mayHaveOtherName(ReplayRecord record, long digest) {
     if (record.getSplitIdentity().isEmpty()) {
-      return digestsByOffset.getOrDefault(identifyOffset(record), digest) != digest;
+      // The replaced state's offsets do not show which files a superseded state had read.
+      return (isSuperseded(record.getCheckpointId()) && skipped.canBeRenamed(record))
+          || digestsByOffset.getOrDefault(identifyOffset(record), digest) != digest;
     }
     long origin = identifyOrigin(record);
     return firstOriginsByLine.getOrDefault(identifyLine(record), origin) != origin;

@@ -94,6 +94,35 @@ final class ReplacedPositions {
         .collect(Collectors.toSet());
   }
 
+  /** Describes the input that a fallback has to read again, and that its source no longer has. */
+  static List<String> describeUnsavedInput(InputPosition replaced, Map<String, Source> sources)
+      throws IOException {
+    InputPosition.Builder awaited = InputPosition.newBuilder();
+    for (SplitPosition split : replaced.getSplitsList()) {
+      if (split.getRegainOffset() > split.getNextOffset()) {
+        awaited.addSplits(
+            split.toBuilder().setNextOffset(split.getRegainOffset()).clearFingerprint());
+      }
+    }
+    if (awaited.getSplitsCount() == 0) {
+      return List.of();
+    }
+    return InputRepair.planRepair(Manifest.newBuilder().setInput(awaited).build(), sources)
+        .manifest()
+        .getInput()
+        .getSplitsList()
+        .stream()
+        .filter(split -> split.getNextOffset() < split.getRegainOffset())
+        .map(
+            split ->
+                "source %s, split %s: it was read up to offset %d without being saved, and no longer reaches that offset"
+                    .formatted(
+                        split.getId().getSource(),
+                        split.getId().getSplit(),
+                        split.getRegainOffset()))
+        .toList();
+  }
+
   private static SplitPosition reduceToOffset(SplitPosition position) {
     return SplitPosition.newBuilder()
         .setIdentity(position.getIdentity())

@@ -760,7 +760,12 @@ public final class RestoreProcedure {
           new Result(
               checkpointId,
               manifest.getCheckpointId(),
-              Stream.concat(repair.skippedInput().stream(), damageDescriptions.stream()).toList(),
+              Stream.of(
+                      repair.skippedInput(),
+                      damageDescriptions,
+                      ReplacedPositions.describeUnsavedInput(replacedInput, deployment.sources()))
+                  .flatMap(List::stream)
+                  .toList(),
               List.of(),
               keptCount));
       return manifest.build();

@@ -117,7 +117,11 @@ public final class SkippedInput {
 
   /** Empty state also lacks the splits that release 0.2.0 has dropped, which nothing reports. */
   public boolean isEmpty() {
-    return !mayLackInput() && !reflected.bySplitName().isEmpty();
+    return !mayLackInput() && hasReflectedPositions();
+  }
+
+  public boolean hasReflectedPositions() {
+    return !reflected.bySplitName().isEmpty();
   }
 
   /**
@@ -125,9 +129,7 @@ public final class SkippedInput {
    * split.
    */
   public boolean isSplitDropped(ReplayRecord record) {
-    if (mayBeOfDroppedSplit(record)) {
-      return true;
-    }
+
     return !record.getPartition().isEmpty()
         && Stream.of(previous, reflected)
             .allMatch(
@@ -166,11 +168,24 @@ public final class SkippedInput {
       return includesOrigin(record)
           && (record.getStage().isEmpty() ? !isAnySkipped : !isAllSkipped);
     }
-    if (mayLackDroppedSplit() && mayBeOfDroppedSplit(record) && !includesOrigin(record)) {
+    // Directly after an empty restore, no position shows what was read of the present split.
+    if (mayLackDroppedSplit()
+        && mayBeOfDroppedSplit(record)
+        && (!includesOrigin(record)
+            || (previous.findPosition(record).isEmpty()
+                && starts.findPosition(record).isPresent()))) {
       return true;
     }
     if (hasUniqueIdentity(record)) {
       return false;
+    }
+    if (previous.findPosition(record).isEmpty()
+        && starts.findPosition(record).isPresent()
+        && reflected
+            .findPosition(record)
+            .filter(position -> !readIdentities.contains(position.getIdentity()))
+            .isPresent()) {
+      return includesOrigin(record); // Either the recreated split or its predecessor has it.
     }
     OffsetBounds bounds =
         boundsByGroup.get(
@@ -271,7 +286,7 @@ public final class SkippedInput {
    * position. Release 0.2.0 stored no identity, a stage does not know that of a held or replayed
    * event, and files with the same first line share one.
    */
-  private boolean mayBeOfDroppedSplit(ReplayRecord record) {
+  public boolean mayBeOfDroppedSplit(ReplayRecord record) {
     String identity = record.getSplitIdentity();
     if (identity.isEmpty()) {
       return wasAnySplitDropped && !record.getPartition().isEmpty();

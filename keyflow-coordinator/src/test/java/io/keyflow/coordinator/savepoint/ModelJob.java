@@ -81,10 +81,11 @@ final class ModelJob {
     for (SplitPosition split : cluster.getMetadata().getInput().getSplitsList()) {
       offsets.put(split.getId().getSplit(), split.getNextOffset());
     }
-    statesBySize.put((long) services.heldEventsByStateSize.size(), state);
+    long stateBytes = MetadataQueries.getDurableCheckpoint(cluster.getMetadata()).getStateBytes();
+    statesBySize.put((long) services.heldEventsByStateSize.size(), getDurableState(cluster));
     cluster.completeCheckpoint(
         name -> offsets.getOrDefault(name, 0L),
-        services.heldEventsByStateSize.getLast(),
+        services.heldEventsByStateSize.get((int) stateBytes),
         OutputRecords.REJECTED_SINK,
         List.of());
   }

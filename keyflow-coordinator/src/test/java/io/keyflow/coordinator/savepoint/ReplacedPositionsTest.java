@@ -66,6 +66,23 @@ class ReplacedPositionsTest {
         .matches(offsets -> offsets.getNextOffset() == 1000 && offsets.getSerializedSize() < 10);
   }
 
+  @Test
+  void reportsUnsavedInputThatATruncationHasRemoved() throws Exception {
+    var source = new ModelSource(/* hasFiles= */ false);
+    addSplit(source, "0");
+    RestoreFixture cluster = startCluster(source);
+    cluster.completeCheckpoint(5, "alerts");
+    cluster.process.killProcess();
+    var log = cluster.getMetadata().toBuilder();
+    log.getInputBuilder().getSplitsBuilder(0).setRegainOffset(30);
+    cluster = new RestoreFixture(services, "first", "store", log.build(), Map.of());
+
+    assertThat(cluster.restoreState(RestoreScenario.LATEST).skippedInput())
+        .singleElement()
+        .asString()
+        .contains("split 0", "offset 30");
+  }
+
   private static ModelSource.Split addSplit(ModelSource source, String name) {
     var split = new ModelSource.Split("identity");
     split.eventIds.addAll(Collections.nCopies(20, 0));

@@ -31,8 +31,11 @@ import tools.jackson.databind.node.ObjectNode;
 class RestoredRecordsModelTest {
   private static final int STEP_COUNT = 40;
 
+  /** Ends with higher seeds that have found bugs. */
   static IntStream listSeeds() {
-    return IntStream.range(0, Integer.getInteger("keyflow.restore-model.seed-count", 200));
+    return IntStream.concat(
+        IntStream.range(0, Integer.getInteger("keyflow.restore-model.seed-count", 200)),
+        IntStream.of(1329, 1596, 399));
   }
 
   @ParameterizedTest
@@ -52,7 +55,9 @@ class RestoredRecordsModelTest {
     private final List<String> savepoints = new ArrayList<>();
     private final Set<Integer> sentIds = new HashSet<>();
     private final Set<Integer> replayedIds = new HashSet<>();
-    private final Map<ModelJob.State, Set<Integer>> presentIdsByState = new IdentityHashMap<>();
+    private final IdentityHashMap<ModelJob.State, Set<Integer>> presentIdsByState =
+        new IdentityHashMap<>();
+    private final Set<Long> caughtUpCheckpointIds = new HashSet<>();
     private final StringBuilder trace = new StringBuilder();
 
     /** The events that were held or listed after the previous step. */
@@ -82,7 +87,12 @@ class RestoredRecordsModelTest {
         case 7 -> renameFileOrDeleteRecords();
         default -> {
           isRestore = true;
+          dropSplitAtRandom();
           restoreState();
+          while (random.nextInt(4) == 0) {
+            pendingIds.removeAll(job.getDurableState(cluster).readIds());
+            restoreState();
+          }
         }
       }
       cluster.runForSeconds(1); // Discovers the new splits.
@@ -94,6 +104,7 @@ class RestoredRecordsModelTest {
         requiredIds.addAll(presentIdsByState.getOrDefault(job.getDurableState(cluster), Set.of()));
       }
       job.processInput(cluster, sentIds);
+      caughtUpCheckpointIds.add(cluster.getMetadata().getLastCheckpointId());
       checkEvents(requiredIds);
     }
 
@@ -200,7 +211,7 @@ class RestoredRecordsModelTest {
       cluster = startCluster(log.build());
     }
 
-    private void restoreState() throws IOException {
+    private void dropSplitAtRandom() {
       boolean dropsSplit = random.nextInt(source.hasFiles ? 2 : 8) == 0;
       if (dropsSplit && !source.hasFiles) {
         trace.append("recreate the topic\n");
@@ -211,19 +222,34 @@ class RestoredRecordsModelTest {
         source.splitsByName.remove(name);
       }
       cluster.runForSeconds(1); // Discovers that the split is gone.
+    }
+
+    private void restoreState() throws IOException {
       if (random.nextInt(5) == 0) {
         trace.append("lose the log\n");
         cluster.process.killProcess();
         cluster = startCluster(RestoreScenario.EMPTY_LOG);
       }
-      int choice = random.nextInt(4);
-      String uri = choice > 1 && !savepoints.isEmpty() ? selectElement(savepoints) : null;
+      int choice = random.nextInt(5);
+      var retained = cluster.getMetadata().getCheckpointsList();
+      Long checkpointId =
+          choice == 4 && !retained.isEmpty() ? retained.getFirst().getCheckpointId() : null;
+      String uri =
+          choice > 1 && checkpointId == null && !savepoints.isEmpty()
+              ? selectElement(savepoints)
+              : null;
+      if (checkpointId != null && !caughtUpCheckpointIds.contains(checkpointId)) {
+        // Input that is deleted before it is read again is lost like any unread input.
+        replayedIds.clear();
+        pendingIds.clear();
+      }
       RestoreProcedure.Result result =
-          cluster.restoreState(new RestoreRequest(uri, null, choice == 0, true, false, null));
+          cluster.restoreState(
+              new RestoreRequest(uri, checkpointId, choice == 0, true, false, null));
       trace.append(
           "restore %s as %d, skipping %d\n"
               .formatted(
-                  choice == 0 ? "--empty" : uri == null ? "the latest" : uri,
+                  choice == 0 ? "--empty" : uri == null ? "checkpoint " + checkpointId : uri,
                   result.checkpointId(),
                   result.skippedInput().size()));
     }
