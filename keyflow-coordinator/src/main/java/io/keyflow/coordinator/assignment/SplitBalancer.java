@@ -1,7 +1,6 @@
 package io.keyflow.coordinator.assignment;
 
 import io.keyflow.protocol.manifest.SplitId;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -25,10 +25,15 @@ final class SplitBalancer {
   /** A move must gain this fraction of the split's weight, or of its reader's other weight. */
   private static final double MIN_GAIN_FRACTION = 0.1;
 
+  /** Comparing more splits for each move would block the control thread for seconds. */
+  private static final int MAX_COMPARED_SPLIT_COUNT = 1000;
+
+  private static final int SAMPLED_SPLIT_COUNT = 8;
+
   /** A worker with its splits of the source being distributed. */
   private static final class Reader {
     private final WorkerAllocation allocation;
-    private final List<SplitId> splits = new ArrayList<>();
+    private final SequencedSet<SplitId> splits = new LinkedHashSet<>();
     private double weight;
     private boolean isRecipient;
 
@@ -142,6 +147,7 @@ final class SplitBalancer {
       Optional<SplitId> split =
           donor.splits.reversed().stream()
               .filter(candidate -> isGain(donor, recipient, weights.getSplitWeight(candidate)))
+              .limit(donor.splits.size() > MAX_COMPARED_SPLIT_COUNT ? SAMPLED_SPLIT_COUNT : MAX_COMPARED_SPLIT_COUNT)
               .min(
                   Comparator.comparingDouble(
                       candidate ->

@@ -5,10 +5,10 @@ import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.manifest.SplitId;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * One worker's share of an assignment that is being planned. Its <em>usage</em> is the greater of
@@ -28,7 +28,7 @@ final class WorkerAllocation {
 
   final WorkerDescriptor worker;
   final BitSet keyGroups;
-  final List<SplitId> splits = new ArrayList<>();
+  final Set<SplitId> splits = new LinkedHashSet<>();
 
   /** Infinite if there is no limit. */
   final double capacityBytes;
