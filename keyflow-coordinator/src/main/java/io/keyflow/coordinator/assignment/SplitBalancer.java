@@ -147,7 +147,10 @@ final class SplitBalancer {
       Optional<SplitId> split =
           donor.splits.reversed().stream()
               .filter(candidate -> isGain(donor, recipient, weights.getSplitWeight(candidate)))
-              .limit(donor.splits.size() > MAX_COMPARED_SPLIT_COUNT ? SAMPLED_SPLIT_COUNT : MAX_COMPARED_SPLIT_COUNT)
+              .limit(
+                  donor.splits.size() > MAX_COMPARED_SPLIT_COUNT
+                      ? SAMPLED_SPLIT_COUNT
+                      : MAX_COMPARED_SPLIT_COUNT)
               .min(
                   Comparator.comparingDouble(
                       candidate ->
