@@ -90,7 +90,8 @@ final class InputMigration {
                     endOffset - 1));
       }
     }
-    descriptions.addAll(describeDeletedSplits(previous, stored, discovered, sources));
+    descriptions.addAll(
+        describeDeletedSplits(previous, moved.getSplitsList(), discovered, sources));
     if (!match.describeReboundSources().isEmpty()) {
       changes.getAddedList().forEach(split -> descriptions.add(describeStart(split)));
     }

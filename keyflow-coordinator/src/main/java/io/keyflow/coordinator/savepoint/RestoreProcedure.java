@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.savepoint;
 
 import io.keyflow.api.connector.CheckpointStore;
+import io.keyflow.api.connector.Source;
 import io.keyflow.checkpoint.CheckpointCopier;
 import io.keyflow.checkpoint.CheckpointReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
@@ -469,6 +470,9 @@ public final class RestoreProcedure {
   private InputRepair checkInput(Manifest manifest, Start start) throws IOException {
     RestoreRequest request = start.request();
     InputRepair repair = InputMigration.planInput(manifest, start.previous(), deployment.sources());
+    if (start.isOlderState()) {
+      repair = addTruncations(repair, start.previous());
+    }
     long droppingId = start.droppedSplits().lastCheckpointId();
     // IDs also rise from a cluster to the one that restores its state.
     if (repair.skippedInput().isEmpty()
@@ -509,6 +513,26 @@ public final class RestoreProcedure {
                   losses.stream().map(SafeText::escapeLine).collect(Collectors.joining("\n  "))));
     }
     return repair;
+  }
+
+  /** A file is exempt: removing a wrong line is a usual reason to restore older state. */
+  private InputRepair addTruncations(InputRepair repair, InputPosition previous)
+      throws IOException {
+    InputPosition.Builder partitions = InputPosition.newBuilder();
+    for (SplitPosition split : previous.getSplitsList()) {
+      Source source = deployment.sources().get(split.getId().getSource());
+      if (source != null
+          && !source
+              .identifyData(split.getId().getSplit(), split.getIdentity())
+              .equals(Optional.of(split.getIdentity()))) {
+        partitions.addSplits(split);
+      }
+    }
+    List<String> descriptions = new ArrayList<>(repair.skippedInput());
+    Truncation.listTruncations(
+            previous, ReplacedPositions.repairPositions(partitions.build(), deployment.sources()))
+        .forEach(truncation -> descriptions.add(truncation.describeLoss()));
+    return new InputRepair(repair.manifest(), descriptions, repair.droppedSplits());
   }
 
   /** The job may be running, so a pin keeps its objects from being deleted. */
@@ -726,6 +750,20 @@ public final class RestoreProcedure {
               : repair;
       Set<String> droppedIdentities = new HashSet<>(reachable.listDroppedIdentities(replacedInput));
       droppedIdentities.addAll(repair.listDroppedIdentities(originalInput));
+      // A truncated split reuses its offsets, so even this restore cannot tell old records from new
+      // ones.
+      List<Truncation> truncations = Truncation.listTruncations(replacedInput, reachable);
+      for (Truncation truncation : truncations) {
+        earlierDrops =
+            earlierDrops.mergeWith(
+                new DroppedSplits(
+                    checkpointId,
+                    Set.of(Truncation.identifyLostEnd(truncation.position().getIdentity()))));
+      }
+      List<String> truncatedInput =
+          start.isOlderState() || start.request().empty()
+              ? truncations.stream().map(Truncation::describeLoss).toList()
+              : List.of();
       CheckpointObject kept =
           keepsState && isOwn
               ? CheckpointObject.getDefaultInstance()
@@ -762,9 +800,11 @@ public final class RestoreProcedure {
               manifest.getCheckpointId(),
               Stream.of(
                       repair.skippedInput(),
+                      truncatedInput,
                       damageDescriptions,
                       ReplacedPositions.describeUnsavedInput(replacedInput, deployment.sources()))
                   .flatMap(List::stream)
+                  .distinct()
                   .toList(),
               List.of(),
               keptCount));

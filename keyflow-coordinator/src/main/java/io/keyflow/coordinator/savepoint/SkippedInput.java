@@ -291,6 +291,9 @@ public final class SkippedInput {
     if (identity.isEmpty()) {
       return wasAnySplitDropped && !record.getPartition().isEmpty();
     }
+    if (droppedIdentities.contains(Truncation.identifyLostEnd(identity))) {
+      return true;
+    }
     return droppedIdentities.contains(identity)
         && canBeRenamed(record)
         && (readIdentities.contains(identity)

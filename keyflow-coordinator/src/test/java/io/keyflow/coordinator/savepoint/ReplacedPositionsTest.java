@@ -3,9 +3,11 @@ package io.keyflow.coordinator.savepoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +83,35 @@ class ReplacedPositionsTest {
         .singleElement()
         .asString()
         .contains("split 0", "offset 30");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void reportsTruncatedInputAndKeepsItsRecords(boolean isAcceptedFirst) throws Exception {
+    var source = new ModelSource(/* hasFiles= */ false);
+    ModelSource.Split split = addSplit(source, "0");
+    RestoreFixture cluster = startCluster(source);
+    cluster.completeCheckpoint(5, "alerts");
+    cluster.writeSavepoint("savepoint");
+    cluster.heldEventOffsets = List.of(16);
+    cluster.completeCheckpoint(
+        20,
+        OutputRecords.REJECTED_SINK,
+        "{\"source\":\"input\",\"partition\":\"0\",\"offset\":15}");
+    split.eventIds.subList(10, 20).clear();
+    if (isAcceptedFirst) {
+      cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+    }
+
+    assertThatIOException()
+        .isThrownBy(
+            () -> cluster.restoreState(RestoreScenario.requestSavepoint("savepoint", false)))
+        .withMessageContaining("is missing");
+    assertThat(
+            cluster
+                .restoreState(RestoreScenario.requestSavepoint("savepoint", true))
+                .keptRecordCount())
+        .isEqualTo(2);
   }
 
   private static ModelSource.Split addSplit(ModelSource source, String name) {
