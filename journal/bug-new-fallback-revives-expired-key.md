@@ -16,7 +16,8 @@
 | Stamp replayed writes with the next barrier's time | Chosen. Alone, it makes a short TTL end one barrier later than in the first run, so that run now rounds too. Rounding only the expiry, and not the stamps, still failed the randomized test |
 
 **Cost.** The log's state and a fallback's plans have up to 256 KiB more. A TTL below about 20 s ends up to one replicated checkpoint later. A deferred event costs as much as a held one: with 200,000 such keys on one worker, a fallback took 7.4 and 8.8 s instead of 1.2 s. Outside a fallback, a record costs a few null checks, which were not measured.
-The docs list the cases in which times are unknown, and a key can still keep expired state.
+
+**Open** as `fallback-unknown-times`: the docs list the cases in which times are unknown, and a key can still keep expired state.
 
 **Test.** `DataflowFallbackClockTest` compares random runs with their replays. Also `DataflowExpiryTest.replaysAnEventAfterTheExpiryOfItsKey` and `BarrierHistoriesTest`.
 

@@ -9,7 +9,7 @@
 **Fix.** The replay runs under [the lost barriers' clocks](bug-new-fallback-revives-expired-key.md). An event sees the time of the barrier that first followed it, so its timer is never early and at most one barrier late. A timer sees its own timestamp.
 Such timers are overdue at once, so they wait for the events that may delete them. That also ends the false firing of restored inactivity timers at the start of a fallback.
 
-**Cost.** `getProcessingTime()` can be in the past during a fallback. While its input is out of reach, processing-time timers do not fire. Where times are unknown, the earlier wait remains.
+**Cost.** `getProcessingTime()` can be in the past during a fallback. While its input is out of reach, processing-time timers do not fire. Where times are unknown, the earlier wait remains (open: `fallback-unknown-times`).
 
 **Test.** `DataflowFallbackClockTest`, with delays, periodic timers in two stages and inactivity timers.
 

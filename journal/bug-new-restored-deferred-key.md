@@ -9,3 +9,5 @@
 **Fix.** Such a key only waits. **Cost.** None.
 
 **Test.** `DataflowFallbackClockTest.repeatsEveryExpiryAfterARecoveryDuringTheReplay` now takes the partition offline and asserts that the replay is unfinished. All its seeds failed without the fix.
+
+**Rerun.** `second_recovery_with_deferred_keys.py` passed.

@@ -1,6 +1,6 @@
 # Bug new: a fallback's replay used recorded times where they were wrong
 
-**Found by** an independent tester (a model), on real processes. The first three were regressions of [the replay under recorded clocks](bug-new-fallback-revives-expired-key.md).
+**Found by** an independent tester (a model), on real processes. The tester found the last by reading, and a unit test reproduced it. All but the fourth were regressions of [the replay under recorded clocks](bug-new-fallback-revives-expired-key.md).
 
 | Symptom | Cause | Fix |
 |---|---|---|
@@ -8,7 +8,10 @@
 | Overloaded periodic timers kept all keys refused for over 60 s | Each saw its own timestamp, so the replay made calls that the first run had skipped | Timers that had run late catch up for 1 s, and then see the present |
 | Completed sessions timed out | Above 20,000 deferred events, timers from recorded times fired before another split's events had deleted them | The limit is 100,000. Beyond any limit, calls see the present |
 | One held key revived expired state in later stages | Any output might have been held, so it had no known time | Only barriers at which held events were applied count |
+| A key expired although it had been renewed in time | A deduplicating stage emitted for the later duplicate, with that one's barriers | It tells later stages with its catch-up marker, and they expire no key before a call |
 
-**Cost.** One hash table entry for each replayed key, up to 100,000 per task. Calls that see the present bring back the wait for their timers.
+**Cost.** One hash table entry for each replayed key, up to 100,000 per task, and one byte in a progress element. Calls that see the present bring back the wait for their timers.
 
-**Test.** `ReplayClockTest`, and `DataflowFallbackClockTest.repeatsEveryExpiryAfterAStageThatHoldsAnotherKey`.
+**Test.** `ReplayClockTest`, and `DataflowFallbackClockTest.repeatsEveryExpiryAfterAStageThatHoldsAnotherKey` and `keepsAKeyWhoseRenewalTheReplayDerivesFromALaterDuplicate`.
+
+**Rerun.** The four scripts passed, once each. The overloaded job served 17 s after a restart of all nodes.

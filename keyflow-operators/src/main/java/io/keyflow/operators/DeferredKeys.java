@@ -123,7 +123,7 @@ final class DeferredKeys {
       ReplayClock clock,
       KeyedStore store) {
     DeferredKey deferred = findKey(key);
-    if (deferred == null || !deferred.hasAllEvents) {
+    if (deferred == null || !deferred.hasAllEvents || clock.hasPostponedInput()) {
       return Long.MIN_VALUE;
     }
     BarrierRange nextRange =

@@ -163,13 +163,14 @@ final class FunctionCaller<O> {
         failure = e;
       }
     }
+    boolean hasOutput = context.takeOutputFlag();
     if (call != null) {
       context.setReplayedCall(null);
       if (failure == null) {
-        call.recordCommit();
+        call.recordCommit(hasOutput);
       }
     }
-    if (context.takeOutputFlag()) {
+    if (hasOutput) {
       if (failure == null) {
         output.commitOutput();
       } else {

@@ -183,9 +183,11 @@ final class HeldKeys<O> implements HeldEvents {
 
   /** Indexes and schedules up to {@code maxCount} keys of a {@link FailureBurst}. */
   private void indexBurstKeys(int maxCount) {
-    for (int count = 0;
-        count < maxCount && burst.pollKey() instanceof FailureBurst.FailedKey failed;
-        count++) {
+    for (int count = 0; count < maxCount; count++) {
+      FailureBurst.FailedKey failed = burst.pollKey();
+      if (failed == null) {
+        return;
+      }
       keysByFailedItemId.put(failed.id(), failed.key());
       schedule.scheduleRetry(failed.key(), failed.failureNanos(), failed.retryDelayNanos());
     }

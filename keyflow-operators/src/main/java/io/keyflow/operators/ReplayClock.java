@@ -22,9 +22,11 @@ public final class ReplayClock {
   private static final int MAX_KEY_COUNT = 100_000;
 
   /**
-   * The least processing time and end index of a key's next call, and whether it has read a time.
+   * The least processing time and end index of a key's next call, and whether it has read a time or
+   * emitted.
    */
-  private record KeyTimes(long processingMillis, int endIndex, boolean hasReadTime) {}
+  private record KeyTimes(
+      long processingMillis, int endIndex, boolean hasReadTime, boolean hasEventOutput) {}
 
   /** After this long, timers that had run late stop catching up, which may be impossible. */
   private static final long MAX_LATE_TIMER_CATCH_UP_MILLIS = 1000;
@@ -39,6 +41,8 @@ public final class ReplayClock {
   private boolean isInputComplete;
   private boolean hasFreeMemory = true;
   private boolean usesPresentTime;
+  private boolean hasPostponedInput;
+  private boolean hasPostponedOutput;
 
   // The duration of consecutive steps in which timers have read a recorded time.
   private long timerCatchUpMillis;
@@ -64,8 +68,9 @@ public final class ReplayClock {
     this.lostDurationMillis = lostDurationMillis;
     otherKeyTimes =
         hasUnknownKeyTimes || !timeline.isRecorded()
-            ? new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), true)
-            : new KeyTimes(NO_TIME, 0, false);
+            ? new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), true, true)
+            : new KeyTimes(NO_TIME, 0, false, false);
+    hasPostponedOutput = hasUnknownKeyTimes;
     if (awaitedTimerMillis > 0) {
       maxPostponedTimerMillis = awaitedTimerMillis;
       maxEventDelayMillis = Math.max(0, awaitedTimerMillis - timeline.getEndMillis());
@@ -104,6 +109,23 @@ public final class ReplayClock {
    */
   public boolean areTimersSuspended() {
     return timeline.isRecorded() && !isInputComplete && hasFreeMemory;
+  }
+
+  /**
+   * Returns whether some output may have a later range than it first had, as when a function drops
+   * duplicates, and the replay delivers the later one first.
+   */
+  public boolean hasPostponedOutput() {
+    return hasPostponedOutput || hasPostponedInput;
+  }
+
+  /** Records an earlier stage's {@link #hasPostponedOutput}, so that no range expires a key. */
+  public void markInputAsPostponed() {
+    hasPostponedInput = true;
+  }
+
+  boolean hasPostponedInput() {
+    return hasPostponedInput;
   }
 
   boolean isInputComplete() {
@@ -181,7 +203,7 @@ public final class ReplayClock {
   }
 
   /** Records the effects of a call that has been committed. */
-  void recordCommit(ReplayedCall call) {
+  void recordCommit(ReplayedCall call, boolean hasOutput) {
     KeyTimes previous = getKeyTimes(call.keyHash);
     // An earlier call may have stored the time that it read.
     boolean dependsOnTime = call.hasReadTime || previous.hasReadTime();
@@ -203,7 +225,13 @@ public final class ReplayClock {
         new KeyTimes(
             Math.max(previous.processingMillis(), call.processingMillis),
             Math.max(previous.endIndex(), call.range.endIndex()),
-            dependsOnTime);
+            dependsOnTime,
+            previous.hasEventOutput() || (hasOutput && call.timer == null));
+    hasPostponedOutput |=
+        call.timer == null
+            && !hasOutput
+            && previous.hasEventOutput()
+            && call.range.endIndex() < previous.endIndex();
     if (!times.equals(previous)) {
       setKeyTimes(call.keyHash, times);
     }
@@ -222,7 +250,7 @@ public final class ReplayClock {
     if (call.processingMillis == wallMillis) {
       return false;
     }
-    setKeyTimes(call.keyHash, new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), true));
+    setKeyTimes(call.keyHash, new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), true, true));
     return true;
   }
 

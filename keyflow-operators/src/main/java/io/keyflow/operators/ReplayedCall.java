@@ -94,7 +94,7 @@ final class ReplayedCall {
     return clock.getTimeline().encodeRange(clock.getOutputRange(this));
   }
 
-  void recordCommit() {
-    clock.recordCommit(this);
+  void recordCommit(boolean hasOutput) {
+    clock.recordCommit(this, hasOutput);
   }
 }

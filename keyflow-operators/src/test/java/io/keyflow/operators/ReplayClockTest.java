@@ -19,7 +19,7 @@ class ReplayClockTest {
   @Test
   void givesNoCallAnEarlierTimeThanOneThatOnlyChangedState() {
     ReplayClock clock = createClock(false);
-    clock.createEventCall(KEY, new BarrierRange(7, 8)).recordCommit();
+    clock.createEventCall(KEY, new BarrierRange(7, 8)).recordCommit(false);
 
     ReplayedCall call = clock.createEventCall(KEY, new BarrierRange(0, 1));
 
@@ -37,7 +37,7 @@ class ReplayClockTest {
       ReplayedCall call =
           clock.createTimerCall(KEY, new HeldItem.Timer(TimeDomain.PROCESSING_TIME, step));
       processingMillis = call.readProcessingMillis();
-      call.recordCommit();
+      call.recordCommit(false);
     }
 
     assertThat(processingMillis).isEqualTo(wereTimersLate ? WALL_MILLIS + 2000 : 20);

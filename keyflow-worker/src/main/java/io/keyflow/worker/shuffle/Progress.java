@@ -10,8 +10,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  *     (R2). Never reverts within an epoch
  * @param readUpToNanos all input that existed at this time, on this worker's monotonic clock,
  *     precedes the element (Q3). Possibly {@link #UNKNOWN_TIME} or {@link #NO_INPUT}
+ * @param hasPostponedOutput whether a fallback's replay upstream may have emitted for a later event
+ *     what it had first emitted for an earlier one. It is final with the catch-up marker
  */
-public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos)
+public record Progress(
+    Watermark eventTime, boolean isCaughtUp, long readUpToNanos, boolean hasPostponedOutput)
     implements StreamElement {
   /** Some task upstream has not reported in this epoch. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
@@ -23,6 +26,10 @@ public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNan
   public static final Progress INITIAL =
       new Progress(new Watermark(Long.MIN_VALUE, false), false, UNKNOWN_TIME);
 
+  public Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos) {
+    this(eventTime, isCaughtUp, readUpToNanos, false);
+  }
+
   /** Returns the age of a known {@link #readUpToNanos}. */
   public static long computeLagMillis(long readUpToNanos, long nowNanos) {
     return readUpToNanos >= nowNanos ? 0 : NANOSECONDS.toMillis(nowNanos - readUpToNanos);
@@ -32,14 +39,18 @@ public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNan
     return new Progress(
         eventTime.mergeWith(other.eventTime),
         isCaughtUp && other.isCaughtUp,
-        Math.min(readUpToNanos, other.readUpToNanos));
+        Math.min(readUpToNanos, other.readUpToNanos),
+        hasPostponedOutput || other.hasPostponedOutput);
   }
 
   /** Returns this progress for a clock that is {@code offsetNanos} ahead. */
   Progress shiftClock(long offsetNanos) {
     boolean hasTime = readUpToNanos != UNKNOWN_TIME && readUpToNanos != NO_INPUT;
     return new Progress(
-        eventTime.shiftClock(offsetNanos), isCaughtUp, readUpToNanos + (hasTime ? offsetNanos : 0));
+        eventTime.shiftClock(offsetNanos),
+        isCaughtUp,
+        readUpToNanos + (hasTime ? offsetNanos : 0),
+        hasPostponedOutput);
   }
 
   /** Returns whether {@link #readUpToNanos} differs by at least {@code stepNanos}. */

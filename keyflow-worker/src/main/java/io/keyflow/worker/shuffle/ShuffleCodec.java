@@ -27,7 +27,7 @@ import java.util.List;
  *           | 5 tableVersions:protobuf
  * credit    = channel:u16 limit:i64 pauseRequest:u8
  * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
- *           | 3 watermark caughtUp:u8 readUpTo:i64
+ *           | 3 watermark caughtUp:u8 readUpTo:i64 hasPostponedOutput:u8
  * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 heldLimit:i64 firstJump:i64
  * </pre>
  */
@@ -144,7 +144,10 @@ final class ShuffleCodec {
       }
       case Progress progress -> {
         encodeWatermark(progress.eventTime(), frame.writeByte(PROGRESS));
-        frame.writeBoolean(progress.isCaughtUp()).writeLong(progress.readUpToNanos());
+        frame
+            .writeBoolean(progress.isCaughtUp())
+            .writeLong(progress.readUpToNanos())
+            .writeBoolean(progress.hasPostponedOutput());
       }
     }
   }
@@ -159,7 +162,9 @@ final class ShuffleCodec {
               new CheckpointId(frame.readLong()),
               frame.readLong(),
               frame.readLong());
-      case PROGRESS -> new Progress(decodeWatermark(frame), frame.readBoolean(), frame.readLong());
+      case PROGRESS ->
+          new Progress(
+              decodeWatermark(frame), frame.readBoolean(), frame.readLong(), frame.readBoolean());
       default -> throw new IOException("Unknown shuffle element type " + type);
     };
   }

@@ -15,6 +15,7 @@ import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -402,6 +403,68 @@ class DataflowFallbackClockTest {
     fallBackWithALatePartition();
 
     assertThat(readCounts(1)).isEqualTo(lostCounts);
+  }
+
+  @Test
+  void keepsAKeyWhoseRenewalTheReplayDerivesFromALaterDuplicate() {
+    startJob(
+        1,
+        job ->
+            countEvents(
+                    "second",
+                    readEvents(job)
+                        .keyBy(Event.class, Event::key)
+                        .<Event>process(
+                            "first",
+                            (event, context) -> {
+                              if (context.get(COUNT).get() == null) {
+                                context.get(COUNT).set(1L);
+                                context.emit(event);
+                              }
+                            })
+                        .withState(COUNT),
+                    Event::second)
+                .withTimeToLive(Duration.ofSeconds(6)));
+    appendEvent(new Event(KEYS.get(1), KEYS.getFirst(), 0));
+    checkpoints.replicateCheckpoints(16);
+    checkpoints.saveCheckpoint();
+    String duplicate = new Event(KEYS.get(2), KEYS.getFirst(), 0).toJson();
+    cluster.source.appendRecord(0, duplicate);
+    checkpoints.replicateCheckpoints(16);
+    cluster.source.appendRecord(1, duplicate);
+    checkpoints.replicateCheckpoints(1);
+
+    fallBackWithALatePartition();
+
+    assertThat(readCounts(1).getFirst()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "fallback-unknown-times", message = "counts after the fallback")
+  void repeatsEveryExpiryWithoutAHistory() {
+    startExpiringJob(1, 0, Map.of());
+    appendRandomEvents(30);
+    List<Long> lostCounts = readCounts(0);
+
+    fallBackWithALatePartition();
+
+    assertThat(readCounts(0)).as("counts after the fallback").isEqualTo(lostCounts);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "fallback-unknown-times", message = "simulated duration of the fallback")
+  void waitsForNoTimerWithoutAHistory() {
+    startJob(
+        1,
+        job -> countTimers("first", readEvents(job), Event::key, TimerFunction.DELAY),
+        0,
+        Map.of());
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 8000).toJson());
+    checkpoints.replicateCheckpoints(36);
+
+    fallBackWithALatePartition();
+
+    assertThat(readCounts(0).getFirst()).isEqualTo(1);
   }
 
   private static Stage<Event> countTimers(

@@ -77,6 +77,7 @@ final class KeyedEpoch<O> {
   private boolean isCaughtUp;
   private boolean hasOverrunMemory;
   private boolean hadDueTimers;
+  private boolean hasPostponedOutput;
   private long forwardedWatermarkMillis = Long.MIN_VALUE;
   private long forwardedTimerLimitMillis = Watermark.NO_TIMER_LIMIT;
   private long forwardedHeldLimitMillis = Long.MAX_VALUE;
@@ -397,6 +398,9 @@ final class KeyedEpoch<O> {
       long maxMillis = progress.eventTime().heldLimitMillis();
       advanceEventTime(Math.min(clocks.getRegainTimes().getEventTimeMillis(), maxMillis));
     }
+    if (regainTracker != null && progress.hasPostponedOutput()) {
+      regainTracker.getReplayClock().markInputAsPostponed();
+    }
     isInputCaughtUp = progress.isCaughtUp();
     boolean hasLagDropped =
         readUpToNanos != Progress.NO_INPUT
@@ -437,6 +441,7 @@ final class KeyedEpoch<O> {
           clocks.setMaxExpiredTimeMillis(expiredMillis);
           operator.expireKeysUpTo(expiredMillis);
         }
+        hasPostponedOutput = regainTracker.getReplayClock().hasPostponedOutput();
         regainTracker = null;
         operator.finishReplay();
         clocks.clearRegainTimes();
@@ -502,7 +507,8 @@ final class KeyedEpoch<O> {
                     timerLimitMillis,
                     heldLimitMillis),
             hasRegained,
-            heldEventDriver.limitReadUpToNanos(readUpToNanos)));
+            heldEventDriver.limitReadUpToNanos(readUpToNanos),
+            hasPostponedOutput));
     if (hasRegained && !isCaughtUp) {
       isCaughtUp = true;
       epoch.listener().onCaughtUp();
