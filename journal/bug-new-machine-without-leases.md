@@ -6,10 +6,10 @@
 
 **Cause.** `LeaseLossDetector` named one worker, and each attempt restarted the others' 2 s.
 
-**Fix.** The fault includes the workers of that machine that have lacked a lease for at least half as long.
+**Fix.** The fault includes the workers of that machine that have lacked a lease for at least half as long. A second tester then showed the same with three machines. So it also includes workers of other machines that both followers miss, which excludes a lapse on saturated cores.
 
-**Cost.** None. Several such machines still take one attempt each: saturated cores also make leases lapse, and one attempt must not evict most of a cluster for that.
+**Cost.** Evicting several machines can need a fallback, so in a store outage each still takes one attempt. One attempt evicts at most half of the workers, or one machine, so more take several.
 
-**Test.** `LeaseScenarioTest.evictsAMachineThatReachesOnlyTheLeaderInOneAttempt`, which took 6.6 s without the fix, and `keepsTheWorkersOfAMachineThatHaveALease`.
+**Test.** `LeaseScenarioTest.evictsAMachineThatReachesOnlyTheLeaderInOneAttempt`, which took 6.6 s without the fix, and `keepsTheWorkersOfAMachineThatHaveALease`. `evictsUpToHalfOfTheWorkersThatReachOnlyTheLeaderInOneAttempt` covers several machines.
 
 **Rerun.** `machine_without_followers.py` passed.

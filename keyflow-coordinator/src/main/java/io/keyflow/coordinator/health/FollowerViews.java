@@ -61,6 +61,16 @@ public final class FollowerViews implements LeaderComponent {
     return voteCount * 2 > followers.size() + 1;
   }
 
+  /** Returns whether every follower has recently reported that it does not reach {@code worker}. */
+  boolean isMissedByAllFollowers(WorkerSession worker) {
+    return !followers.isEmpty()
+        && followers.stream()
+            .allMatch(
+                follower ->
+                    follower.getState() == CoordinatorStatus.State.FOLLOWER
+                        && !follower.incarnations.contains(worker.getIncarnation()));
+  }
+
   /** Returns all coordinators, in the order of their names. */
   public List<CoordinatorStatus> listCoordinators() {
     return Stream.concat(

@@ -71,14 +71,17 @@ public final class HealthMonitor implements LeaderComponent {
   private Optional<Removal> lastRemoval = Optional.empty();
 
   public HealthMonitor(
-      LeaderContext context, Membership membership, CheckpointController checkpoints) {
+      LeaderContext context,
+      Membership membership,
+      CheckpointController checkpoints,
+      FollowerViews followerViews) {
     this.context = context;
     this.config = context.getConfig().recovery();
     this.membership = membership;
     this.quarantine = new Quarantine(context);
     this.stragglers = new StragglerDetector(config.unhealthyTimeout(), context.getNowNanos());
     this.connectivity = new ConnectivityDetector(membership, this::canRunWithout);
-    this.leaseLoss = new LeaseLossDetector(membership);
+    this.leaseLoss = new LeaseLossDetector(context, membership, followerViews);
     this.storeAccess = new StoreAccessDetector(membership, checkpoints);
   }
 

@@ -1,7 +1,10 @@
 package io.keyflow.coordinator.health;
 
+import io.keyflow.coordinator.leader.LeaderContext;
+import io.keyflow.coordinator.leader.StoreAccess;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,10 +15,14 @@ import java.util.Optional;
  * lease while another member has one. Confined to the control thread.
  */
 final class LeaseLossDetector {
+  private final LeaderContext context;
   private final Membership membership;
+  private final FollowerViews followerViews;
   private Map<WorkerSession, Long> lossTimesNanos = Map.of();
 
-  LeaseLossDetector(Membership membership) {
+  LeaseLossDetector(LeaderContext context, Membership membership, FollowerViews followerViews) {
+    this.context = context;
+    this.followerViews = followerViews;
     this.membership = membership;
   }
 
@@ -43,22 +50,41 @@ final class LeaseLossDetector {
   }
 
   /**
-   * Includes the members of the same machine whose loss has lasted at least half as long, so that
-   * one broken link costs one attempt (S4).
+   * Includes members whose loss has lasted at least half as long, so that one broken link costs one
+   * attempt (S4). Those of other machines need the followers' evidence, and the store for a
+   * fallback, and are added only up to half of the members (L6).
    */
   private WorkerFault createFault(WorkerSession first, long sinceNanos, long nowNanos) {
     String machine = first.getDescriptor().getMachine();
-    List<WorkerSession> workers =
-        lossTimesNanos.entrySet().stream()
-            .filter(loss -> 2 * (nowNanos - loss.getValue()) >= nowNanos - sinceNanos)
-            .map(Map.Entry::getKey)
-            .filter(member -> member.getDescriptor().getMachine().equals(machine))
-            .toList();
-    String subject = workers.size() == 1 ? first.getName() : "machine " + machine;
+    List<WorkerSession> workers = new ArrayList<>();
+    List<WorkerSession> otherWorkers = new ArrayList<>();
+    lossTimesNanos.forEach(
+        (member, lossNanos) -> {
+          if (2 * (nowNanos - lossNanos) < nowNanos - sinceNanos) {
+            return;
+          }
+          if (member.getDescriptor().getMachine().equals(machine)) {
+            workers.add(member);
+          } else if (context.getStoreAccess() == StoreAccess.OWNED
+              && followerViews.isMissedByAllFollowers(member)) {
+            otherWorkers.add(member);
+          }
+        });
+    String message =
+        (workers.size() == 1 ? first.getName() : "machine " + machine)
+            + " gets no lease, because it does not reach a majority of the coordinators";
+    int otherCount =
+        Math.clamp(
+            (long) Math.ceilDiv(membership.getMembers().size(), 2) - workers.size(),
+            0,
+            otherWorkers.size());
+    workers.addAll(otherWorkers.subList(0, otherCount));
     return new WorkerFault(
-        workers,
+        List.copyOf(workers),
         WorkerFault.Kind.UNREACHABLE,
-        subject + " gets no lease, because it does not reach a majority of the coordinators",
+        otherCount == 0
+            ? message
+            : "%s, like %d of the other workers".formatted(message, otherCount),
         sinceNanos);
   }
 }

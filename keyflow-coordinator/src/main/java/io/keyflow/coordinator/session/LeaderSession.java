@@ -92,8 +92,8 @@ public final class LeaderSession implements ControlServer.Listener {
     CheckpointRetention retention = new CheckpointRetention(context);
     commands = new OperatorCommands(context, membership, load, checkpoints, retention);
     heldEvents = new HeldEventController(context, membership);
-    HealthMonitor health = new HealthMonitor(context, membership, checkpoints);
     var followerViews = new FollowerViews(context, membership, group, reachability);
+    HealthMonitor health = new HealthMonitor(context, membership, checkpoints, followerViews);
     RecoveryTracker tracker = new RecoveryTracker(context, membership, leases);
     List<SplitDiscovery> discoveries =
         new TreeMap<>(context.getDeployment().sources())

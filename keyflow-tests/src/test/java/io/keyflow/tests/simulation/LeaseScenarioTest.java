@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Quorum leases. The cluster's own checkers assert L3 and P4. */
 class LeaseScenarioTest extends SimulationScenario {
@@ -92,6 +94,26 @@ class LeaseScenarioTest extends SimulationScenario {
     assertThat(driver.waitUntilServing(2)).isLessThan(Duration.ofSeconds(5));
     assertThat(getAttempt()).isEqualTo(2);
     assertThat(cluster.getMembers()).isEqualTo(cluster.getWorkers().subList(3, 9));
+    driver.verifyFinalState();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 6", "8, 4"})
+  void evictsUpToHalfOfTheWorkersThatReachOnlyTheLeaderInOneAttempt(
+      int isolatedCount, int expectedMemberCount) {
+    startCluster(9);
+
+    for (int index = 0; index < isolatedCount; index++) {
+      cluster
+          .getNetwork()
+          .isolateHost(getWorker(index).getName(), getFollowerHosts()::contains, PERMANENT);
+    }
+
+    assertThat(driver.waitUntil(() -> "the eviction", () -> getAttempt() == 2))
+        .isLessThan(Duration.ofSeconds(3));
+    assertThat(cluster.getMembers())
+        .hasSize(expectedMemberCount)
+        .containsAll(cluster.getWorkers().subList(isolatedCount, 9));
     driver.verifyFinalState();
   }
 
