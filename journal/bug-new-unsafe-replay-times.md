@@ -10,6 +10,10 @@
 | One held key revived expired state in later stages | Any output might have been held, so it had no known time | Only barriers at which held events were applied count |
 | A key expired although it had been renewed in time | A deduplicating stage emitted for the later duplicate, with that one's barriers | It tells later stages with its catch-up marker, and they expire no key before a call |
 
+Unit tests reproduced three more regressions, two of them from the tester's leads. An inactivity timer fired in a long interval without barriers: such a key now sees the present. An event that had been retried saw the time of its arrival: it now sees that of the retry. A key expired whose renewal was held only in the replay: that now counts as postponed output.
+
+**Open.** An event that had deleted a timer less than one barrier interval before it was due can still be replayed after it. Replaying at the present time never did that to a new timer, but fired every overdue restored timer before all events.
+
 **Cost.** One hash table entry for each replayed key, up to 100,000 per task, and one byte in a progress element. Calls that see the present bring back the wait for their timers.
 
 **Test.** `ReplayClockTest`, and `DataflowFallbackClockTest.repeatsEveryExpiryAfterAStageThatHoldsAnotherKey` and `keepsAKeyWhoseRenewalTheReplayDerivesFromALaterDuplicate`.

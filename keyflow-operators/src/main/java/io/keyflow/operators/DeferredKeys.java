@@ -26,7 +26,13 @@ final class DeferredKeys {
   /** Holding is slow. Beyond this count, only a possible expiry or a failure defers a key. */
   private static final int MAX_EVENT_COUNT_FOR_TIMERS = 100_000;
 
+  /** Barriers that are this far apart do not tell whether an event had preceded a timer. */
+  private static final long MAX_BARRIER_INTERVAL_MILLIS = 1500;
+
   private static final class DeferredKey {
+    /** The least delay of the timers whose registration has deferred the key. */
+    private long timerDelayMillis = Long.MAX_VALUE;
+
     /** Whether a restored event has no known end, and so must not be overtaken by later ones. */
     private boolean keepsArrivalOrder;
 
@@ -79,7 +85,9 @@ final class DeferredKeys {
     if (needsAllInput && keysWaitingForTimers.remove(key)) {
       keysWaitingForAllInput.add(key);
     }
-    if (findKey(key) != null && item instanceof HeldItem.Event event) {
+    DeferredKey deferred = findKey(key);
+    if (deferred != null && item instanceof HeldItem.Event event) {
+      deferred.timerDelayMillis = Math.min(deferred.timerDelayMillis, call.minTimerDelayMillis);
       eventCount++;
       return event.withTimes(event.clocks(), call.encodeRange());
     }
@@ -197,6 +205,9 @@ final class DeferredKeys {
     if (!deferred.keepsArrivalOrder) {
       events.sort(Comparator.comparingInt(event -> event.range().endIndex()));
     }
+    if (hasUnknownTimerOrder(events, deferred.timerDelayMillis, clock)) {
+      clock.advanceKeyToPresent(key);
+    }
     int startIndex = Integer.MAX_VALUE;
     long watermark = maxWatermark;
     for (int index = events.size() - 1; index >= 0; index--) {
@@ -216,6 +227,29 @@ final class DeferredKeys {
       entries.writeEvent(
           key, header.firstSequence + index, event.withTimes(clocks, encodedRange).toBytes());
     }
+  }
+
+  /** Returns whether an event's timer is due in a long interval that also has the next event. */
+  private static boolean hasUnknownTimerOrder(
+      List<RangedEvent> events, long delayMillis, ReplayClock clock) {
+    ReplayTimeline timeline = clock.getTimeline();
+    for (int index = 1; index < events.size(); index++) {
+      BarrierRange range = events.get(index).range();
+      int endIndex =
+          Math.min(timeline.getCompletionIndex(range.endIndex()), timeline.getBarrierCount() - 1);
+      // The range of a timer's output starts earlier only by that timer's postponement.
+      ReplayTimeline.Barrier start =
+          timeline.getBarrier(range.equals(timeline.getUnknownRange()) ? 0 : range.endIndex() - 1);
+      ReplayTimeline.Barrier end = timeline.getBarrier(endIndex);
+      long previousMillis = clock.getProcessingMillis(events.get(index - 1).range());
+      if (start.minProcessingMillis() - previousMillis < delayMillis
+          && end.maxProcessingMillis() - previousMillis >= delayMillis
+          && end.maxJobMillis() - start.maxJobMillis()
+              >= Math.min(delayMillis, MAX_BARRIER_INTERVAL_MILLIS)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the greatest watermark that {@code event} can have had, unless that makes it late. */

@@ -116,7 +116,7 @@ public final class ReplayClock {
    * duplicates, and the replay delivers the later one first.
    */
   public boolean hasPostponedOutput() {
-    return hasPostponedOutput || hasPostponedInput;
+    return hasPostponedOutput || hasPostponedInput || usesPresentTime;
   }
 
   /** Records an earlier stage's {@link #hasPostponedOutput}, so that no range expires a key. */
@@ -147,11 +147,12 @@ public final class ReplayClock {
             HeldSplitNumbers.removeMark(metadata.getSplit()), metadata.getSourceOffset());
   }
 
-  /** Returns the processing time at the end of {@code range}. */
+  /** Returns a processing time by which a call of {@code range} had run, even if it was held. */
   long getProcessingMillis(BarrierRange range) {
-    return range.endIndex() == timeline.getBarrierCount()
+    int index = timeline.getCompletionIndex(range.endIndex());
+    return index == timeline.getBarrierCount()
         ? wallMillis
-        : Math.min(wallMillis, timeline.getBarrier(range.endIndex()).maxProcessingMillis());
+        : Math.min(wallMillis, timeline.getBarrier(index).maxProcessingMillis());
   }
 
   ReplayedCall createEventCall(GroupedKey key, BarrierRange range) {
@@ -250,8 +251,25 @@ public final class ReplayClock {
     if (call.processingMillis == wallMillis) {
       return false;
     }
-    setKeyTimes(call.keyHash, new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), true, true));
+    advanceKeyToPresent(call.keyHash);
     return true;
+  }
+
+  void advanceKeyToPresent(GroupedKey key) {
+    advanceKeyToPresent(computeKeyHash(key));
+  }
+
+  private void advanceKeyToPresent(long keyHash) {
+    setKeyTimes(keyHash, new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), true, true));
+  }
+
+  /** A call that fails now may have had output, unless it stayed held until the lost checkpoint. */
+  void recordFailure(ReplayedCall call) {
+    int count = timeline.getBarrierCount();
+    for (int index = call.range.endIndex(); index < count && !hasPostponedOutput; index++) {
+      hasPostponedOutput =
+          !timeline.getBarrier(index).hasDelayedCalls() || timeline.hasRunDelayedCalls(index);
+    }
   }
 
   private void setKeyTimes(long keyHash, KeyTimes times) {

@@ -28,6 +28,9 @@ final class ReplayedCall {
   /** The latest registered processing-time timer whose delay fits in the lost duration. */
   long maxRegisteredMillis = Long.MIN_VALUE;
 
+  /** The least delay of those timers. */
+  long minTimerDelayMillis = Long.MAX_VALUE;
+
   /** Whether the registration of such a timer undoes the call and defers its key. */
   boolean isDeferrable;
 
@@ -57,6 +60,7 @@ final class ReplayedCall {
     if (domain == TimeDomain.PROCESSING_TIME
         && timestamp >= processingMillis
         && timestamp - processingMillis <= clock.getLostDurationMillis()) {
+      minTimerDelayMillis = Math.min(minTimerDelayMillis, timestamp - processingMillis);
       maxRegisteredMillis = Math.max(maxRegisteredMillis, timestamp);
     }
   }
@@ -71,9 +75,14 @@ final class ReplayedCall {
    * present.
    */
   boolean prepareRetry(Throwable failure) {
-    return !FunctionCaller.needsReplacementAfter(failure)
-        && hasReadTime
-        && clock.advanceKeyToPresent(this);
+    boolean isRetried =
+        !FunctionCaller.needsReplacementAfter(failure)
+            && hasReadTime
+            && clock.advanceKeyToPresent(this);
+    if (!isRetried) {
+      clock.recordFailure(this);
+    }
+    return isRetried;
   }
 
   /** Returns an upper bound on the job time with which the call's changes were first stamped. */

@@ -21,6 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -238,7 +241,8 @@ class DataflowFallbackClockTest {
     startJob(seed, job -> countTimers("first", readEvents(job), Event::key, TimerFunction.DELAY));
     List<Event> deadlines = new ArrayList<>();
     for (int barrierIndex = 0; barrierIndex < 40; barrierIndex++) {
-      var event = new Event(selectKey(), "", cluster.random.nextInt(9000));
+      // A key with a delay below the barrier interval sees the present time.
+      var event = new Event(selectKey(), "", 300 + cluster.random.nextInt(9000));
       long dueMillis = cluster.events.getWallMillis() + event.time();
       // Two close timers of one key can become equal in a replay.
       if (deadlines.stream()
@@ -465,6 +469,91 @@ class DataflowFallbackClockTest {
     fallBackWithALatePartition();
 
     assertThat(readCounts(0).getFirst()).isEqualTo(1);
+  }
+
+  @Test
+  void firesNoInactivityTimerInALongIntervalWithoutBarriers() {
+    startJob(1, job -> countTimers("first", readEvents(job), Event::key, TimerFunction.INACTIVITY));
+    for (int index = 0; index < 20; index++) {
+      cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 2000).toJson());
+      cluster.advanceMillis(200);
+      if (index == 0) {
+        checkpoints.replicateCheckpoint();
+      }
+    }
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 3_600_000).toJson());
+    checkpoints.replicateCheckpoints(1);
+
+    checkpoints.startFallback();
+    checkpoints.waitUntilRegained();
+
+    assertThat(readCounts(0).getFirst()).isZero();
+  }
+
+  @Test
+  void firesNoTimerOfARetriedEventEarly() {
+    var isFailing = new AtomicBoolean(true);
+    List<Long> processingTimes = new ArrayList<>();
+    startJob(
+        1,
+        job ->
+            forwardEvents(
+                readEvents(job),
+                _ -> isFailing.get(),
+                context -> processingTimes.add(context.getProcessingTime())));
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 0).toJson());
+    checkpoints.replicateCheckpoints(8);
+    isFailing.set(false);
+    checkpoints.replicateCheckpoints(16);
+
+    fallBackWithALatePartition();
+
+    assertThat(processingTimes).hasSize(2).isSorted();
+  }
+
+  @Test
+  void keepsAKeyWhoseRenewalIsHeldOnlyInTheReplay() {
+    var isFailing = new AtomicBoolean();
+    startJob(
+        1,
+        job ->
+            countEvents(
+                    "second",
+                    forwardEvents(
+                        readEvents(job),
+                        event -> isFailing.get() && event.key().equals(KEYS.get(1)),
+                        _ -> {}),
+                    Event::second)
+                .withTimeToLive(Duration.ofSeconds(6)));
+    for (int index = 0; index < 3; index++) {
+      cluster.source.appendRecord(0, new Event(KEYS.get(index), KEYS.getFirst(), 0).toJson());
+      checkpoints.replicateCheckpoints(16);
+      if (index == 0) {
+        checkpoints.saveCheckpoint();
+      }
+    }
+    isFailing.set(true);
+
+    fallBackWithALatePartition();
+
+    assertThat(readCounts(1).getFirst()).isEqualTo(2);
+  }
+
+  private static Stage<Event> forwardEvents(
+      EventStream<Event> events,
+      Predicate<Event> isFailing,
+      Consumer<KeyedContext<Event>> callObserver) {
+    return events
+        .keyBy(Event.class, Event::key)
+        .process(
+            "first",
+            (event, context) -> {
+              if (isFailing.test(event)) {
+                throw new IllegalStateException("unreachable");
+              }
+              callObserver.accept(context);
+              context.emit(event);
+            });
   }
 
   private static Stage<Event> countTimers(
