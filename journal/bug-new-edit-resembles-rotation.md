@@ -13,10 +13,12 @@
 
 Between two discoveries, both leave the same names, bytes, inodes and times. So a rule that waits in the first case refuses the second, which is an ordinary rotation. The same holds for each edit that keeps only what rotated files share too: no line, a header or a footer, lines that recur within a file, or scattered lines, as in two daily snapshots. `FileRotationTest` performs the same operations twice: `readsARotatedFileWhoseEventsDifferFromTheOldOnesInOneDigit` passes, and the test after it is the expected failure.
 
-**What is not detected by choice.** That proof does not cover these. A run counts only in the backup's last 128 KiB and the file's first or last MiB, because a discovery must not read whole files. So a wait ends if a file that lost its first lines is over 1 MiB and then grows by another. A backup with an unrelated name is still compared by its first 8 KiB only.
+**What is not detected by choice.** That proof does not cover these. A run counts only in the backup's first MiB or last 128 KiB and the file's first or last MiB, because a discovery must not read whole files. So a wait ends if an edit removes over 1 MiB of first lines, keeps another and the file grows by a third; or if the file is rotated to a name without a number. A backup with an unrelated name is still compared by its first 8 KiB only.
 
-**Cost.** While a rotated name is unread, each discovery reads up to 2 MiB of it, and 128 KiB of each predecessor. A rotation waits if its new file repeats such a run, as with a footer of 18 lines.
+**Cost.** While a rotated name is unread, each discovery reads up to 2 MiB of it, and 1.1 MiB of each predecessor. A rotation waits if its new file repeats such a run, as with a footer of 18 lines.
 
 **Tests.** `FileRotationTest`: 100 random edits must wait (61 fail without the fix), and 100 random series of rotations with headers, footers and recurring events must not. `doesNotReadTheTemporaryFileOfAnEditInProgress`.
 
 **Rerun.** The tester's edit of the last of 15 lines passes on real processes.
+
+**A second tester (a model).** The wait ended when the file grew by 1 MiB, got a line with another field, or was rotated. The backup's start is now compared too, later lines' fields are ignored, and `NAME.1` is compared with `NAME.2` and `NAME.old`. `keepsWaitingWhileATrimmedFileGrowsAndIsRotated` fails without that fix, and the three cases pass on real processes.

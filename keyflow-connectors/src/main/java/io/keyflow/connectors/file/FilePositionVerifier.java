@@ -1,5 +1,7 @@
 package io.keyflow.connectors.file;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.connector.PositionVerifier;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SplitPosition;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Compares a file with what was read from it, and finds where reading continues after an edit. */
@@ -24,8 +27,10 @@ final class FilePositionVerifier implements PositionVerifier {
       Pattern.compile(
           "(?i).+(~|\\.(bak|backup|orig)|\\.(jsonl?|ndjson|log)(" + BACKUP_SUFFIX + "))");
 
+  private static final Pattern ROTATED_NAME = Pattern.compile("(.+\\.)(\\d{1,4})");
+
   private static final int BACKUP_TAIL_BYTES = 128 << 10;
-  private static final int EDITED_SAMPLE_BYTES = 1 << 20;
+  private static final int SAMPLE_BYTES = 1 << 20;
 
   private final Path sourcePath;
 
@@ -154,20 +159,34 @@ final class FilePositionVerifier implements PositionVerifier {
                 || hasEventsOfBackup(otherId, splitId)));
   }
 
-  /** Compares only a file whose name is that of {@code editedId} with a suffix. */
+  /**
+   * Returns whether {@code backupId} is {@code editedId} with a suffix, or was so before rotations.
+   */
+  private static boolean mayNameBackup(String editedId, String backupId) {
+    Matcher rotated = ROTATED_NAME.matcher(editedId);
+    if (rotated.matches()) {
+      int nextNumber = Integer.parseInt(requireNonNull(rotated.group(2))) + 1;
+      if (backupId.equals(rotated.group(1) + "old")
+          || backupId.equals(rotated.group(1) + nextNumber)) {
+        return true;
+      }
+    }
+    return backupId.length() > editedId.length()
+        && backupId.startsWith(editedId)
+        && !Character.isDigit(backupId.charAt(editedId.length()));
+  }
+
   private boolean hasEventsOfBackup(String editedId, String backupId) throws IOException {
-    if (backupId.length() <= editedId.length()
-        || !backupId.startsWith(editedId)
-        || Character.isDigit(backupId.charAt(editedId.length()))) {
+    if (!mayNameBackup(editedId, backupId)) {
       return false;
     }
-    LineSequence backup = readLines(backupId, 0, BACKUP_TAIL_BYTES);
+    LineSequence backup = readLines(backupId, SAMPLE_BYTES, BACKUP_TAIL_BYTES);
     if (backup.uniqueLines().size() < LineSequence.MIN_RUN_LENGTH) {
       return false;
     }
     LineSequence edited = sequencesBySplit.get(editedId);
     if (edited == null) {
-      edited = readLines(editedId, EDITED_SAMPLE_BYTES, EDITED_SAMPLE_BYTES);
+      edited = readLines(editedId, SAMPLE_BYTES, SAMPLE_BYTES);
       sequencesBySplit.clear();
       sequencesBySplit.put(editedId, edited);
     }

@@ -48,7 +48,8 @@ record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
 
   /** Returns whether {@code edited} has a run of these lines that is no header or footer. */
   boolean hasEventsIn(LineSequence edited) {
-    boolean hasAmbiguousRun = false;
+    // Lines that are appended later must not change the result.
+    int comparedLineCount = 0;
     int runLength = 0;
     int previousIndex = -1;
     for (int index = 0; index < lines.size(); index++) {
@@ -68,20 +69,22 @@ record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
       if (isLong && !mayBeHeader) {
         return true;
       }
-      hasAmbiguousRun |=
-          isLong
+      if (comparedLineCount == 0
+          && (isLong
               || (runLength >= MIN_RUN_LENGTH
-                  && (2 * runLength > lines.size() || index == lines.size() - 1));
+                  && (2 * runLength > lines.size() || index == lines.size() - 1)))) {
+        comparedLineCount = 1 + (mayBeHeader ? lines.size() + MAX_HEADER_SHIFT : editedIndex);
+      }
     }
-    return hasAmbiguousRun && haveSameFields(edited);
+    return comparedLineCount > 0 && haveSameFields(edited.lines.stream().limit(comparedLineCount));
   }
 
   /**
    * Returns whether no line after the first differs from the others as a header or footer would.
    */
-  private boolean haveSameFields(LineSequence other) {
+  private boolean haveSameFields(Stream<String> otherLines) {
     List<String> expectedNames = listFieldNames(lines.getLast());
-    return Stream.concat(lines.stream().skip(1), other.lines.stream().skip(1))
+    return Stream.concat(lines.stream().skip(1), otherLines.skip(1))
         .allMatch(line -> listFieldNames(line).equals(expectedNames));
   }
 

@@ -284,6 +284,7 @@ public final class ContentMatch {
                             length -> split.toBuilder().setSplit(name.substring(0, length)).build())
                         .filter(identitiesBySplit::containsKey),
                     readIdsByName.subMap(name, name + Character.MAX_VALUE).values().stream(),
+                    streamLaterSiblings(name, readIdsByName),
                     Stream.ofNullable(target))
                 .flatMap(Function.identity())
                 .filter(backup -> !identity.equals(identitiesBySplit.get(backup)))
@@ -362,6 +363,23 @@ public final class ContentMatch {
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Returns the next and the last read split whose name differs from {@code name} only in its last
+   * suffix. A rotation makes the backup of an edited split one of them.
+   */
+  private static Stream<SplitId> streamLaterSiblings(
+      String name, NavigableMap<String, SplitId> readIdsByName) {
+    String stem = name.substring(0, name.lastIndexOf('.') + 1);
+    String upperBound = stem + Character.MAX_VALUE;
+    if (stem.isEmpty() || name.compareTo(upperBound) >= 0) {
+      return Stream.empty();
+    }
+    var siblings = readIdsByName.subMap(name, false, upperBound, false).sequencedValues();
+    return siblings.isEmpty()
+        ? Stream.empty()
+        : Stream.of(siblings.getFirst(), siblings.getLast()).distinct();
   }
 
   private Optional<SplitId> findTarget(SplitPosition position) {

@@ -417,6 +417,38 @@ class FileRotationTest implements RecordHandler {
     assertEventsAreReadOnce();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "100000, 5000, false, log.old",
+    "1000, 990, false, log.1",
+    "1000, 500, true, log.old",
+    "1000, 500, true, log.1"
+  })
+  void keepsWaitingWhileATrimmedFileGrowsAndIsRotated(
+      int eventCount, int removedCount, boolean hasHeader, String backupName) throws IOException {
+    String header = hasHeader ? HEADER : "";
+    writeFile("log", header, eventCount);
+    while (readEvents.size() < eventCount) {
+      readDirectory();
+    }
+    renameFile("log", backupName);
+    Files.writeString(
+        directory.resolve("log"),
+        header
+            + String.join("\n", writtenEvents.subList(removedCount, eventCount))
+            + "\n{\"note\":1}\n");
+    appendEvents("log", 100_000);
+    readDirectory();
+    assertThat(readEvents.size()).as("events after the growth").isEqualTo(eventCount);
+
+    renameFile(backupName, backupName.replace('1', '2'));
+    renameFile("log", "log.1");
+    readDirectory();
+    readDirectory();
+    assertThat(readEvents.size()).as("events after the rotation").isEqualTo(eventCount);
+    assertThat(waitCauses).anyMatch(cause -> cause.contains("edited copy"));
+  }
+
   @Test
   void doesNotReadTheTemporaryFileOfAnEditInProgress() throws IOException {
     writeFile("sediments", "", 20);
