@@ -13,3 +13,6 @@
 **Test.** `SubscriptionTest.subscribesToKeysOfSeveralSlots`, `endsTheKeysOfSeveralSlotsThatAnotherNodeOwns` and `endsANewSubscriptionWithoutATable`. The first two were seen to fail without the fix.
 
 **Rerun.** On real processes, every client had every key's latest value after a reset, and after restarts of all workers and of all nodes.
+
+**A second tester (a model).** With over 4,095 channels, that command exceeded the limits of a request. `SSUBSCRIBE` is now parsed in parts within those limits, so another command's argument count is refused only once its name has arrived.
+`SubscriptionTest.subscribesToMoreKeysThanARequestHolds` fails without that. On real processes, all 4,200 changes were pushed after a restart.

@@ -93,7 +93,13 @@ class RespServerTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"*4097\r\n", "*1\r\n$999999999\r\n", "*-1\r\n", "*1\r\n:1\r\n", "*1\r\n$1\r\nabc"})
+      strings = {
+        "*4097\r\n$4\r\nMGET\r\n",
+        "*1\r\n$999999999\r\n",
+        "*-1\r\n",
+        "*1\r\n:1\r\n",
+        "*1\r\n$1\r\nabc"
+      })
   void closesConnectionAfterProtocolError(String request) throws IOException {
     connection.sendBytes("PING\r\n" + request);
 

@@ -8,12 +8,17 @@ import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SubscriptionTest {
@@ -91,6 +96,30 @@ class SubscriptionTest {
     assertThat(connection.readReply()).isEqualTo("*[ssubscribe, b, :2]");
     assertThat(connection.readReply()).startsWith("*[smessage, a, {");
     assertThat(connection.readReply()).startsWith("*[smessage, b, {");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4096,4", "9000,4", "4000,36"})
+  void subscribesToMoreKeysThanARequestHolds(int keyCount, int keyLength) throws IOException {
+    List<String> keys =
+        IntStream.range(0, keyCount)
+            .mapToObj(index -> ("%0" + keyLength + "d").formatted(index))
+            .toList();
+    String[] command = Stream.concat(Stream.of("ssubscribe"), keys.stream()).toArray(String[]::new);
+    connection.sendBytes(RawConnection.encodeCommand(command) + "PING\n");
+
+    List<String> replies = new ArrayList<>();
+    for (int index = 0; index <= 2 * keyCount; index++) {
+      replies.add(connection.readReply());
+    }
+
+    replies.removeIf(reply -> reply.startsWith("*[smessage, "));
+    assertThat(replies.removeLast()).isEqualTo("*[pong, ]");
+    assertThat(replies)
+        .isEqualTo(
+            IntStream.range(0, keyCount)
+                .mapToObj(index -> "*[ssubscribe, %s, :%d]".formatted(keys.get(index), index + 1))
+                .toList());
   }
 
   @Test

@@ -16,6 +16,9 @@ import java.util.Objects;
  *
  * <p>An incomplete request is parsed again from its start. The limits bound that work, because bulk
  * strings are skipped by their length.
+ *
+ * <p>An {@code SSUBSCRIBE} beyond the limits is parsed in parts, because Lettuce restores all
+ * channels of a connection with one command. See {@link #requeueRemainingKeys}.
  */
 final class RespRequest {
   static final int MAX_ARGUMENT_COUNT = 4_096;
@@ -29,6 +32,7 @@ final class RespRequest {
   private int[] lengths = new int[INITIAL_ARGUMENT_CAPACITY];
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private int argumentCount;
+  private int remainingKeyCount;
   private int position;
   private int startPosition;
 
@@ -41,11 +45,26 @@ final class RespRequest {
     startPosition = input.readerIndex();
     position = startPosition;
     argumentCount = 0;
+    remainingKeyCount = 0;
     boolean complete = input.getByte(position) == '*' ? parseArray() : parseInline();
     if (complete) {
       input.readerIndex(position);
     }
     return complete;
+  }
+
+  boolean hasRemainingKeys() {
+    return remainingKeyCount > 0;
+  }
+
+  /**
+   * Makes the remaining keys the next request, by writing a header over the end of this part.
+   * Invalidates the view.
+   */
+  void requeueRemainingKeys() {
+    String header = "*" + (remainingKeyCount + 1) + "\r\n$10\r\nSSUBSCRIBE\r\n";
+    buffer.readerIndex(position - header.length());
+    buffer.setBytes(buffer.readerIndex(), header.getBytes(UTF_8));
   }
 
   /** Invalidates the view, and frees the memory of a long request. */
@@ -108,13 +127,22 @@ final class RespRequest {
     if (expectedCount == INCOMPLETE) {
       return false;
     }
-    checkArgumentCount(expectedCount);
     while (argumentCount < expectedCount) {
+      if (argumentCount == 1 && expectedCount > MAX_ARGUMENT_COUNT && !isShardSubscribe()) {
+        checkArgumentCount(expectedCount);
+      }
+      int argumentPosition = position;
       int length = parseLength('$');
       if (length == INCOMPLETE) {
         return false;
       }
-      if (position - buffer.readerIndex() + length > MAX_REQUEST_BYTES) {
+      if (position - buffer.readerIndex() + length > MAX_REQUEST_BYTES
+          || argumentCount == MAX_ARGUMENT_COUNT) {
+        if (argumentCount > 1 && isShardSubscribe()) {
+          position = argumentPosition;
+          remainingKeyCount = expectedCount - argumentCount;
+          return true;
+        }
         throw new RespProtocolException(
             "the request exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
       }
@@ -125,6 +153,10 @@ final class RespRequest {
       }
     }
     return true;
+  }
+
+  private boolean isShardSubscribe() {
+    return Command.find(this) == Command.SSUBSCRIBE;
   }
 
   private int parseLength(char type) throws RespProtocolException {

@@ -88,6 +88,9 @@ public final class RespService {
           "ERR", "wrong number of arguments for '" + command.getWireName() + "' command");
     } else if (!session.isAuthenticated() && command.requiresAuthentication()) {
       session.writeAuthenticationRequired();
+      if (request.hasRemainingKeys()) {
+        connection.closeAfterReplies();
+      }
     } else if (!command.requiresOneKeyGroup() || ReadCommands.checkSameKeyGroup(request, writer)) {
       switch (command) {
         case GET, HGET ->

@@ -38,6 +38,7 @@ final class SubscriptionCommands implements PushWriter {
   private final Subscriber subscriber;
   private boolean usesShardChannels;
   private boolean isCloseScheduled;
+  private boolean expectsRemainingKeys;
 
   SubscriptionCommands(
       Channel channel,
@@ -64,6 +65,9 @@ final class SubscriptionCommands implements PushWriter {
    */
   void executeShardSubscribe(RespRequest request) {
     usesShardChannels = true;
+    // An error cannot answer only a part of a command.
+    boolean isPart = expectsRemainingKeys || request.hasRemainingKeys();
+    expectsRemainingKeys = request.hasRemainingKeys();
     boolean hasOneSlot = ReadCommands.hasOneKeyGroup(request);
     Set<String> refusedNames = new LinkedHashSet<>();
     List<String> names = listKeys(request);
@@ -80,7 +84,8 @@ final class SubscriptionCommands implements PushWriter {
       QueryResult refusal = subscriber.subscribe(names.get(index), query);
       if (refusal != null) {
         Outcome outcome = refusal.getOutcome();
-        if (outcome == Outcome.INVALID || (hasOneSlot && outcome != Outcome.ISOLATED)) {
+        if (!isPart
+            && (outcome == Outcome.INVALID || (hasOneSlot && outcome != Outcome.ISOLATED))) {
           ReadReplies.writeError(query, refusal, writer);
           addedNames.forEach(subscriber::unsubscribe);
           return;
@@ -99,6 +104,9 @@ final class SubscriptionCommands implements PushWriter {
     for (String name : refusedNames) {
       startPush("sunsubscribe", name).writeInteger(--remainingCount);
       closeIfNoNodeServes();
+    }
+    if (expectsRemainingKeys) {
+      request.requeueRemainingKeys();
     }
   }
 
