@@ -10,4 +10,4 @@
 
 **Cost and limits:** Older state then needs `--skip-missing-input`, and an operator also decides about held events of the new topic. Giving every keyed task all identities would tell them apart, but would enlarge each plan and handoff. That was not tried.
 
-**Test:** `RestoredRecordsTest` and `RestoredRecordsModelTest`.
+**Test:** `RestoredRecordsTest` and `RestoredRecordsModelTest`. The tester's two cases passed, in one run each.

@@ -10,4 +10,4 @@
 
 **Cost.** An operator decides about them.
 
-**Test.** `RestoredRecordsTest.keepsTheRecordsBeforeAnotherClustersSavepointThatHasNoList`.
+**Test.** `RestoredRecordsTest.keepsTheRecordsBeforeAnotherClustersSavepointThatHasNoList`. In the tester's case, `replay --all` now skips the record and exits with 1, which the script takes for an error of its own.

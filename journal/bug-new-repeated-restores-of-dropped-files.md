@@ -13,4 +13,4 @@
 
 **Cost and limits:** An operator decides about more records. One event can still have an ambiguous record for each stage and file name. A restore with ambiguous records reads the records once more.
 
-**Test:** `RestoredRecordsModelTest` runs the real restore against a model of the workers, with 40 random steps for each seed. Before the fixes, 107 of 200 seeds failed: 34 lost an event, 46 repeated one and 27 had over four ambiguous copies.
+**Test:** `RestoredRecordsModelTest` runs the real restore against a model of the workers, with 40 random steps for each seed. Before the fixes, 107 of 200 seeds failed: 34 lost an event, 46 repeated one and 27 had over four ambiguous copies. After them, the last run of 703 seeds passed. The tester's random run passed with files (seeds 2 and 7) and with Kafka (seed 1). Seed 2 had also passed once just before the fixes, as its course depends on timing.

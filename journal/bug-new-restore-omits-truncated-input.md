@@ -10,4 +10,4 @@
 
 **Cost and limits.** An operator also decides about the records of the topic's other partitions. A shortened file is reported without a refusal, because removing a wrong line looks the same.
 
-**Test.** `ReplacedPositionsTest.reportsTruncatedInputAndKeepsItsRecords`. The reused name has only the tester's case.
+**Test.** `ReplacedPositionsTest.reportsTruncatedInputAndKeepsItsRecords`. The reused name has only the tester's case. The tester's four cases passed, in one run each.

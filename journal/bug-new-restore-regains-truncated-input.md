@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ReplacedPositionsTest`.
+**Test.** `ReplacedPositionsTest`. The tester's four cases passed, in one run each.

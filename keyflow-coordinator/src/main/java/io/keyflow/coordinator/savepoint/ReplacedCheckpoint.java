@@ -41,7 +41,7 @@ record ReplacedCheckpoint(
   /** Describes what a restore loses in each damaged object, unless it reads all input again. */
   List<String> describeDamage() throws IOException {
     return Stream.concat(damagedManifestName.stream(), heldEvents.listDamagedObjects().stream())
-        .map("any held events in the key groups of %s: the object is damaged"::formatted)
+        .map("the damaged object %s: any held events of its key groups are lost"::formatted)
         .toList();
   }
 }

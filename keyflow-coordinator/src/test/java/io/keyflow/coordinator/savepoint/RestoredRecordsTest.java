@@ -17,6 +17,7 @@ import io.keyflow.coordinator.rejected.RejectedFile;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.Removal;
 import io.keyflow.coordinator.store.OwnerCheck;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -721,6 +722,19 @@ class RestoredRecordsTest extends RestoreScenario {
                     OutputRecords.REJECTED_SINK)))
         .asString(UTF_8)
         .isEqualTo(line + "\n");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "restore-drops-compacted-records", message = "kept records")
+  void keepsTheRecordsAndHeldEventsThatCompactionHasRemoved() throws Exception {
+    cluster.writeSavepoint("savepoint");
+    cluster.heldEventOffsets = List.of(2);
+    rejectOffsets(10, 1);
+    services.source.compactAllRecords(0);
+
+    assertThat(cluster.restoreState(requestSavepoint("savepoint", true)).keptRecordCount())
+        .as("kept records")
+        .isEqualTo(2);
   }
 
   private void deleteObjects(String prefix, String suffix) throws IOException {
