@@ -237,9 +237,12 @@ final class DeferredKeys {
       BarrierRange range = events.get(index).range();
       int endIndex =
           Math.min(timeline.getCompletionIndex(range.endIndex()), timeline.getBarrierCount() - 1);
-      // The range of a timer's output starts earlier only by that timer's postponement.
-      ReplayTimeline.Barrier start =
-          timeline.getBarrier(range.equals(timeline.getUnknownRange()) ? 0 : range.endIndex() - 1);
+      // A timer's postponement alone widens the range of its output by up to two barriers.
+      int startIndex =
+          events.get(index).event().origin() == null
+              ? Math.min(range.startIndex() + 2, range.endIndex() - 1)
+              : range.startIndex();
+      ReplayTimeline.Barrier start = timeline.getBarrier(startIndex);
       ReplayTimeline.Barrier end = timeline.getBarrier(endIndex);
       long previousMillis = clock.getProcessingMillis(events.get(index - 1).range());
       if (start.minProcessingMillis() - previousMillis < delayMillis

@@ -226,8 +226,12 @@ final class HeldKeys<O> implements HeldEvents {
           key, header, getEntries(), replayClock, operator.getClocks().watermark());
     }
     HeldItem.Event nextEvent = readFirstEvent(key, header);
-    if (replayClock != null && replayClock.areTimersSuspended() && nextEvent != null) {
-      operator.holdDueTimers(key, nextEvent.clocks().processingTime());
+    if (operator.areProcessingTimersSuspended()) {
+      NavigableSet<Long> timers =
+          getEntries().getTimers(key, FunctionContext.getDomainId(TimeDomain.PROCESSING_TIME));
+      long lastTimerMillis = timers.isEmpty() ? Long.MIN_VALUE : timers.last();
+      operator.holdDueTimers(
+          key, nextEvent == null ? lastTimerMillis : nextEvent.clocks().processingTime());
     }
     HeldItem.Clocks clocks = nextEvent == null ? operator.getClocks() : nextEvent.clocks();
     HeldItem item = header.failureCount > 0 ? header.failedTimer : findDueTimer(key, nextEvent);

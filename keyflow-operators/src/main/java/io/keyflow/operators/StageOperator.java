@@ -431,8 +431,10 @@ final class StageOperator<O> implements KeyedOperator {
     } while (hasHeldTimer);
   }
 
-  private boolean areProcessingTimersSuspended() {
-    return replayClock != null && replayClock.areTimersSuspended();
+  /** Periodic timers that kept becoming due would keep a released deferred key held. */
+  boolean areProcessingTimersSuspended() {
+    return replayClock != null
+        && (replayClock.areTimersSuspended() || heldKeys.hasReleasedDeferredKeys());
   }
 
   /** No processing-time timer is due if {@code processingMillis} is {@code Long.MIN_VALUE}. */
@@ -517,14 +519,11 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   /**
-   * A replay outruns its watermarks. A key that was held at once would hold the timers that had
-   * fired before its failure, and later stages could not regain their watermarks (R2).
+   * A key that was held at once would also hold the timers and other splits' events that had
+   * preceded its failure, and later stages would lack their output (R2).
    */
   private boolean defersFailedKeys() {
-    ReplayClock clock = requireNonNull(replayClock);
-    ReplayTimeline timeline = clock.getTimeline();
-    return clock.areTimersSuspended()
-        && timeline.getMaxWatermarkMillis(timeline.getUnknownRange()) > Long.MIN_VALUE
+    return requireNonNull(replayClock).areTimersSuspended()
         && stage.outputs().stream().anyMatch(KeyedEdge.class::isInstance);
   }
 

@@ -2,6 +2,8 @@ package io.keyflow.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.store.GroupedKey;
 import java.util.Map;
@@ -63,6 +65,38 @@ class ReplayClockTest {
       test.applyDueItems();
 
       assertThat(test.outputs).containsExactly((isInputComplete ? 1000 : WALL_MILLIS) + "@0");
+    }
+  }
+
+  @Test
+  void releasesADeferredKeyAlthoughItsPeriodicTimerIsDue() {
+    try (var test = new TestOperator(new PeriodicFunction(), _ -> {})) {
+      ReplayClock clock = createClock(false);
+      test.operator.setReplayClock(clock);
+      test.operator.advanceProcessingTime(WALL_MILLIS);
+      test.sendEvents("key", 0, "event");
+      clock.advanceTime(WALL_MILLIS, true, true);
+      HeldEvents heldEvents = test.operator.getHeldEvents();
+      heldEvents.releaseDeferredKeys(false);
+
+      for (int step = 0; step < 3; step++) {
+        var _ = heldEvents.applyNextItem();
+        var _ = test.operator.fireTimers(1);
+      }
+
+      assertThat(heldEvents.hasDeferredKeys()).isFalse();
+    }
+  }
+
+  private record PeriodicFunction() implements KeyedFunction<String, String> {
+    @Override
+    public void processEvent(String event, KeyedContext<String> context) {
+      onTimer(TimeDomain.PROCESSING_TIME, 0, context);
+    }
+
+    @Override
+    public void onTimer(TimeDomain domain, long timestamp, KeyedContext<String> context) {
+      context.registerTimer(domain, context.getProcessingTime() + 100);
     }
   }
 

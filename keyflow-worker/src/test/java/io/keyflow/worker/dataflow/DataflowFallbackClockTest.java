@@ -539,6 +539,47 @@ class DataflowFallbackClockTest {
     assertThat(readCounts(1).getFirst()).isEqualTo(2);
   }
 
+  @Test
+  void firesNoTimerBeforeOutputThatAnotherPartitionHasOvertaken() {
+    startJob(
+        1,
+        job ->
+            countTimers(
+                "second",
+                countEvents("first", readEvents(job), Event::key),
+                Event::second,
+                TimerFunction.INACTIVITY));
+    cluster.source.appendRecord(1, new Event(KEYS.get(1), KEYS.getFirst(), 3000).toJson());
+    checkpoints.replicateCheckpoints(1);
+    cluster.source.appendRecord(0, new Event(KEYS.get(1), KEYS.getFirst(), 3_600_000).toJson());
+    checkpoints.replicateCheckpoints(20);
+    cluster.source.appendRecord(1, new Event(KEYS.get(1), KEYS.getLast(), 3_600_000).toJson());
+    checkpoints.replicateCheckpoints(1);
+
+    fallBackWithALatePartition(5000);
+
+    assertThat(readCounts(1).getFirst()).isZero();
+  }
+
+  @Test
+  void appliesTheEventsThatHadPrecededAFailingOne() {
+    startJob(
+        1,
+        job ->
+            countEvents(
+                "second",
+                forwardEvents(readEvents(job), event -> event.time() < 0, _ -> {}),
+                Event::key));
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 0).toJson());
+    checkpoints.replicateCheckpoints(4);
+    cluster.source.appendRecord(1, new Event(KEYS.getFirst(), "", -1).toJson());
+    checkpoints.replicateCheckpoints(4);
+
+    fallBackWithALatePartition();
+
+    assertThat(readCounts(1).getFirst()).isEqualTo(1);
+  }
+
   private static Stage<Event> forwardEvents(
       EventStream<Event> events,
       Predicate<Event> isFailing,
@@ -606,6 +647,10 @@ class DataflowFallbackClockTest {
   }
 
   private void fallBackWithALatePartition() {
+    fallBackWithALatePartition(1500);
+  }
+
+  private void fallBackWithALatePartition(long maxDurationMillis) {
     cluster.source.getFirstSplitOutage().activateFor(Duration.ofHours(1));
     long startMillis = cluster.events.getWallMillis();
     checkpoints.startFallback();
@@ -615,7 +660,7 @@ class DataflowFallbackClockTest {
     checkpoints.waitUntilRegained();
     assertThat(cluster.events.getWallMillis() - startMillis)
         .as("simulated duration of the fallback")
-        .isLessThan(1500);
+        .isLessThan(maxDurationMillis);
   }
 
   private void assertCountsAbove(int stageIndex, List<Long> minCounts, int maxExcess) {
