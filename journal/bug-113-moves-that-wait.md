@@ -1,4 +1,4 @@
-# Bug 113: two kinds of move waited without a limit
+# Bug 113: two kinds of move waited without a limit (partly open)
 
 **Found by** the work in stragglers.md and handoff.md.
 
@@ -10,7 +10,7 @@
 A rule that removed a busy, slow worker whose threads wait for a core for under 20% of their time was built and dropped. On real processes such a worker waited for 26-61% on 4 shared cores, so the rule did not apply.
 That worker stayed for a run of 100 s once without the rule and once with it, and left after 60 s in a third run.
 Now a worker is removed after 90 s of slowness if its machine's workers use at most 65% of the processors, and only one worker or a tenth of all was slow at once. The mass evictions of c92d8e4 came after 5 s, among many slow workers.
-A worker on a machine that the job saturates stays, as before: it cannot be told from a healthy one.
+On a busier machine it stays, because it cannot be told from a healthy, saturated one. That part is open, with an expected failure.
 
 **Cost.** One field in the log. Rebalancing, and all moves of a job without backups, still wait for the store.
 

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.runtime.CpuContention;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
@@ -89,6 +90,14 @@ class StragglerDetectorTest {
 
       assertThat(detector.findStragglers(members, false, nowNanos)).isEmpty();
     }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "113", message = "seconds until the slow worker is found")
+  void findsWorkerThatIsSlowFromItsStartOnAMostlyBusyMachineDuringABacklog() {
+    assertThat(runUntilVerdict(600, createSlowLoad(STEADY_RATE, 1, 0.7), false))
+        .as("seconds until the slow worker is found")
+        .isPresent();
   }
 
   @Test

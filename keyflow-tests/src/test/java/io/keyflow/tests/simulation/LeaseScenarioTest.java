@@ -7,6 +7,7 @@ import io.keyflow.tests.simulation.cluster.SimulatedCoordinator;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
 import io.keyflow.tests.simulation.fault.FaultKind;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -115,6 +116,22 @@ class LeaseScenarioTest extends SimulationScenario {
         .hasSize(expectedMemberCount)
         .containsAll(cluster.getWorkers().subList(isolatedCount, 9));
     driver.verifyFinalState();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "most-workers-lack-leases", message = "time until all keys are served")
+  void servesWithinFiveSecondsIfMostWorkersReachOnlyTheLeader() {
+    startCluster(9);
+
+    for (int index = 0; index < 8; index++) {
+      cluster
+          .getNetwork()
+          .isolateHost(getWorker(index).getName(), getFollowerHosts()::contains, PERMANENT);
+    }
+
+    assertThat(driver.waitUntilServing(2))
+        .as("time until all keys are served")
+        .isLessThan(Duration.ofSeconds(5));
   }
 
   @Test
