@@ -229,7 +229,9 @@ final class DeferredKeys {
     }
   }
 
-  /** Returns whether an event's timer is due in a long interval that also has the next event. */
+  /**
+   * Returns whether an event's timer may be due in a long interval that also has the next event.
+   */
   private static boolean hasUnknownTimerOrder(
       List<RangedEvent> events, long delayMillis, ReplayClock clock) {
     ReplayTimeline timeline = clock.getTimeline();
@@ -245,10 +247,12 @@ final class DeferredKeys {
       ReplayTimeline.Barrier start = timeline.getBarrier(startIndex);
       ReplayTimeline.Barrier end = timeline.getBarrier(endIndex);
       long previousMillis = clock.getProcessingMillis(events.get(index - 1).range());
-      if (start.minProcessingMillis() - previousMillis < delayMillis
-          && end.maxProcessingMillis() - previousMillis >= delayMillis
-          && end.maxJobMillis() - start.maxJobMillis()
-              >= Math.min(delayMillis, MAX_BARRIER_INTERVAL_MILLIS)) {
+      long intervalMillis = end.maxJobMillis() - start.maxJobMillis();
+      // A later event can register another delay, so a long interval counts in any case.
+      if (intervalMillis >= MAX_BARRIER_INTERVAL_MILLIS
+          || (intervalMillis >= delayMillis
+              && start.minProcessingMillis() - previousMillis < delayMillis
+              && end.maxProcessingMillis() - previousMillis >= delayMillis)) {
         return true;
       }
     }

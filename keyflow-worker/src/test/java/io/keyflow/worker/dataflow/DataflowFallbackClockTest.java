@@ -580,6 +580,41 @@ class DataflowFallbackClockTest {
     assertThat(readCounts(1).getFirst()).isEqualTo(1);
   }
 
+  @Test
+  void firesNoShorterTimerOfALaterEventInALongIntervalWithoutBarriers() {
+    startJob(1, job -> countTimers("first", readEvents(job), Event::key, TimerFunction.INACTIVITY));
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 5000).toJson());
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 2000).toJson());
+    checkpoints.replicateCheckpoints(1);
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 3_600_000).toJson());
+    cluster.advanceMillis(3000);
+    checkpoints.replicateCheckpoints(8);
+
+    fallBackWithALatePartition(6000);
+
+    assertThat(readCounts(0).getFirst()).isZero();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "fallback-fires-deleted-timer",
+      message = "fired timers after the fallback")
+  void firesNoTimerThatWasDeletedJustBeforeItWasDue() {
+    startJob(1, job -> countTimers("first", readEvents(job), Event::key, TimerFunction.INACTIVITY));
+    cluster.advanceMillis(200);
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 1200).toJson());
+    cluster.advanceMillis(50);
+    checkpoints.replicateCheckpoint();
+    checkpoints.replicateCheckpoints(4);
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 3_600_000).toJson());
+    checkpoints.replicateCheckpoints(2);
+    assertThat(readCounts(0).getFirst()).isZero();
+
+    fallBackWithALatePartition();
+
+    assertThat(readCounts(0).getFirst()).as("fired timers after the fallback").isZero();
+  }
+
   private static Stage<Event> forwardEvents(
       EventStream<Event> events,
       Predicate<Event> isFailing,
