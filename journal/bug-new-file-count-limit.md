@@ -18,6 +18,6 @@
 
 **Cost.** Each coordinator's write buffer has 16 MiB of direct memory. Entries this large are slow: on 4 cores of an overloaded machine, the term rose from 2 to 11 in 80 s with 32,000 files. The docs still advise hundreds of files.
 
-**Tests.** `LogEntrySizeTest.addsAllSplitsWhoseActualPositionsFitInOneEntry`, an expected failure before, and `RatisLogTest.recoversACommandOfTheMaximumSize`. The three steps differ only in speed, and have no test.
+**Tests.** `LogEntrySizeTest.addsAllSplitsWhoseActualPositionsFitInOneEntry`, an expected failure before, and `RatisLogTest.recoversACommandOfTheMaximumSize`. `WorkerConnectionTest`, `JsonLinesSourceTest.probesOnlySomeFilesOfALargeDirectory` and `AssignmentPlannerTest.movesHalfOfVeryManySplitsToAJoiningWorker` fail without their fixes, the last at its timeout of 120 s.
 
 **Rerun.** With three coordinators, counts were exact for 20,000 and 32,000 files, and after a worker's kill and return. 0.2.0 read the 20,000, and had 20,592 of the 32,000 after 77 s. One run each.

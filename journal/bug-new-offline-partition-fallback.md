@@ -10,6 +10,6 @@
 
 **Cost.** The paused workers' keys then wait for up to 10 s, as in 0.2.0. A custom connector that lists offline splits must implement the method to get that wait.
 
-**Tests.** `PausedWorkerScenarioTest.waitsForPausedCopiesThatIncludeTheReaderOfAnOfflinePartition`, an expected failure before, and `BrokerFaultTest` for the Kafka listing.
+**Tests.** `PausedWorkerScenarioTest.waitsForPausedCopiesThatIncludeTheReaderOfAnOfflinePartition`, an expected failure before, and `BrokerFaultTest` for the Kafka listing. `...TheReaderOfADeletedSplit` fails without the check for missing splits.
 
 **On real processes.** The partition's only broker was stopped 1 s before a pause of 6 s. There was no rollback, but neither was there without the fix, so only the simulation shows the bug.

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.connectors.CollectingHandler;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +96,26 @@ class JsonLinesSourceTest {
     appendText("input.jsonl", "1}\n");
     assertThat(readToEnd(reader)).containsExactly("{\"a\":1}");
     assertThat(reader.getSplitFailure(0)).isNull();
+  }
+
+  /** Each file that is opened allocates a buffer for its first line. */
+  @Test
+  void probesOnlySomeFilesOfALargeDirectory() throws IOException {
+    for (int index = 0; index < 5000; index++) {
+      appendText("input-" + index, "[" + "1".repeat(4000) + "]\n");
+    }
+    var source = new JsonLinesSource(directory);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    assertThat(source.createEnumerator().discoverSplits()).hasSize(5000);
+    long listingEndBytes = threads.getCurrentThreadAllocatedBytes();
+    source.createProbe().checkAccess();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - listingEndBytes)
+        .isLessThan((listingEndBytes - startBytes) / 2);
+    assertThatThrownBy(new JsonLinesSource(directory.resolve("missing")).createProbe()::checkAccess)
+        .hasMessageContaining("does not exist");
   }
 
   @Test

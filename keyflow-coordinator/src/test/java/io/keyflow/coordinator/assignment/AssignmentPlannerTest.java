@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.AssignmentUpdate;
 import io.keyflow.protocol.control.WorkerAssignment;
@@ -15,8 +16,10 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +47,28 @@ class AssignmentPlannerTest {
         .extracting(worker -> worker.getWorker().getMachine())
         .hasSize(25)
         .doesNotHaveDuplicates();
+  }
+
+  /** This takes seconds, but a step that is quadratic in the splits would seem to hang. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void movesHalfOfVeryManySplitsToAJoiningWorker() {
+    List<SplitId> splits =
+        IntStream.range(0, 300_000)
+            .mapToObj(
+                index -> SplitId.newBuilder().setSource("scans").setSplit("file-" + index).build())
+            .toList();
+    BiFunction<Assignment, Integer, Assignment> planForWorkers =
+        (current, workerCount) ->
+            new AssignmentPlanner(
+                    KeyGroups.COUNT, current, current, 0, Map.of(), Map.of(), LoadProfile.NONE)
+                .planAssignment(createWorkers(workerCount), splits)
+                .orElseThrow();
+    Assignment before = planForWorkers.apply(EMPTY, 1);
+
+    List<Move> moves = Move.listMoves(before, planForWorkers.apply(before, 2));
+
+    assertThat(moves.stream().map(move -> move.splits().size())).containsExactly(splits.size() / 2);
   }
 
   @Test

@@ -56,6 +56,7 @@ public final class SimulatedSource {
   private final Set<String> copySplitIds = new HashSet<>();
   private @Nullable IOException readFailure;
   private int createdReaderCount;
+  private int firstListedSplit;
   private boolean isLagKnown = true;
   private boolean hasFingerprints;
   private boolean identifiesData;
@@ -82,6 +83,11 @@ public final class SimulatedSource {
   /** Makes split 0 unreadable for every node, like a partition without a leader. */
   public FaultPeriod getFirstSplitOutage() {
     return firstSplitOutage;
+  }
+
+  /** Makes discoveries omit split 0, like a deleted file. */
+  public void hideFirstSplit() {
+    firstListedSplit = 1;
   }
 
   public int getSplitCount() {
@@ -216,7 +222,7 @@ public final class SimulatedSource {
               events.runFor(Duration.ofMillis(10));
             }
             checkReachable(nodeOutage);
-            return IntStream.range(0, splits.size())
+            return IntStream.range(firstListedSplit, splits.size())
                 .mapToObj(
                     split ->
                         new SplitPosition(

@@ -124,6 +124,18 @@ class PausedWorkerScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void waitsForPausedCopiesThatIncludeTheReaderOfADeletedSplit() {
+    startCluster(6);
+    runForSeconds(6);
+    cluster.getSource().hideFirstSplit();
+
+    pauseOwnerAndBackup();
+    events.runFor(LIMIT);
+
+    assertThat(getAttempt()).as("the attempt during the pause").isOne();
+  }
+
+  @Test
   void waitsForPausedCopiesIfAnOfflinePartitionWasReportedBeforeThePause() {
     startCluster(6);
     cluster.getSource().getFirstSplitOutage().activateFor(PERMANENT);
