@@ -8,7 +8,7 @@
 
 **Cost.** `SSUBSCRIBE` no longer answers `-CROSSSLOT` or `-CLUSTERDOWN`.
 
-**Limit.** By reading, Lettuce still only logs `-TRYAGAIN` if all channels of the connection have one slot and the worker's memory for subscriptions is full.
+**Still open: `lettuce-refused-resubscription`.** By reading, Lettuce still only logs `-TRYAGAIN` if all channels of the connection have one slot and the worker's memory for subscriptions is full. Ending the subscription instead would hide the cause from all other clients. `SubscriptionMemoryTest`, an expected failure, shows the reply; it was not run with Lettuce.
 
 **Test.** `SubscriptionTest.subscribesToKeysOfSeveralSlots`, `endsTheKeysOfSeveralSlotsThatAnotherNodeOwns` and `endsANewSubscriptionWithoutATable`. The first two were seen to fail without the fix.
 

@@ -9,9 +9,11 @@ import com.sun.management.ThreadMXBean;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.codec.JsonFallback;
 import io.keyflow.api.codec.JsonName;
+import io.keyflow.api.codec.Omittable;
 import io.keyflow.api.format.SourceFormat;
 import io.keyflow.api.format.ValueEncoder;
 import io.keyflow.registry.SchemaRegistry;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.connector.FakeSchemaRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -567,6 +569,26 @@ class AvroFormatsTest {
 
     assertWritesField(time, "[" + millis + ",'string']", "{'string':'1970-01-01T08:00:01+08:00'}");
     assertWritesField(time, "[" + millis + ",'boolean']", "{'long':1000}");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "avro-absent-becomes-null", message = "the absent component")
+  void keepsOrRefusesAnAbsentComponent() throws IOException {
+    record Patch(Omittable<String> value) {}
+    var expected = new Patch(Omittable.absent());
+    String avroType = "['null','string']";
+    assertWritesField(new Patch(Omittable.of(null)), avroType, "null");
+    byte[] avro;
+    try {
+      avro = writeField(expected, avroType);
+    } catch (IllegalArgumentException e) {
+      assertThat(e).hasMessageContaining("absent");
+      return;
+    }
+
+    assertThat(decodeRecord(AvroFormats.createFormat(parseField(avroType), Patch.class), avro))
+        .as("the absent component")
+        .isEqualTo(expected);
   }
 
   private static <T> T readField(String avroType, String json, Class<T> type) throws IOException {

@@ -54,7 +54,7 @@ class RespFuzzTest {
   }
 
   /** Returns the replies without the connection ID. Fails if the handler throws an exception. */
-  private static String collectReplies(byte[] input, int packetSize) {
+  static String collectReplies(byte[] input, int packetSize) {
     var channel = new EmbeddedChannel();
     var backend = new SingleWorkerBackend();
     var locations = new LocationService(backend, ADDRESS, METRICS);
