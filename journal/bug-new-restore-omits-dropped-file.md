@@ -10,4 +10,4 @@
 
 **Cost.** A restore of older or empty state verifies the replaced positions too. An unrelated cluster's savepoint with a lower ID than the last drop needs `--skip-missing-input`.
 
-**Test.** `RestoreChecksTest`, `ReplacedPositionsTest`, `SkippedInputTest`. The tester's five cases passed, in one run each.
+**Test.** `RestoreChecksTest`, `ReplacedPositionsTest`, `SkippedInputTest` and `SharedHeaderRestoreTest`, which all failed with the fixes reverted. The tester's five cases passed, in one run each.

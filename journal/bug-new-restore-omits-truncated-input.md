@@ -10,4 +10,4 @@
 
 **Cost and limits.** An operator also decides about the records of the topic's other partitions. A shortened file is reported without a refusal, because removing a wrong line looks the same.
 
-**Test.** `ReplacedPositionsTest.reportsTruncatedInputAndKeepsItsRecords`. The reused name has only the tester's case. The tester's four cases passed, in one run each.
+**Test.** `ReplacedPositionsTest.reportsTruncatedInputAndKeepsItsRecords` and `SharedHeaderRestoreTest`, which both failed with the fixes reverted. The tester's four cases passed, in one run each.

@@ -3,10 +3,12 @@ package io.keyflow.coordinator.savepoint;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.PositionVerifier;
+import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,9 @@ final class ModelSource implements Source {
 
   final Map<String, Split> splitsByName = new TreeMap<>();
   final boolean hasFiles;
+
+  /** Whether the length of a completely read file stands in for its fingerprint. */
+  boolean matchesFilesByLength;
 
   ModelSource(boolean hasFiles) {
     this.hasFiles = hasFiles;
@@ -59,18 +64,28 @@ final class ModelSource implements Source {
 
   @Override
   public PositionVerifier createPositionVerifier() {
-    return resume -> {
-      SplitPosition start = getStart(resume.position().splitId());
-      int endOffset = getSplit(start.splitId()).eventIds.size();
-      if (start.identity().equals(resume.position().identity())
-          && resume.position().offset() > endOffset) {
-        return Optional.of(
-            new PositionVerifier.Repair(start.withOffset(endOffset), "it was truncated"));
+    return new PositionVerifier() {
+      @Override
+      public Match matchSplit(ResumePosition read, String splitId) throws IOException {
+        return matchesFilesByLength && read.position().offset() != getSplit(splitId).eventIds.size()
+            ? Match.NONE
+            : PositionVerifier.super.matchSplit(read, splitId);
       }
-      return start.identity().equals(resume.position().identity())
-              && start.offset() <= resume.position().offset()
-          ? Optional.empty()
-          : Optional.of(new PositionVerifier.Repair(start, "its input is gone"));
+
+      @Override
+      public Optional<Repair> verifyPosition(ResumePosition resume) {
+        SplitPosition start = getStart(resume.position().splitId());
+        int endOffset = getSplit(start.splitId()).eventIds.size();
+        if (start.identity().equals(resume.position().identity())
+            && resume.position().offset() > endOffset) {
+          return Optional.of(
+              new PositionVerifier.Repair(start.withOffset(endOffset), "it was truncated"));
+        }
+        return start.identity().equals(resume.position().identity())
+                && start.offset() <= resume.position().offset()
+            ? Optional.empty()
+            : Optional.of(new PositionVerifier.Repair(start, "its input is gone"));
+      }
     };
   }
 
