@@ -29,6 +29,7 @@ import java.util.List;
  * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
  *           | 3 watermark caughtUp:u8 readUpTo:i64 hasPostponedOutput:u8
  * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 heldLimit:i64 firstJump:i64
+ *             event:i64
  * </pre>
  */
 final class ShuffleCodec {
@@ -204,13 +205,15 @@ final class ShuffleCodec {
         .writeLong(watermark.idleReadUpToNanos())
         .writeLong(watermark.timerLimitMillis())
         .writeLong(watermark.heldLimitMillis())
-        .writeLong(watermark.firstJumpMillis());
+        .writeLong(watermark.firstJumpMillis())
+        .writeLong(watermark.eventMillis());
   }
 
   private static Watermark decodeWatermark(ByteBuf frame) {
     return new Watermark(
         frame.readLong(),
         frame.readBoolean(),
+        frame.readLong(),
         frame.readLong(),
         frame.readLong(),
         frame.readLong(),

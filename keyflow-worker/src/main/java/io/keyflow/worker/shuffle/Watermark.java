@@ -13,6 +13,7 @@ package io.keyflow.worker.shuffle;
  * @param firstJumpMillis the least watermark that a split in its first jump would have if that were
  *     trusted, or {@link #NO_FIRST_JUMP}. The other components omit such splits until {@link
  *     #applyFirstJumps}
+ * @param eventMillis {@code millis} without the idle advance of sources
  */
 public record Watermark(
     long millis,
@@ -20,7 +21,8 @@ public record Watermark(
     long idleReadUpToNanos,
     long timerLimitMillis,
     long heldLimitMillis,
-    long firstJumpMillis) {
+    long firstJumpMillis,
+    long eventMillis) {
   public static final long NO_FIRST_JUMP = Long.MAX_VALUE;
   public static final long NO_TIMER_LIMIT = Long.MAX_VALUE;
   public static final long NO_IDLE_SPLIT = Long.MAX_VALUE;
@@ -42,13 +44,26 @@ public record Watermark(
       long idleReadUpToNanos,
       long timerLimitMillis,
       long heldLimitMillis) {
-    this(millis, isIdle, idleReadUpToNanos, timerLimitMillis, heldLimitMillis, NO_FIRST_JUMP);
+    this(
+        millis,
+        isIdle,
+        idleReadUpToNanos,
+        timerLimitMillis,
+        heldLimitMillis,
+        NO_FIRST_JUMP,
+        millis);
   }
 
   /** Returns the watermark of an active split whose first jump, to {@code millis}, is pending. */
   public static Watermark ofFirstJump(long millis) {
     return new Watermark(
-        Long.MIN_VALUE, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, Long.MAX_VALUE, millis);
+        Long.MIN_VALUE,
+        true,
+        NO_IDLE_SPLIT,
+        NO_TIMER_LIMIT,
+        Long.MAX_VALUE,
+        millis,
+        Long.MIN_VALUE);
   }
 
   public boolean hasFirstJump() {
@@ -56,13 +71,13 @@ public record Watermark(
   }
 
   /**
-   * Follows the first jumps as far as the other splits have advanced. Otherwise, a series of new
-   * splits would stop event time. Call it once all input of a stage is merged.
+   * Follows the first jumps as far as the other splits' events have advanced. Otherwise, a series
+   * of new splits would stop event time. Call it once all input of a stage is merged.
    */
   public Watermark applyFirstJumps() {
     return hasFirstJump()
         ? new Watermark(
-            Math.min(millis, firstJumpMillis),
+            Math.min(eventMillis, firstJumpMillis),
             false,
             idleReadUpToNanos,
             timerLimitMillis,
@@ -85,7 +100,20 @@ public record Watermark(
             idleReadUpToNanos,
             timerLimitMillis,
             heldLimitMillis,
-            firstJumpMillis);
+            firstJumpMillis,
+            Math.min(eventMillis, maxMillis));
+  }
+
+  /** Returns this idle watermark, advanced to {@code newMillis} without an event. */
+  public Watermark advanceWhileIdle(long newMillis) {
+    return new Watermark(
+        newMillis,
+        isIdle,
+        idleReadUpToNanos,
+        timerLimitMillis,
+        heldLimitMillis,
+        firstJumpMillis,
+        eventMillis);
   }
 
   /**
@@ -94,13 +122,15 @@ public record Watermark(
    */
   public Watermark mergeWith(Watermark other) {
     boolean selectsOther = isIdle == other.isIdle ? (millis < other.millis) == isIdle : isIdle;
+    long selectedMillis = selectsOther ? other.millis : millis;
     return new Watermark(
-        selectsOther ? other.millis : millis,
+        selectedMillis,
         isIdle && other.isIdle,
         Math.min(idleReadUpToNanos, other.idleReadUpToNanos),
         Math.min(timerLimitMillis, other.timerLimitMillis),
         Math.min(heldLimitMillis, other.heldLimitMillis),
-        Math.min(firstJumpMillis, other.firstJumpMillis));
+        Math.min(firstJumpMillis, other.firstJumpMillis),
+        isIdle && other.isIdle ? Math.max(eventMillis, other.eventMillis) : selectedMillis);
   }
 
   /** Returns this watermark for a monotonic clock that is {@code offsetNanos} ahead. */
@@ -113,6 +143,7 @@ public record Watermark(
             idleReadUpToNanos + offsetNanos,
             timerLimitMillis,
             heldLimitMillis,
-            firstJumpMillis);
+            firstJumpMillis,
+            eventMillis);
   }
 }

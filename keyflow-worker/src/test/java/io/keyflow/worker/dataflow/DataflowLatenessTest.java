@@ -66,6 +66,27 @@ class DataflowLatenessTest {
     assertAdvanceWithNewPartitions(3, /* staysActive= */ true);
   }
 
+  @Test
+  void trustsNoFirstJumpByTheIdleAdvanceOfAnotherTask() {
+    cluster.source.addSplit();
+    cluster.startJob(
+        job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME.withIdleAdvance())),
+        2,
+        Map.of());
+    for (int second = 0; second < 23; second++) {
+      cluster.source.appendRecord(0, formatEvent(1000L * second));
+      cluster.advanceMillis(1000);
+    }
+    cluster.advanceMillis(7000);
+    cluster.source.appendRecord(1, formatEvent(Duration.ofHours(8).toMillis()));
+    cluster.advanceMillis(6000);
+
+    cluster.source.appendRecord(1, formatEvent(23_000));
+    cluster.advanceMillis(1000);
+
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(25);
+  }
+
   private void assertAdvanceWithNewPartitions(int workerCount, boolean staysActive) {
     cluster.startJob(
         job -> countPunctualEvents(readEvents(job).withEventTime(EVENT_TIME)),

@@ -511,9 +511,7 @@ final class SourceEpoch<T> {
     long idleUntilMillis =
         clock.getWallMillis()
             - Progress.computeLagMillis(watermark.idleReadUpToNanos(), clock.getElapsedNanos());
-    return new Watermark(
-        declaration.advanceWatermark(watermark.millis(), idleUntilMillis, idleUntilMillis),
-        true,
-        watermark.idleReadUpToNanos());
+    return watermark.advanceWhileIdle(
+        declaration.advanceWatermark(watermark.millis(), idleUntilMillis, idleUntilMillis));
   }
 }
