@@ -10,7 +10,7 @@
 
 **Cost and limits.** A file under 8 KiB that 0.2.0 has read gains no prefix checksums, as was already so for larger ones. Its rotations and edits are judged without them. A fingerprint of under 32 bytes of a file still becomes v2, and can grow.
 
-**Test.** `FileEditTest.keepsTheSizeOfAFingerprintOfFormatV1` fails without the fix. `LogEntrySizeTest.checkpointsAllStoredSplitsAlthoughTheyExceedTheLimit` shows that the coordinator keeps 24,000 stored splits through a leader change and a recovery.
+**Test.** `FileEditTest.keepsTheSizeOfAFingerprintOfFormatV1` fails without the fix. `LogEntrySizeTest.checkpointsAllStoredSplitsAlthoughTheyExceedTheLimit` shows that the coordinator keeps 50,000 stored splits through a leader change and a recovery.
 
 [A later fix](bug-new-rotation-with-old-fingerprint.md) replaced this one and its first test, once log entries could have 16 MiB.
 

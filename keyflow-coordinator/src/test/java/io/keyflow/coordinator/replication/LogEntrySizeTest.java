@@ -23,15 +23,18 @@ import org.junit.jupiter.api.Test;
 class LogEntrySizeTest {
   private static final int LARGE_SPLIT_COUNT = 24_000;
 
+  /** More splits than {@code SplitBudget} admits. */
+  private static final int EXCESSIVE_SPLIT_COUNT = 50_000;
+
   private final LeaderFixture leader = new LeaderFixture(2, Map.of());
 
   @Test
   void addsOnlyTheSplitsThatFitInOneEntryAndNamesTheRest() {
-    IntStream.range(0, 50_000).forEach(_ -> leader.source.addSplit());
+    IntStream.range(0, EXCESSIVE_SPLIT_COUNT).forEach(_ -> leader.source.addSplit());
 
     leader.waitUntil(() -> leader.getMetadata().getInput().getSplitsCount() > 2);
 
-    int omittedCount = 50_002 - leader.getMetadata().getInput().getSplitsCount();
+    int omittedCount = EXCESSIVE_SPLIT_COUNT + 2 - leader.getMetadata().getInput().getSplitsCount();
     assertThat(omittedCount).isBetween(1, 15_000);
     assertThat(leader.getStatus().waitReasons())
         .anyMatch(
@@ -53,7 +56,7 @@ class LogEntrySizeTest {
   @Test
   void checkpointsAllStoredSplitsAlthoughTheyExceedTheLimit() {
     AddSplits.Builder added = AddSplits.newBuilder();
-    for (int index = 2; index < LARGE_SPLIT_COUNT; index++) {
+    for (int index = 2; index < EXCESSIVE_SPLIT_COUNT; index++) {
       leader.source.addSplit();
       added.addSplits(
           SplitPosition.newBuilder()
@@ -76,7 +79,7 @@ class LogEntrySizeTest {
             leader.getMetadata().getInput().getSplitsList().stream()
                 .filter(split -> split.getNextOffset() == leader.getDurableId())
                 .count())
-        .isEqualTo(LARGE_SPLIT_COUNT);
+        .isEqualTo(EXCESSIVE_SPLIT_COUNT);
   }
 
   @Test

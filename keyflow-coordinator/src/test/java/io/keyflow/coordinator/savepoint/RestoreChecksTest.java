@@ -50,7 +50,9 @@ class RestoreChecksTest extends RestoreScenario {
     cluster = startCluster("first", log.build());
     cluster.completeCheckpoint(10, "alerts");
     cluster.restoreState(SKIP_MISSING_INPUT);
-    cluster.writeSavepoint("later");
+    if (logLossCount > 0) {
+      cluster.writeSavepoint("later");
+    }
     for (int count = 0; count < logLossCount; count++) {
       loseLog();
       assertThat(cluster.restoreState(requestSavepoint("later", false)).skippedInput()).isEmpty();

@@ -558,7 +558,7 @@ class RestoredRecordsTest extends RestoreScenario {
     assertThat(
             listRecords().stream().filter(record -> record.path("replayable").asBoolean()).count())
         .as("replayable records")
-        .isLessThan(2);
+        .isOne();
   }
 
   private void recreateTopicOfAHeldEvent() throws IOException {

@@ -62,9 +62,10 @@ class DataflowExpiryTest {
     cluster.close();
   }
 
-  @Test
-  void keepsAKeyOfALostCheckpointExpiredButNotOneThatWasRenewed() {
-    fallBackAfterExpiry(() -> {});
+  @ParameterizedTest
+  @ValueSource(ints = {0, Integer.MAX_VALUE})
+  void keepsAKeyOfALostCheckpointExpiredButNotOneThatWasRenewed(int maxHistoryBytes) {
+    fallBackAfterExpiry(maxHistoryBytes, () -> {});
 
     assertThat(cluster.readCount(0, KEY)).isZero();
     assertThat(cluster.readCount(0, OTHER_KEY)).isEqualTo(2);
@@ -72,14 +73,14 @@ class DataflowExpiryTest {
 
   @Test
   void replaysAnEventAfterTheExpiryOfItsKey() {
-    fallBackAfterExpiry(() -> appendRecord(0, KEY, -1));
+    fallBackAfterExpiry(Integer.MAX_VALUE, () -> appendRecord(0, KEY, -1));
 
     assertThat(cluster.readCount(0, KEY)).as("count since the expiry").isEqualTo(1);
   }
 
   /** Loses a checkpoint in which {@code KEY} has expired, and {@code OTHER_KEY} was renewed. */
-  private void fallBackAfterExpiry(Runnable afterExpiry) {
-    var checkpoints = new LostCheckpoints(cluster, Integer.MAX_VALUE);
+  private void fallBackAfterExpiry(int maxHistoryBytes, Runnable afterExpiry) {
+    var checkpoints = new LostCheckpoints(cluster, maxHistoryBytes);
     appendRecord(0, KEY, -1);
     appendRecord(0, OTHER_KEY, -1);
     cluster.advanceMillis(TTL_SECONDS * 1000L - 2000);
