@@ -16,3 +16,7 @@ Found by an independent tester (a model). An enum's creator changed a constant, 
 
 **A third tester (a model).** Components were still dropped, and converters skipped or swapped, by creators with implicit names or another parameter count, by a second constructor and by `@JsonSetter`'s handling of nulls.
 Parameters are now matched by their JSON names, and a null is kept where the component's type allows it. Four more records in `CodecRulesTest` failed before that fix. On real processes, all 8 of that tester's records are equal.
+
+**A fourth tester (a model).** `@JsonSetter` still skipped the nulls of a nested list, and a creator's `Number` parameter got the converted value instead of the wire value. Both are fixed, with two more records that failed before. That case was not rerun on real processes.
+
+**Still open: `creator-defaults-empty-component`.** A creator or any-setter that omits an optional component supplies its own value if the job's is empty. The JSON then lacks that property, exactly as it does for an application's record whose creator derives the component. The client cannot tell the two apart. `AnnotatedRecordTest.keepsAnEmptyComponentThatACreatorOmits` is an expected failure.

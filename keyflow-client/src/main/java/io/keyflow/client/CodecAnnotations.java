@@ -17,6 +17,7 @@ import io.keyflow.codec.NullableTypes;
 import io.keyflow.codec.SealedType;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
+import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Executable;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
@@ -129,12 +130,33 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
     RecordComponent component =
         annotated instanceof AnnotatedParameter ? findComponent(annotated) : null;
     ValueDeserializer<Object> converter =
-        component == null
-                || !wrapPrimitive(annotated.getRawType())
-                    .isAssignableFrom(wrapPrimitive(component.getType()))
+        (component == null || !receivesConvertedValue(config, annotated, component))
             ? null
             : findWireConverter(component);
     return converter != null ? converter : super.findDeserializer(config, annotated);
+  }
+
+  /** A parameter whose type is a supertype of both forms receives the wire value. */
+  private static boolean receivesConvertedValue(
+      MapperConfig<?> config, Annotated parameter, RecordComponent component) {
+    ConvertedField field = ConvertedField.findConverter(component);
+    Class<?> parameterType = wrapPrimitive(parameter.getRawType());
+    Class<?> componentType = wrapPrimitive(component.getType());
+    return field != null
+        && parameterType.isAssignableFrom(componentType)
+        && (parameterType == componentType
+            || !config
+                .getTypeFactory()
+                .constructType(field.wireType().getType())
+                .isTypeOrSubTypeOf(parameterType));
+  }
+
+  private static boolean hasOptionalElements(AnnotatedType type) {
+    return type instanceof AnnotatedParameterizedType generic
+        && Stream.of(generic.getAnnotatedActualTypeArguments())
+            .anyMatch(
+                element ->
+                    CanonicalRecordReader.isOptionalType(element) || hasOptionalElements(element));
   }
 
   private static Class<?> wrapPrimitive(Class<?> type) {
@@ -165,13 +187,11 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
     if (component == null || setter.equals(JsonSetter.Value.empty())) {
       return setter;
     }
-    boolean hasOptionalElements =
-        component.getAnnotatedType() instanceof AnnotatedParameterizedType type
-            && Stream.of(type.getAnnotatedActualTypeArguments())
-                .anyMatch(CanonicalRecordReader::isOptionalType);
     return JsonSetter.Value.construct(
         CanonicalRecordReader.isOptional(component) ? Nulls.DEFAULT : setter.getValueNulls(),
-        hasOptionalElements ? Nulls.DEFAULT : setter.getContentNulls());
+        hasOptionalElements(component.getAnnotatedType())
+            ? Nulls.DEFAULT
+            : setter.getContentNulls());
   }
 
   /** Returns the component of a record's field, accessor or creator parameter, or null. */

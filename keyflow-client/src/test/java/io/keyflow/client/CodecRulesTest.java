@@ -260,6 +260,8 @@ class CodecRulesTest {
         new ConvertedProof(List.of(new Photo(1))),
         new WithIgnored("fragile"),
         new WithFactory("a", 7),
+        new WithNestedNulls(Optional.of(Arrays.asList("a", null))),
+        new WithWireParameter(new BigDecimal("12.50")),
         new WithImplicitNames("a", "fragile"),
         new WithSecondConstructor("a", "fragile"),
         new WithImplicitOrder(Instant.EPOCH, Instant.MAX),
@@ -522,6 +524,28 @@ class CodecRulesTest {
   void skipsANullThatTheElementTypeExcludes() {
     assertThat(readValue(WithSkippedNulls.class, "{\"tags\":[],\"labels\":[null]}"))
         .isEqualTo(new WithSkippedNulls(Omittable.absent(), List.of(), List.of()));
+  }
+
+  record WithNestedNulls(
+      @JsonSetter(contentNulls = Nulls.SKIP) Optional<List<@Nullable String>> tags) {}
+
+  static final class Cents implements FieldConverter<Long, BigDecimal> {
+    @Override
+    public BigDecimal fromWire(Long cents) {
+      return BigDecimal.valueOf(cents, 2);
+    }
+
+    @Override
+    public Long toWire(BigDecimal price) {
+      return price.movePointRight(2).longValueExact();
+    }
+  }
+
+  record WithWireParameter(@ConvertWith(Cents.class) BigDecimal price) {
+    @JsonCreator
+    static WithWireParameter createRecord(@JsonProperty("price") Number cents) {
+      return new WithWireParameter(BigDecimal.valueOf(cents.longValue(), 2));
+    }
   }
 
   record WithRequired(

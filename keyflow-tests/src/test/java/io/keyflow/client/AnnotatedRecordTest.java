@@ -13,6 +13,7 @@ import io.keyflow.api.codec.FieldConverter;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Omittable;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -154,6 +155,18 @@ class AnnotatedRecordTest {
                 assertRoundTrip(
                     OmittableElements.class, new OmittableElements(List.of(Omittable.absent()))))
         .hasMessageContaining("Omittable.absent() has no JSON form");
+  }
+
+  record Defaulted(String id, @Nullable String note) {
+    Defaulted(@JsonProperty("id") String id) {
+      this(id, "default note");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "creator-defaults-empty-component", message = "default note")
+  void keepsAnEmptyComponentThatACreatorOmits() {
+    assertRoundTrip(Defaulted.class, new Defaulted("a", null));
   }
 
   private static <T> void assertRoundTrip(Class<T> type, T expected) {
