@@ -14,6 +14,8 @@ Unit tests reproduced three more regressions, two of them from the tester's lead
 
 A second tester found three more on real processes. Deferred keys with a late periodic timer were never released: their later timers now wait for the release. Output that another partition had overtaken came after the timer that it had deleted: such a key now sees the present. A failing event overtook its key's earlier events: failing keys are now deferred without event time too.
 
+A comparison with the earlier code showed that timers from the system clock were no longer awaited. Such a call is now repeated, and its timer is awaited unless it stays the same.
+
 **Open** as `fallback-fires-deleted-timer`. An event that had deleted a timer less than one barrier interval before it was due can still be replayed after it. Replaying at the present time never did that to a new timer, but fired every overdue restored timer before all events.
 
 **Cost.** One hash table entry for each replayed key, up to 100,000 per task, and one byte in a progress element. Calls that see the present bring back the wait for their timers.

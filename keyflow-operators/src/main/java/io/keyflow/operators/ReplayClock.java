@@ -36,6 +36,7 @@ public final class ReplayClock {
   private final ReplayTimeline timeline;
   private final long lostDurationMillis;
   private final Map<Long, KeyTimes> timesByKeyHash = new HashMap<>();
+  private final Map<Long, Long> wallMillisByUndoneTimer = new HashMap<>();
   private KeyTimes otherKeyTimes;
   private long wallMillis;
   private boolean isInputComplete;
@@ -218,6 +219,11 @@ public final class ReplayClock {
       isTimerStep |= call.hasReadTime && call.processingMillis < wallMillis;
       maxTimerDelayMillis = Math.max(maxTimerDelayMillis, delayMillis);
     }
+    if (mayUseSystemClock(call)) {
+      maxPostponedTimerMillis = Math.max(maxPostponedTimerMillis, call.futureTimerMillis);
+      maxEventDelayMillis =
+          Math.max(maxEventDelayMillis, call.delayMillis + wallMillis - call.processingMillis);
+    }
     if (mayPostponeTimers) {
       maxPostponedTimerMillis = Math.max(maxPostponedTimerMillis, call.maxRegisteredMillis);
     }
@@ -283,6 +289,23 @@ public final class ReplayClock {
   /** Returns the latest timer of the replay that may first have been due at {@code millis}. */
   long addTimerDelay(long millis) {
     return Math.clamp(maxPostponedTimerMillis, millis, millis + getMaxDelayMillis());
+  }
+
+  long getWallMillis() {
+    return wallMillis;
+  }
+
+  /** Records the {@link ReplayedCall#futureTimerMillis} of a call that will be repeated. */
+  void recordUndoneTimer(long timestamp) {
+    wallMillisByUndoneTimer.put(timestamp, wallMillis);
+  }
+
+  /** A timer is absolute if an undone call has registered the same one at an earlier time. */
+  private boolean mayUseSystemClock(ReplayedCall call) {
+    return call.futureTimerMillis != NO_TIME
+        && !isNewInput(call.range)
+        && wallMillisByUndoneTimer.getOrDefault(call.futureTimerMillis, wallMillis)
+            >= wallMillis - 1;
   }
 
   long getLostDurationMillis() {

@@ -31,6 +31,9 @@ final class ReplayedCall {
   /** The least delay of those timers. */
   long minTimerDelayMillis = Long.MAX_VALUE;
 
+  /** The latest timer within the lost duration from the present, perhaps by the system clock. */
+  long futureTimerMillis = Long.MIN_VALUE;
+
   /** Whether the registration of such a timer undoes the call and defers its key. */
   boolean isDeferrable;
 
@@ -58,6 +61,13 @@ final class ReplayedCall {
 
   void recordTimer(TimeDomain domain, long timestamp) {
     if (domain == TimeDomain.PROCESSING_TIME
+        && timer == null
+        && !hasReadTime
+        && timestamp >= clock.getWallMillis()
+        && timestamp - clock.getWallMillis() <= clock.getLostDurationMillis()) {
+      futureTimerMillis = Math.max(futureTimerMillis, timestamp);
+    }
+    if (domain == TimeDomain.PROCESSING_TIME
         && timestamp >= processingMillis
         && timestamp - processingMillis <= clock.getLostDurationMillis()) {
       minTimerDelayMillis = Math.min(minTimerDelayMillis, timestamp - processingMillis);
@@ -66,6 +76,10 @@ final class ReplayedCall {
   }
 
   boolean needsDeferral() {
+    if (isDeferrable && futureTimerMillis != Long.MIN_VALUE) {
+      clock.recordUndoneTimer(futureTimerMillis);
+      return true;
+    }
     return isDeferrable && maxRegisteredMillis != Long.MIN_VALUE;
   }
 

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fallback repeats the expiries and timers of the lost checkpoints, without waiting (R2, K6). */
 class DataflowFallbackClockTest {
@@ -613,6 +614,42 @@ class DataflowFallbackClockTest {
     fallBackWithALatePartition();
 
     assertThat(readCounts(0).getFirst()).as("fired timers after the fallback").isZero();
+  }
+
+  /** An event's time is its absolute deadline, or 0 for one from the system clock. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForATimerFromTheSystemClockButNotForAnAbsoluteOne(boolean usesSystemClock) {
+    var function =
+        new KeyedFunction<Event, Event>() {
+          @Override
+          public void processEvent(Event event, KeyedContext<Event> context) {
+            context.registerTimer(
+                TimeDomain.PROCESSING_TIME,
+                event.time() == 0 ? cluster.events.getWallMillis() + 3000 : event.time());
+          }
+
+          @Override
+          public void onTimer(TimeDomain domain, long timestamp, KeyedContext<Event> context) {
+            context.get(COUNT).set(1L);
+          }
+        };
+    startJob(
+        1,
+        job ->
+            readEvents(job)
+                .keyBy(Event.class, Event::key)
+                .process("first", function)
+                .withState(COUNT)
+                .withView("first", COUNT));
+    long deadline = usesSystemClock ? 0 : cluster.events.getWallMillis() + 9000;
+    cluster.source.appendRecord(0, new Event(KEYS.getLast(), "", Long.MAX_VALUE / 2).toJson());
+    cluster.source.appendRecord(1, new Event(KEYS.getFirst(), "", deadline).toJson());
+    checkpoints.replicateCheckpoints(20);
+
+    fallBackWithALatePartition(usesSystemClock ? 4000 : 1500);
+
+    assertThat(readCounts(0).getFirst()).isEqualTo(usesSystemClock ? 1 : 0);
   }
 
   private static Stage<Event> forwardEvents(
