@@ -2,7 +2,7 @@
 
 ## Method
 
-Version 0.2.0 (472c5287) and commit 9ea2fb9e ran alternately, three times each, on a new guest with 32 AMD EPYC vCPUs (family 25) that ran nothing else. Files were on ext4.
+In each series, version 0.2.0 (472c5287) and one later commit ran alternately, three times each, on a new guest with 32 AMD EPYC vCPUs (family 25) that ran nothing else. Files were on ext4.
 Each commit used its own generator and client. There was no warm-up run and no `keyflow train`. A run is these two commands, each with a new cluster:
 
 ```sh
@@ -10,7 +10,36 @@ bin/keyflow bench --profile dense --parcels 500000 --seed 7 --drain --backlog 45
 bin/keyflow bench --profile dense --parcels 500000 --seed 7 --duration 20s --json r.json
 ```
 
-## Runs
+## The latest series: 0c8901c2
+
+Rows are in the order of execution. All 12 reports were valid, with 500,000 verified parcels, no violation, no needless rollback and no query that was not good.
+
+| `--drain` | Scans/s | Scans per CPU-second | Worker cores | Query p50 / p99 / p99.9, ms | Resident memory, GB |
+|---|---|---|---|---|---|
+| 0.2.0 | 2,747,420 | 357,877 | 7.677 | 0.631 / 29.6 / 53.0 | 8.62 |
+| 0c8901c2 | 2,988,842 | 388,161 | 7.700 | 0.651 / 29.6 / 44.5 | 8.26 |
+| 0.2.0 | 2,950,433 | 387,909 | 7.606 | 0.639 / 25.0 / 40.4 | 7.80 |
+| 0c8901c2 | 3,243,010 | 425,146 | 7.628 | 0.591 / 27.6 / 52.2 | 8.22 |
+| 0.2.0 | 3,731,034 | 489,894 | 7.616 | 0.543 / 22.7 / 37.4 | 7.27 |
+| 0c8901c2 | 3,241,608 | 427,540 | 7.582 | 0.551 / 25.5 / 51.5 | 7.97 |
+
+| 400,000 scans/s | Query p50 / p99 / p99.9, ms | Scan to queryable, p99, ms | Worker cores | Resident memory, GB |
+|---|---|---|---|---|
+| 0.2.0 | 0.250 / 1.975 / 6.111 | 26.1 | 4.053 | 5.72 |
+| 0c8901c2 | 0.251 / 2.079 / 5.695 | 25.5 | 4.015 | 5.84 |
+| 0.2.0 | 0.257 / 1.959 / 5.567 | 26.9 | 4.198 | 5.71 |
+| 0c8901c2 | 0.242 / 1.935 / 7.839 | 25.3 | 4.054 | 5.81 |
+| 0.2.0 | 0.243 / 2.255 / 7.263 | 24.8 | 3.920 | 5.78 |
+| 0c8901c2 | 0.263 / 2.399 / 8.383 | 26.1 | 4.245 | 5.86 |
+
+The median maximum rate of 0c8901c2 is 9.9% higher, which is no evidence of a gain: it is inside the range of 0.2.0, whose fastest drain was 36% faster than its slowest.
+The three pairs differ by +9%, +10% and -13%, so this series neither confirms nor excludes the loss of 10% in the series below.
+The guest's vCPUs waited for the host for 6.9-9.1 s in each run of 0.2.0 and for 1.0-1.5 s in each run of 0c8901c2, beside about 1,450 CPU-seconds used. The cause is unknown.
+At the steady rate, the ranges of latency and CPU overlap. Resident memory is 2% higher, and its ranges do not overlap.
+
+Commits after 0c8901c2 were not measured. They include changes to the keyed operator's deferred keys and replays.
+
+## The series of 9ea2fb9e
 
 Rows are in the order of execution. All 12 reports were valid, with 500,000 verified parcels, no violation, no needless rollback and no query that was not good.
 
@@ -32,17 +61,13 @@ Rows are in the order of execution. All 12 reports were valid, with 500,000 veri
 | 0.2.0 | 0.255 / 2.095 / 7.839 | 26.8 | 4.156 | 5.85 |
 | 9ea2fb9e | 0.252 / 2.111 / 6.847 | 24.8 | 4.168 | 5.78 |
 
-## Result
-
 The median maximum rate fell by 9.9%, and the scans per CPU-second by 10.2%. Every drain of 9ea2fb9e was slower than every drain of 0.2.0, but the size of the loss is uncertain:
 the three pairs differ by 2%, 10% and 15%. No profile was taken, so the cause is unknown. The runs at the steady rate show no cost.
 
-Commits after 9ea2fb9e were not measured. They include feebba38, which limits a connection's turn by CPU time, and e039da61, which replays a task's splits before new input.
-
-## An earlier series
+## The series of 4d63b9b1
 
 Three alternating runs of 0.2.0 and of the earlier commit 4d63b9b1, with the same options, showed no loss of maximum rate. Only their medians and ranges were recorded.
-The median of 0.2.0 itself differs by 6% between the two series, so they do not prove that the loss arose after 4d63b9b1.
+The median of 0.2.0 itself differs by 6% between this series and that of 9ea2fb9e, so they do not prove that the loss arose after 4d63b9b1.
 
 | | 0.2.0 | 4d63b9b1 |
 |---|---|---|
