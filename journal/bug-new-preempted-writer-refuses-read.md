@@ -1,6 +1,6 @@
 # Bug: a healthy owner refused a read while its writer was preempted
 
-**Found by:** the recorder's checker, with seed 90114. It has no number in BUGS.md.
+**Found by:** the recorder's checker, with seed 90114.
 
 **Symptom:** One query got `-TRYAGAIN The key's owner is recovering or has no lease` between two answers of the same worker. The lease had not lapsed, and the drain of that run began only 138 ms later.
 
