@@ -17,6 +17,7 @@ import io.keyflow.api.time.EventTime;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
+import io.keyflow.worker.shuffle.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -582,6 +583,28 @@ class DataflowFallbackClockTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "held-key-unknown-lag", message = "lag_ms after the fallback")
+  void reportsTheLagBehindAHeldKeyAfterAFallback() {
+    startJob(
+        1,
+        job ->
+            countEvents(
+                "second",
+                forwardEvents(readEvents(job), event -> event.time() < 0, _ -> {}),
+                Event::key));
+    cluster.source.appendRecord(1, new Event(KEYS.getFirst(), "", -1).toJson());
+    checkpoints.replicateCheckpoints(8);
+    assertThat(computeMaxLagMillis(1)).as("lag_ms before the fallback").isBetween(2000L, 60_000L);
+
+    checkpoints.startFallback();
+    checkpoints.waitUntilRegained();
+    checkpoints.replicateCheckpoints(8);
+
+    assertThat(computeMaxLagMillis(1)).isGreaterThanOrEqualTo(2000);
+    assertThat(computeMaxLagMillis(1)).as("lag_ms after the fallback").isLessThan(60_000);
+  }
+
+  @Test
   void firesNoShorterTimerOfALaterEventInALongIntervalWithoutBarriers() {
     startJob(1, job -> countTimers("first", readEvents(job), Event::key, TimerFunction.INACTIVITY));
     cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 5000).toJson());
@@ -741,6 +764,19 @@ class DataflowFallbackClockTest {
       assertThat(counts.get(index))
           .isBetween(minCounts.get(index), minCounts.get(index) + maxExcess);
     }
+  }
+
+  private long computeMaxLagMillis(int stageIndex) {
+    long maxLagMillis = 0;
+    for (TestWorker worker : cluster.members) {
+      long nowNanos = worker.environment.getClock().getElapsedNanos();
+      for (int taskIndex = 0; taskIndex < TestWorker.TASK_COUNT; taskIndex++) {
+        long readUpToNanos = worker.dataflow.getReadUpToNanos(stageIndex, taskIndex);
+        assertThat(readUpToNanos).isNotEqualTo(Progress.UNKNOWN_TIME);
+        maxLagMillis = Math.max(maxLagMillis, Progress.computeLagMillis(readUpToNanos, nowNanos));
+      }
+    }
+    return maxLagMillis;
   }
 
   private void appendEvent(Event event) {
