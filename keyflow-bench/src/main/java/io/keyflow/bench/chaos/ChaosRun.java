@@ -152,12 +152,13 @@ public final class ChaosRun {
     } finally {
       injector.undoFaults();
     }
+    long undoneMillis = LoadClock.getMillis();
     if (step.faults().stream().anyMatch(timed -> timed.fault().stopsKafka())) {
       try (var topic = new KafkaTopic(cluster.createLoadTarget())) {
-        var _ = topic.getEndOffsets(); // The fault of a killed broker ends when it answers again.
+        var _ = topic.getEndOffsets(); // The input has returned when the broker answers again.
       }
     }
-    long undoneMillis = LoadClock.getMillis();
+    long inputReturnMillis = LoadClock.getMillis();
     JobFaults.waitUntil(
         "all commands to be applied",
         () -> {
@@ -173,8 +174,10 @@ public final class ChaosRun {
                 && status.restoredCheckpointKind() == CheckpointKind.DURABLE
             ? AvailabilityLimit.combineFallbackLimits(faults, environment.hasBackups())
             : AvailabilityLimit.combineLimits(faults);
+    long faultEndMillis =
+        limit == AvailabilityLimit.UNTIL_INPUT_RETURNS ? inputReturnMillis : undoneMillis;
     AvailabilityRecord.Result result =
-        availability.finishPeriod(limit, availabilitySlack, undoneMillis, LoadClock.getMillis());
+        availability.finishPeriod(limit, availabilitySlack, faultEndMillis, LoadClock.getMillis());
     result
         .violation()
         .or(

@@ -65,6 +65,12 @@ class SavepointIT {
             .isGreaterThan(stoppedId);
 
         Files.move(savepoint, directory.resolve("removed"));
+        newCluster.restartNodes(NodeRole.COORDINATOR);
+        newCluster.restartNodes(NodeRole.WORKER);
+        traffic.produceEvents(1);
+        traffic.awaitExactState(newCluster);
+        traffic.awaitExactOutput();
+
         deployVersion(newCluster, "upgraded");
         traffic.produceEvents(1);
         traffic.awaitExactState(newCluster);

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How long a recovery from the durable checkpoint waits for the input that it has lost (R2). */
@@ -49,10 +50,12 @@ class FallbackScenarioTest extends SimulationScenario {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1KiB", "8MiB"})
-  void waitsForASlowReplayThatAdvances(String bufferSize) {
+  @CsvSource({"1KiB, 15", "8MiB, 15", "1KiB, 30", "8MiB, 30"})
+  void waitsForASlowReplayThatAdvances(String bufferSize, long recordCostMillis) {
     startAheadOfDurableCheckpoint(Map.of("shuffle.buffer-size", bufferSize));
-    cluster.getWorkers().forEach(worker -> worker.setRecordCost(Duration.ofMillis(30)));
+    cluster
+        .getWorkers()
+        .forEach(worker -> worker.setRecordCost(Duration.ofMillis(recordCostMillis)));
 
     assertThat(measureFallback()).isGreaterThan(TIMEOUT.multipliedBy(2));
 

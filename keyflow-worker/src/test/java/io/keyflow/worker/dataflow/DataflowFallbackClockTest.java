@@ -158,6 +158,36 @@ class DataflowFallbackClockTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void firesEveryLostTimerAfterARecoveryDuringTheReplay(long seed) {
+    List<List<Long>> lostCounts = runPeriodicTimers(seed);
+    long lostMillis = cluster.events.getWallMillis();
+
+    fallBackAndRecoverDuringTheReplay();
+
+    // The second recovery can lose the keys' times, and then waits for the timers.
+    int periodCount = (int) ((cluster.events.getWallMillis() - lostMillis) / PERIOD_MILLIS);
+    assertCountsAbove(0, lostCounts.getFirst(), periodCount + 2);
+    assertCountsAbove(1, lostCounts.getLast(), periodCount + 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 7, 8, 9, 10, 11})
+  void waitsForNoTimerAfterARecoveryDuringTheReplay(long seed) {
+    List<List<Long>> lostCounts = runPeriodicTimers(seed);
+
+    fallBackAndRecoverDuringTheReplay();
+
+    assertCountsAbove(0, lostCounts.getFirst(), 3);
+    assertCountsAbove(1, lostCounts.getLast(), 3);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "fallback-unknown-times", message = "excess over the lost count")
+  void waitsForNoTimerIfASecondRecoveryLosesTheTimesOfKeys() {
+    waitsForNoTimerAfterARecoveryDuringTheReplay(6);
+  }
+
+  /** Returns the fired timer counts of both stages at the last replicated checkpoint. */
+  private List<List<Long>> runPeriodicTimers(long seed) {
     startJob(
         seed,
         job ->
@@ -173,15 +203,7 @@ class DataflowFallbackClockTest {
         checkpoints.saveCheckpoint();
       }
     }
-    List<List<Long>> lostCounts = List.of(readCounts(0), readCounts(1));
-    long lostMillis = cluster.events.getWallMillis();
-
-    fallBackAndRecoverDuringTheReplay();
-
-    // The second recovery can lose the keys' times, and then waits for the timers.
-    int periodCount = (int) ((cluster.events.getWallMillis() - lostMillis) / PERIOD_MILLIS);
-    assertCountsAbove(0, lostCounts.getFirst(), periodCount + 2);
-    assertCountsAbove(1, lostCounts.getLast(), periodCount + 2);
+    return List.of(readCounts(0), readCounts(1));
   }
 
   private void fallBackAndRecoverDuringTheReplay() {
@@ -240,11 +262,35 @@ class DataflowFallbackClockTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void firesEachRelativeTimerOfTheLostCheckpointAndNoneEarly(long seed) {
+    assertRelativeTimersFire(seed, 300, 1500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 4, 6, 7, 8, 10, 11})
+  void firesRelativeTimersOfAnyDelayWithoutWaiting(long seed) {
+    assertRelativeTimersFire(seed, 0, 1500);
+  }
+
+  /** The limit is that of docs/fallbacks.md: the unsaved duration plus 1 s. */
+  @ParameterizedTest
+  @ValueSource(longs = {5, 9})
+  void firesEachRelativeTimerAfterADelayBelowTheBarrierInterval(long seed) {
+    assertRelativeTimersFire(seed, 0, 11_000);
+  }
+
+  /** A key with such a delay sees the present time. */
+  @ParameterizedTest
+  @ValueSource(longs = {5, 9})
+  @ExpectedFailure(bug = "fallback-unknown-times", message = "simulated duration of the fallback")
+  void waitsForNoTimerAfterADelayBelowTheBarrierInterval(long seed) {
+    assertRelativeTimersFire(seed, 0, 1500);
+  }
+
+  private void assertRelativeTimersFire(long seed, long minDelayMillis, long maxDurationMillis) {
     startJob(seed, job -> countTimers("first", readEvents(job), Event::key, TimerFunction.DELAY));
     List<Event> deadlines = new ArrayList<>();
     for (int barrierIndex = 0; barrierIndex < 40; barrierIndex++) {
-      // A key with a delay below the barrier interval sees the present time.
-      var event = new Event(selectKey(), "", 300 + cluster.random.nextInt(9000));
+      var event = new Event(selectKey(), "", minDelayMillis + cluster.random.nextInt(9000));
       long dueMillis = cluster.events.getWallMillis() + event.time();
       // Two close timers of one key can become equal in a replay.
       if (deadlines.stream()
@@ -258,7 +304,7 @@ class DataflowFallbackClockTest {
     }
     List<Long> lostCounts = readCounts(0);
 
-    fallBackWithALatePartition();
+    fallBackWithALatePartition(maxDurationMillis);
 
     for (String key : KEYS) {
       long dueCount =
@@ -761,8 +807,10 @@ class DataflowFallbackClockTest {
   private void assertCountsAbove(int stageIndex, List<Long> minCounts, int maxExcess) {
     List<Long> counts = readCounts(stageIndex);
     for (int index = 0; index < KEYS.size(); index++) {
-      assertThat(counts.get(index))
-          .isBetween(minCounts.get(index), minCounts.get(index) + maxExcess);
+      assertThat(counts.get(index)).isGreaterThanOrEqualTo(minCounts.get(index));
+      assertThat(counts.get(index) - minCounts.get(index))
+          .as("excess over the lost count")
+          .isLessThanOrEqualTo(maxExcess);
     }
   }
 
