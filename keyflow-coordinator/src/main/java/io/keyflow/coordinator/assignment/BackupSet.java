@@ -66,6 +66,14 @@ public final class BackupSet {
     }
   }
 
+  /** Returns a new set of what {@code other} has on any holder. */
+  BackupSet selectCoveredBy(BackupSet other) {
+    var uncovered = new BackupSet();
+    uncovered.addAll(this);
+    uncovered.removeCoveredBy(other);
+    return subtract(uncovered);
+  }
+
   public void removeHolders(LongPredicate isRemoved) {
     keyGroupsByHolder.keySet().removeIf(isRemoved::test);
     outputHolders.removeIf(isRemoved::test);

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 
 /**
  * The holders that a handoff needs before its barrier, so that every key group stays protected
@@ -23,14 +24,16 @@ import java.util.Set;
  * continues its copy from the barrier on. Immutable.
  */
 public final class BackupTransition {
-  public static final BackupTransition NONE = new BackupTransition(BackupPlacement.NONE);
+  public static final BackupTransition NONE = new BackupTransition(BackupPlacement.NONE, _ -> true);
 
   private final BackupPlacement placement;
+  private final LongPredicate isRemaining;
   private final Map<Long, BackupSet> addedByOwner = new HashMap<>();
   private final Map<Long, BackupSet> requiredByOwner = new HashMap<>();
 
-  private BackupTransition(BackupPlacement placement) {
+  private BackupTransition(BackupPlacement placement, LongPredicate isRemaining) {
     this.placement = placement;
+    this.isRemaining = isRemaining;
   }
 
   /**
@@ -60,7 +63,9 @@ public final class BackupTransition {
     long[] holderByKeyGroup = new long[KeyGroups.COUNT];
     Map<Long, Long> outputHolderByOwner = new HashMap<>();
     var transition =
-        new BackupTransition(new BackupPlacement(holderByKeyGroup, outputHolderByOwner, Map.of()));
+        new BackupTransition(
+            new BackupPlacement(holderByKeyGroup, outputHolderByOwner, Map.of()),
+            remaining::contains);
     long[] owners = indexOwners(current);
     long[] futureOwners = indexOwners(target);
     for (int keyGroup = 0; keyGroup < KeyGroups.COUNT; keyGroup++) {
@@ -115,6 +120,21 @@ public final class BackupTransition {
     var backups = new BackupSet();
     backups.addAll(requiredByOwner.getOrDefault(owner, new BackupSet()));
     return backups;
+  }
+
+  /**
+   * Like {@link #copyRequiredBackups}, and adds the {@code unlisted} copies that replace a leaving
+   * holder in {@code earlier}. A checkpoint can first list that holder after the transition was
+   * planned.
+   */
+  public BackupSet computeRequiredBackups(long owner, BackupSet earlier, BackupSet unlisted) {
+    BackupSet required = copyRequiredBackups(owner);
+    var onLeavingHolders = new BackupSet();
+    onLeavingHolders.addAll(earlier);
+    onLeavingHolders.removeHolders(isRemaining);
+    onLeavingHolders.removeCoveredBy(required);
+    required.addAll(unlisted.selectCoveredBy(onLeavingHolders));
+    return required;
   }
 
   private static BackupSet getOrCreateSet(Map<Long, BackupSet> setsByOwner, long owner) {

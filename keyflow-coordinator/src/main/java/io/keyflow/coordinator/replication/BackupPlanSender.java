@@ -213,9 +213,6 @@ final class BackupPlanSender {
     BackupSet placed = BackupSet.fromTargets(placement.getTargets(owner));
     BackupSet unlisted = placed.subtract(listed);
     plan.unlistedCopyCount = unlisted.countCopies();
-    BackupSet required = transition.copyRequiredBackups(owner).subtract(listed);
-    required.removeHolders(failedHolders::contains);
-    plan.unlistedRequiredCopyCount = required.countCopies();
 
     BackupSet backups = new BackupSet();
     if (context.getConfig().checkpoint().backups()) {
@@ -231,6 +228,11 @@ final class BackupPlanSender {
                 || membership.findSession(holder).filter(membership::isMember).isEmpty());
     // A key group without a placed holder has found no room (L9).
     backups.retainKeyGroups(placed.collectKeyGroups());
+    BackupSet required =
+        transition.computeRequiredBackups(owner, backups, unlisted).subtract(listed);
+    required.removeHolders(failedHolders::contains);
+    plan.unlistedRequiredCopyCount = required.countCopies();
+
     backups.addAll(placed);
     backups.addAll(transition.copyAddedBackups(owner));
 

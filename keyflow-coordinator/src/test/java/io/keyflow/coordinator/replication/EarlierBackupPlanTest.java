@@ -38,6 +38,34 @@ class EarlierBackupPlanTest {
     assertThat(listPlans(worker).get(planCount).getTargetsList()).contains(soleHolder);
   }
 
+  /** M7. No checkpoint lists the leaving holder yet when the handoff's backups are placed. */
+  @Test
+  void drainWaitsForTheReplacementOfAHolderThatIsSeededDuringThePreparation() {
+    var leader = new LeaderFixture(3, Map.of());
+    ScriptedWorker owner = leader.workers.getFirst();
+    ScriptedWorker remaining = leader.workers.get(1);
+    ScriptedWorker leaving = leader.workers.getLast();
+    owner.hasSeededBackups = false;
+    leader.events.runFor(Duration.ofSeconds(1));
+    assertThat(owner.getTargets()).hasSize(2);
+    int planCount = listPlans(owner).size();
+
+    leaving.report.setDrainRequested(true);
+    owner.fixedBackups = owner.getTargets();
+    leader.waitUntil(
+        () -> leader.getMetadata().hasHandoff() && listPlans(owner).size() > planCount);
+    owner.hasSeededBackups = true;
+    leader.events.runFor(Duration.ofSeconds(3));
+
+    assertThat(leader.listEvents("handoff_committed")).isEmpty();
+    owner.fixedBackups = null;
+    leader.events.runFor(Duration.ofSeconds(1));
+    assertThat(leader.listEvents("handoff_committed")).hasSize(1);
+    assertThat(owner.getTargets())
+        .extracting(BackupTarget::getHolder)
+        .containsExactly(remaining.descriptor);
+  }
+
   private static List<BackupPlan> listPlans(ScriptedWorker worker) {
     return worker.listReceived(
         CoordinatorMessage::hasBackupPlan, CoordinatorMessage::getBackupPlan);

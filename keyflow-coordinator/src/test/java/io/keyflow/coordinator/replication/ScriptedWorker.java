@@ -57,6 +57,9 @@ final class ScriptedWorker implements ConnectionHandler {
   boolean hasOutput;
   boolean hasSeededBackups = true;
 
+  /** If not null, the worker confirms these backups instead of those of its plan. */
+  @Nullable List<BackupTarget> fixedBackups;
+
   /**
    * If positive, the worker reports this size for each of its key groups, and capacity for 150 MiB.
    */
@@ -187,7 +190,8 @@ final class ScriptedWorker implements ConnectionHandler {
             .setInput(input)
             .setKeyGroups(share.getKeyGroups())
             .setLastOutputCheckpointId(hasOutput ? trigger.getCheckpointId() : 0);
-    for (BackupTarget target : hasSeededBackups ? targets : List.<BackupTarget>of()) {
+    List<BackupTarget> backups = fixedBackups == null ? targets : fixedBackups;
+    for (BackupTarget target : hasSeededBackups ? backups : List.<BackupTarget>of()) {
       replicated
           .addBackupsBuilder()
           .setHolderIncarnation(target.getHolder().getIncarnation())
