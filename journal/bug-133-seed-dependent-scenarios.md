@@ -17,7 +17,7 @@ Six of about 5,000 runs failed, none on an invariant.
 
 | Scenario | Seeds | Cause | State |
 |---|---|---|---|
-| `removesNoWorkerWhenWholeClusterIsSlow` | 9, 10 | The test. One worker had 1.5 times its share of the load, and the rebalancing counted as a removal | It requires that nobody is found unhealthy or removed, and permits one rebalancing. Since the later fixes of the balancer, the default seed has one too |
+| `removesNoWorkerWhenWholeClusterIsSlow` | 9, 10, later 1 | The test. Its skewed keys give one saturated worker 1.52, 1.52 and 1.41 times the mean input, and the documented rebalancing counted as a removal. That raises the throughput from 43-53 to 73-78 records/s. Seed 1 had passed only because the planner found no move | Any move fails it, unless the producer's own counts show a worker above 1.25 times the mean and one rebalancing lowers that ratio. `movesNoKeyGroupWhenWholeClusterIsSlowAndEvenlyLoaded` has the original assertion. Both pass with seeds 1-60 |
 | `drainsSlowWorkerAndReturnsKeyGroupsAfterQuarantine` | 5, 6; later 3 | The product, although the test was blamed first. Barriers took 5 s, and a periodic upload superseded the one that seeded the handoff | If alignments are that slow, the upload starts with the handoff, whose barrier gives it 3 s after the alignment. With the seeds 1-30, the greatest gap fell from 25.3 to 22.4 s. The test has its limit of 25 s again, beside newer assertions. It costs an earlier upload |
 | `drainsDegradedMachineInOneHandoffAndDoublesItsQuarantine` | 4 | The product. The steady rate is an average of 2.5 s, which was 14 records/s when the fault began. The usual 22 then counted as more input, which takes 60 s instead of 15 s | `SlownessHistory` adds the input's measured variation, at most 15%, as it did under a backlog. The scenario is unchanged, and passes with that change on the commit where it failed. `SlownessHistoryTest` fails without it |
 | `relievesTheOwnerOfAHotKeyOnceAndWithoutARollback` | 6 | The product, although the test was blamed first | [Fixed](bug-new-hot-key-imbalance.md). The test is that of 0.2.0 again |

@@ -6,11 +6,16 @@ import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.coordinator.status.WorkerStatus;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.routing.KeyGroups;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.tests.simulation.workload.CountingJob;
+import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.tests.simulation.workload.JobShape;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -23,6 +28,9 @@ class HealthScenarioTest extends SimulationScenario {
 
   /** The default {@code checkpoint.interval} and an upload to the simulated store. */
   private static final Duration MAX_HEALTHY_CHECKPOINT_GAP = Duration.ofSeconds(12);
+
+  /** A worker with up to this multiple of an even share of the load is not relieved. */
+  private static final double MAX_BALANCED_RATIO = 1.25;
 
   @Test
   void drainsSlowWorkerAndReturnsKeyGroupsAfterQuarantine() {
@@ -217,8 +225,26 @@ class HealthScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void movesNoKeyGroupWhenWholeClusterIsSlowAndEvenlyLoaded() {
+    startCluster(3);
+    List<List<String>> keysByWorker = cluster.getWorkers().stream().map(this::listKeys).toList();
+    cluster
+        .getProducer()
+        .setKeySupplier(() -> events.drawElement(events.drawElement(keysByWorker)));
+
+    cluster.getWorkers().forEach(worker -> worker.getSlowdown().activateFor(PERMANENT));
+    runForSeconds(60);
+
+    assertThat(getAssignmentCount()).isEqualTo(1);
+  }
+
+  /**
+   * The producer's keys are skewed, so a seed can overload one worker, which must then be relieved.
+   */
+  @Test
   void removesNoWorkerWhenWholeClusterIsSlow() {
     startCluster(3);
+    List<List<String>> initialKeys = cluster.getWorkers().stream().map(this::listKeys).toList();
 
     cluster.getWorkers().forEach(worker -> worker.getSlowdown().activateFor(PERMANENT));
     runForSeconds(60);
@@ -226,10 +252,39 @@ class HealthScenarioTest extends SimulationScenario {
     assertThat(cluster.getEventCount("worker_unhealthy")).isZero();
     assertThat(cluster.getMembers()).hasSize(3);
     assertNoRollback();
-    if (getAssignmentCount() > 1) {
+    if (computeInputRatio(initialKeys) <= MAX_BALANCED_RATIO) {
+      assertThat(getAssignmentCount()).isEqualTo(1);
+    } else if (getAssignmentCount() > 1) {
       assertThat(getAssignmentCount()).isEqualTo(2);
       assertThat(cluster.getAssignmentCause()).startsWith("rebalance: ");
+      assertThat(computeInputRatio(cluster.getWorkers().stream().map(this::listKeys).toList()))
+          .isLessThan(computeInputRatio(initialKeys));
     }
+  }
+
+  private List<String> listKeys(SimulatedWorker worker) {
+    BitSet keyGroups = getKeyGroups(worker);
+    return cluster.getProducer().getKeys().stream()
+        .filter(key -> keyGroups.get(KeyGroups.getKeyGroup(key)))
+        .toList();
+  }
+
+  /**
+   * Returns the greatest number of records that the producer has caused on one worker, over the
+   * mean.
+   */
+  private double computeInputRatio(List<List<String>> keysByWorker) {
+    LongSummaryStatistics counts =
+        keysByWorker.stream()
+            .mapToLong(keys -> keys.stream().mapToLong(this::countRecords).sum())
+            .summaryStatistics();
+    return (double) counts.getMax() / counts.getAverage();
+  }
+
+  private long countRecords(String key) {
+    InputProducer producer = cluster.getProducer();
+    return producer.computeTotals(CountingJob.KEY_STAGE, key, _ -> true).count()
+        + producer.computeTotals(CountingJob.GROUP_STAGE, key, _ -> true).count();
   }
 
   @Test

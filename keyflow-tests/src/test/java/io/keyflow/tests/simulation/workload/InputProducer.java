@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,6 +43,7 @@ public final class InputProducer {
   private boolean isProducing = true;
   private boolean hasPauses = true;
   private double hotKeyFraction;
+  private Supplier<String> keySupplier = this::drawSkewedKey;
 
   /**
    * Starts to produce events for {@code keyCount} keys, all in the first {@code keyGroupCount} key
@@ -75,6 +77,13 @@ public final class InputProducer {
   /** Gives this fraction of all further events to one key. */
   public void setHotKeyFraction(double fraction) {
     hotKeyFraction = fraction;
+  }
+
+  /**
+   * Replaces the skewed distribution. {@code supplier} must return elements of {@link #getKeys}.
+   */
+  public void setKeySupplier(Supplier<String> supplier) {
+    keySupplier = supplier;
   }
 
   /** Produces one record per millisecond from now on. */
@@ -166,8 +175,8 @@ public final class InputProducer {
   private void produceEvent(int split, Optional<TimeDomain> timerDomain) {
     InputEvent event =
         new InputEvent(
-            drawSkewedKey(),
-            drawSkewedKey(),
+            keySupplier.get(),
+            keySupplier.get(),
             split,
             source.getEndOffset(split),
             events.getWallMillis(),
