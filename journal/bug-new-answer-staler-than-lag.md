@@ -1,9 +1,13 @@
-# Bug: a simulated answer is staler than its lag
+# Bug: the checker dated a held event differently in a later attempt
 
-**Found by:** the random simulation with the new seed 4220499, as `answer-staler-than-lag`. It is open, and was not tried on real processes.
+**Found by:** the random simulation with seed 4220499, as `answer-staler-than-lag`.
 
-**Symptom:** At 7,345 ms, in attempt 3, stage `groups` answers with 23 events and `lag_ms` 3095. Invariant Q3 requires 24.
+**Symptom:** At 7,345 ms, in attempt 3, stage `groups` answered with 23 events and `lag_ms` 3095. The check of Q3 required 24.
 
-**Cause:** Unknown. No fix was tried.
+**Cause:** The checker. The missing event was written to a new split at 2,347 ms. Attempt 2 began to read that split at 4,610 ms, and the first stage held the event.
+The lag pointed to 4,250 ms, which is right: a new partition counts from when the job starts to read it (docs/guarantees.md, as in 0.2.0).
+`AttemptHistory` applied that rule only within one attempt, so attempt 3, which restored the held event, dated it at 2,347 ms.
 
-**Test:** `RandomSimulationTest.givesNoAnswerThatIsStalerThanItsLag` is an expected failure.
+**Fix:** An event below the restored offset, whose first-stage key was held when the attempt started, keeps its date from the previous attempt. All other events are checked as before. The product is unchanged.
+
+**Test:** `HeldEventScenarioTest.reportsTheLagOfAHeldEventOfAnAddedSplitAfterARecovery` fails with the previous checker, with and without backups. The seed passes.

@@ -8,8 +8,11 @@ import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.tests.simulation.workload.CountingJob;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checkers verify throughout that only keys with a failed call refuse queries. */
 @Tag("long")
@@ -79,6 +82,32 @@ class HeldEventScenarioTest extends SimulationScenario {
     runForSeconds(65);
     driver.verifyFinalState();
     assertThat(getAttempt()).isEqualTo(1);
+  }
+
+  /** Q3. A split counts from its assignment, also for an event that a later attempt still holds. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsTheLagOfAHeldEventOfAnAddedSplitAfterARecovery(boolean hasBackups) {
+    startCluster(3, 1, hasBackups ? Map.of() : NO_BACKUPS);
+    cluster.getSource().getDiscoveryStall().activateFor(Duration.ofSeconds(8));
+    cluster.getSource().addSplit();
+    cluster.addCoordinatorEventListener(
+        (type, _) -> {
+          if (type.equals("handoff_committed")) {
+            var _ = poisonKey(Duration.ofSeconds(30));
+          }
+        });
+    driver.waitUntilServing(2);
+    driver.waitForCheckpoint();
+    driver.waitForCheckpoint();
+
+    getWorker(0).getProcess().killProcess();
+    driver.waitUntilServing(3);
+    runForSeconds(2);
+
+    assertThat(driver.getStatus().heldKeyCount()).isOne();
+    runForSeconds(60);
+    driver.verifyFinalState();
   }
 
   private String poisonKey(Duration duration) {

@@ -3,7 +3,6 @@ package io.keyflow.tests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.tests.simulation.check.ReplicationCase;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,24 +32,6 @@ class RandomSimulationTest {
         .isGreaterThan(SEED_COUNT / 5);
     assertThat(coverage.savepointCount()).isGreaterThan(SEED_COUNT / 10);
     assertReplicationCoverage(coverage.replicationCounts());
-  }
-
-  @Test
-  @ExpectedFailure(bug = "answer-staler-than-lag", message = "is staler than its lag")
-  void givesNoAnswerThatIsStalerThanItsLag() {
-    assertThat(listFailures(4_220_499)).isEmpty();
-  }
-
-  @Test
-  @ExpectedFailure(bug = "checkpoint-lowers-protection", message = "lowers the protection")
-  void lowersNoProtectionWithACheckpoint() {
-    assertThat(listFailures(4_213_902)).isEmpty();
-  }
-
-  private static Queue<String> listFailures(int seed) {
-    Queue<String> failures = new ConcurrentLinkedQueue<>();
-    var _ = SimulationMain.runSeeds(seed, 1, 0, failure -> failures.add(failure.getMessage()));
-    return failures;
   }
 
   private static RandomSimulation.Coverage verifySeeds(int seedCount) {

@@ -130,6 +130,9 @@ public final class AnswerChecker {
       if (attempt.getReplicatedCheckpointId() > 0) {
         history.inheritFailures(attempts.lastEntry().getValue());
       }
+      if (!attempts.isEmpty()) {
+        history.inheritInputTimes(attempts.lastEntry().getValue());
+      }
       attempts.put(attempt.getNumber(), history);
     }
     attempts

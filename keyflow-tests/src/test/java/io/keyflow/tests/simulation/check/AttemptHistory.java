@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** What one attempt must have read, and what it may hold. */
 final class AttemptHistory {
@@ -22,6 +23,13 @@ final class AttemptHistory {
 
   /** The splits whose restored position says up to which time they had been read. */
   private final Set<Integer> datedSplits = new HashSet<>();
+
+  private final Map<Integer, Long> restoredOffsets = new HashMap<>();
+
+  /** The attempt from which this one took over held keys, and their stages and keys. */
+  private @Nullable AttemptHistory predecessor;
+
+  private Set<List<String>> restoredHeldKeys = Set.of();
 
   private final Set<InputEvent> failedRecords;
   private final Set<List<String>> failedKeys = new HashSet<>();
@@ -40,6 +48,11 @@ final class AttemptHistory {
     MetadataQueries.getRestorableInput(metadata).getSplitsList().stream()
         .filter(SplitPosition::hasReadUpToMillis)
         .forEach(position -> datedSplits.add(parseSplit(position.getId())));
+    MetadataQueries.getRestorableInput(metadata)
+        .getSplitsList()
+        .forEach(
+            position ->
+                restoredOffsets.put(parseSplit(position.getId()), position.getNextOffset()));
     failedRecords = new HashSet<>(restored.heldRecords());
     restored
         .heldEventsByStage()
@@ -71,6 +84,15 @@ final class AttemptHistory {
     failedKeys.addAll(previous.failedKeys);
   }
 
+  /**
+   * An event that is still held became input when it did in {@code previous}. Call it before any
+   * call fails.
+   */
+  void inheritInputTimes(AttemptHistory previous) {
+    predecessor = previous;
+    restoredHeldKeys = Set.copyOf(failedKeys);
+  }
+
   void addFailedRecord(InputEvent event) {
     failedRecords.add(event);
   }
@@ -100,6 +122,11 @@ final class AttemptHistory {
 
   /** Returns when {@code event} became input of the job, or {@code Long.MAX_VALUE}. */
   long getInputMillis(InputEvent event) {
+    if (predecessor != null
+        && event.offset() < restoredOffsets.getOrDefault(event.split(), 0L)
+        && restoredHeldKeys.contains(List.of(CountingJob.KEY_STAGE, event.key()))) {
+      return predecessor.getInputMillis(event);
+    }
     return Math.max(
         event.timeMillis(), splitStartMillis.getOrDefault(event.split(), Long.MAX_VALUE));
   }
