@@ -8,7 +8,8 @@
 
 **Cost.** `SSUBSCRIBE` no longer answers `-CROSSSLOT` or `-CLUSTERDOWN`.
 
-**Still open: `lettuce-refused-resubscription`.** By reading, Lettuce still only logs `-TRYAGAIN` if all channels of the connection have one slot and the worker's memory for subscriptions is full. Ending the subscription instead would hide the cause from all other clients. `SubscriptionMemoryTest`, an expected failure, shows the reply; it was not run with Lettuce.
+**`lettuce-refused-resubscription`.** Lettuce also only logged `-TRYAGAIN` if all channels had one slot and the worker's memory for subscriptions was full. If a connection's first `SSUBSCRIBE` gets that error, `sunsubscribe` now follows in RESP3, and a RESP2 connection closes a second later.
+`SubscriptionMemoryTest` and `RequestMemoryTest` cover both. On real processes, Lettuce got no further push with either protocol before this fix, and resumes with both after it.
 
 **Test.** `SubscriptionTest.subscribesToKeysOfSeveralSlots`, `endsTheKeysOfSeveralSlotsThatAnotherNodeOwns` and `endsANewSubscriptionWithoutATable`. The first two were seen to fail without the fix.
 

@@ -93,6 +93,10 @@ class RequestMemoryTest {
       assertThat(count).isBetween(1_000, 2_000);
       assertThat(connection.executeCommand("SSUBSCRIBE", "x".repeat(1_010)))
           .startsWith("-TRYAGAIN");
+      RawConnection reconnected = openConnection(new Endpoint("127.0.0.1", port));
+      assertThat(reconnected.executeCommand("SSUBSCRIBE", "x".repeat(1_010)))
+          .startsWith("-TRYAGAIN");
+      assertThat(reconnected.readUntilClosed()).isEmpty();
       connection.executeCommand("SUNSUBSCRIBE", "k".repeat(1_000) + 0);
       assertThat(connection.executeCommand("SSUBSCRIBE", "x".repeat(1_000))).startsWith("*");
     } finally {

@@ -28,7 +28,7 @@ final class SubscriptionCommands implements PushWriter {
   private static final int ID_INDEX = 4;
   private static final int MAX_ID_BYTES = 20;
 
-  /** Limits the rate at which a client reconnects while the job is stopped. */
+  /** Limits the rate at which a client reconnects while its subscriptions are refused. */
   private static final long CLOSE_DELAY_MILLIS = 1_000;
 
   private final Channel channel;
@@ -64,6 +64,7 @@ final class SubscriptionCommands implements PushWriter {
    * confirmed and ended at once. So is any key while the node has no location table.
    */
   void executeShardSubscribe(RespRequest request) {
+    boolean isFirstCommand = !usesShardChannels;
     usesShardChannels = true;
     // An error cannot answer only a part of a command.
     boolean isPart = expectsRemainingKeys || request.hasRemainingKeys();
@@ -88,6 +89,9 @@ final class SubscriptionCommands implements PushWriter {
             && (outcome == Outcome.INVALID || (hasOneSlot && outcome != Outcome.ISOLATED))) {
           ReadReplies.writeError(query, refusal, writer);
           addedNames.forEach(subscriber::unsubscribe);
+          if (isFirstCommand && outcome == Outcome.OVERLOADED) {
+            endRefusedChannels(names);
+          }
           return;
         }
         refusedNames.add(names.get(index));
@@ -174,9 +178,30 @@ final class SubscriptionCommands implements PushWriter {
     closeIfNoNodeServes();
   }
 
+  /**
+   * The connection's first {@code SSUBSCRIBE} may be a resubscription, whose error Lettuce only
+   * logs. A later one gets just the error, or a client that subscribes after each {@code
+   * sunsubscribe} would loop. A RESP2 client would take the push for its next reply, so its
+   * connection is closed instead.
+   */
+  private void endRefusedChannels(List<String> names) {
+    if (writer.isResp3()) {
+      names.forEach(
+          name -> startPush("sunsubscribe", name).writeInteger(subscriber.getSubscriptionCount()));
+    } else {
+      scheduleClose();
+    }
+  }
+
   /** ioredis subscribes again only after a change of the slots or the loss of its connection. */
   private void closeIfNoNodeServes() {
-    if (usesShardChannels && !isCloseScheduled && registry.getTableOfRunningJob() == null) {
+    if (usesShardChannels && registry.getTableOfRunningJob() == null) {
+      scheduleClose();
+    }
+  }
+
+  private void scheduleClose() {
+    if (!isCloseScheduled) {
       isCloseScheduled = true;
       var _ =
           channel
