@@ -30,7 +30,7 @@ import org.apache.ratis.util.TimeDuration;
  * that differs from the Ratis default is in journal/consensus.md.
  *
  * @param members the advertised Raft endpoints, in the order of {@code cluster.coordinators}
- * @param snapshotEntryCount the number of log entries between two snapshots
+ * @param snapshotEntryCount the maximum number of log entries between two snapshots
  */
 public record RaftMemberConfig(
     List<Endpoint> members,
@@ -132,7 +132,7 @@ public record RaftMemberConfig(
         SizeInBytes.valueOf((long) snapshotEntryCount * SEGMENT_BYTES_PER_SNAPSHOT_ENTRY);
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, segmentSize);
     RaftServerConfigKeys.Log.setPreallocatedSize(properties, segmentSize);
-    RaftServerConfigKeys.Log.setPurgeGap(properties, snapshotEntryCount);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
     RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
     RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, snapshotEntryCount);

@@ -22,6 +22,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
@@ -44,6 +45,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** A write can wait for an earlier one, a new segment and a snapshot. */
   private static final int FSYNCS_PER_STEP_DOWN_TIMEOUT = 10;
+
+  /** A large command delays the later ones, and so does the snapshot that includes it. */
+  private static final long STEP_DOWN_MILLIS_PER_COMMAND_MIB = 500;
+
+  /** Ratis itself takes a snapshot only after a number of entries. */
+  static final int SNAPSHOT_INTERVAL_BYTES = 32 << 20;
+
+  private static final long SNAPSHOT_CHECK_INTERVAL_MILLIS = 1_000;
 
   private static final int STEP_DOWN_TIMEOUTS_PER_APPEND = 4;
 
@@ -69,11 +78,15 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final ProgressTimer followerProgress = new ProgressTimer();
   private final RaftMember member;
   private final RaftServer.Division division;
+  private final CommandSizes commandSizes;
   private final RatisGroup group;
   private volatile @Nullable LeadershipListener listener;
 
   /** The term last reported to the listener as acquired, or 0. Written by the monitor thread. */
   private volatile long leaderTerm;
+
+  /** Confined to the monitor thread. */
+  private CompletableFuture<?> snapshotRequest = CompletableFuture.allOf();
 
   /** Written by the monitor thread. */
   private volatile boolean isFollowerStalled;
@@ -105,6 +118,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     this::reportFatalError),
             this::reportFatalError);
     this.division = member.getDivision();
+    this.commandSizes = ((RatisStateMachine) division.getStateMachine()).getCommandSizes();
     // Ratis refuses writes during a transfer, so a longer timeout would delay a recovery.
     this.group =
         new RatisGroup(
@@ -124,6 +138,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     scheduleCheck(this::reportRole, 0, ROLE_CHECK_INTERVAL_MILLIS);
     scheduleCheck(
         group::openChannels, CHANNEL_CHECK_INTERVAL_MILLIS, CHANNEL_CHECK_INTERVAL_MILLIS);
+    scheduleCheck(this::requestSnapshotIfDue, 0, SNAPSHOT_CHECK_INTERVAL_MILLIS);
     if (config.isReplicated()) {
       scheduleCheck(this::stepDownIfNeverReady, 0, ROLE_CHECK_INTERVAL_MILLIS);
       scheduleCheck(this::checkFollowerProgress, 0, ROLE_CHECK_INTERVAL_MILLIS);
@@ -133,6 +148,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   @Override
   @SuppressWarnings("NullAway") // A Void future can only complete with null.
   public CompletableFuture<Void> appendCommand(byte[] command) {
+    commandSizes.recordCommand(command.length);
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
@@ -231,6 +247,28 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     }
   }
 
+  /** If the request fails, the next check repeats it. */
+  private void requestSnapshotIfDue() {
+    if (commandSizes.getBytesSinceSnapshot() < SNAPSHOT_INTERVAL_BYTES
+        || !snapshotRequest.isDone()) {
+      return;
+    }
+    var request =
+        SnapshotManagementRequest.newCreate(
+            clientId,
+            division.getId(),
+            RaftMemberConfig.GROUP_ID,
+            lastCallId.incrementAndGet(),
+            getAppendTimeoutMillis(),
+            /* creationGap= */ 1);
+    // This call takes the lock of Ratis.
+    snapshotRequest =
+        CompletableFuture.completedFuture(request)
+            .thenComposeAsync(
+                division.getRaftServer()::snapshotManagementAsync,
+                Thread.ofPlatform().daemon().name("raft-snapshot-request")::start);
+  }
+
   private void checkFollowerProgress() {
     long appliedIndex = division.getInfo().getLastAppliedIndex();
     long leaderIndex = member.getLeaderLastIndex();
@@ -274,8 +312,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private long getStepDownTimeoutMillis() {
     return Math.max(
-        MIN_STEP_DOWN_TIMEOUT_MILLIS,
-        FSYNCS_PER_STEP_DOWN_TIMEOUT * member.getDisks().getMajorityLatencyMillis());
+            MIN_STEP_DOWN_TIMEOUT_MILLIS,
+            FSYNCS_PER_STEP_DOWN_TIMEOUT * member.getDisks().getMajorityLatencyMillis())
+        + STEP_DOWN_MILLIS_PER_COMMAND_MIB * (commandSizes.getMaxRecentBytes() >> 20);
   }
 
   private long getAppendTimeoutMillis() {

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RatisStateMachine extends BaseStateMachine {
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
+  private final CommandSizes commandSizes = new CommandSizes();
   private final ReplicatedStateMachine delegate;
   private final byte[] initialState;
   private final LogDirectory logDirectory;
@@ -53,6 +54,10 @@ final class RatisStateMachine extends BaseStateMachine {
     this.initialState = initialState;
     this.roleChangeAction = roleChangeAction;
     this.logFailureHandler = logFailureHandler;
+  }
+
+  CommandSizes getCommandSizes() {
+    return commandSizes;
   }
 
   @Override
@@ -109,8 +114,9 @@ final class RatisStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
-    delegate.applyCommand(
-        entry.getTerm(), entry.getStateMachineLogEntry().getLogData().toByteArray());
+    byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    commandSizes.recordAppliedCommand(command.length);
+    delegate.applyCommand(entry.getTerm(), command);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
@@ -128,6 +134,7 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
+    commandSizes.recordSnapshot();
     TermIndex lastApplied = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(lastApplied.getTerm(), lastApplied.getIndex());
     SnapshotFile.writeSnapshot(file.toPath(), delegate.createSnapshot());
