@@ -6,7 +6,14 @@
 
 **Cause.** An Avro record always has every field, so a union with null has one form for both.
 
-**Not fixed.** No encoding in that schema keeps them apart. The only other result is to fail the event, which would hold keys in released jobs that write such records and accept the null. That was not tried.
+**No fix keeps both the values and released jobs.** The union has one value without content, and `Omittable` has two. So one of the two must be changed or refused:
+
+- Reading null as absent changes `Omittable.of(null)` instead.
+- Failing the event holds keys in jobs of 0.2.0, whose manual maps any optional type to such a union.
+- A padded encoding of the branch index is the same null to every other reader, and changes the bytes and the partition of a key.
+- A schema without the field is not the one that the job chose, and needs a registry.
+
+This is an argument. None of these was implemented.
 
 **Workaround.** Add a boolean component that says whether the value is present.
 
