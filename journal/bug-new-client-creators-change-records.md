@@ -19,4 +19,4 @@ Parameters are now matched by their JSON names, and a null is kept where the com
 
 **A fourth tester (a model).** `@JsonSetter` still skipped the nulls of a nested list, and a creator's `Number` parameter got the converted value instead of the wire value. Both are fixed, with two more records that failed before. That case was not rerun on real processes.
 
-**Still open: `creator-defaults-empty-component`.** A creator or any-setter that omits an optional component supplies its own value if the job's is empty. The JSON then lacks that property, exactly as it does for an application's record whose creator derives the component. The client cannot tell the two apart. `AnnotatedRecordTest.keepsAnEmptyComponentThatACreatorOmits` is an expected failure.
+Empty components and further annotations are [fixed separately](bug-new-client-creators-empty-and-converted.md).

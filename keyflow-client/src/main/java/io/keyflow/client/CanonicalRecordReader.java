@@ -69,6 +69,14 @@ final class CanonicalRecordReader {
             || field.hasWireClass(Omittable.class);
   }
 
+  /** Returns whether JSON null is a value of {@code component} other than its absent value. */
+  static boolean distinguishesNullFromAbsent(RecordComponent component) {
+    ConvertedField field = ConvertedField.findConverter(component);
+    return field == null
+        ? component.getType() == Omittable.class
+        : isOptionalType(field.wireType());
+  }
+
   static boolean isOptionalType(AnnotatedType type) {
     return NullableTypes.isNullable(type)
         || (type.getType() instanceof ParameterizedType generic

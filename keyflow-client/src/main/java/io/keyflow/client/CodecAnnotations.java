@@ -2,6 +2,7 @@ package io.keyflow.client;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JacksonInject;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -12,12 +13,14 @@ import com.fasterxml.jackson.annotation.Nulls;
 import io.keyflow.api.codec.JsonName;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.ConvertedField;
+import io.keyflow.codec.CreatorParameters;
 import io.keyflow.codec.JsonNames;
 import io.keyflow.codec.NullableTypes;
 import io.keyflow.codec.SealedType;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
+import java.lang.reflect.AnnotatedTypeVariable;
 import java.lang.reflect.Executable;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
@@ -38,6 +41,7 @@ import tools.jackson.databind.introspect.AnnotatedMember;
 import tools.jackson.databind.introspect.AnnotatedMethod;
 import tools.jackson.databind.introspect.AnnotatedParameter;
 import tools.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import tools.jackson.databind.introspect.ObjectIdInfo;
 import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.jsontype.TypeDeserializer;
 
@@ -79,6 +83,13 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
     SealedType type = findSealedType(annotated);
     if (type == null) {
       JsonTypeInfo.Value typeInfo = super.findPolymorphicTypeInfo(config, annotated);
+      if (typeInfo != null
+          && isRecordProperty(annotated)
+          && annotated.getRawType() == Object.class
+          && (typeInfo.getIdType() == JsonTypeInfo.Id.CLASS
+              || typeInfo.getIdType() == JsonTypeInfo.Id.MINIMAL_CLASS)) {
+        return null; // A job writes no class name, and Jackson refuses one for Object.
+      }
       if (typeInfo == null || !annotated.getRawType().isRecord()) {
         return typeInfo;
       }
@@ -156,7 +167,10 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
         && Stream.of(generic.getAnnotatedActualTypeArguments())
             .anyMatch(
                 element ->
-                    CanonicalRecordReader.isOptionalType(element) || hasOptionalElements(element));
+                    CanonicalRecordReader.isOptionalType(element)
+                        || element.getType().equals(Object.class)
+                        || element instanceof AnnotatedTypeVariable
+                        || hasOptionalElements(element));
   }
 
   private static Class<?> wrapPrimitive(Class<?> type) {
@@ -179,7 +193,7 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
         : super.hasRequiredMarker(config, member);
   }
 
-  /** A null is a value where the component's type allows it. */
+  /** A null is a value where the component's type allows it, as a type argument may. */
   @Override
   public JsonSetter.Value findSetterInfo(MapperConfig<?> config, Annotated annotated) {
     JsonSetter.Value setter = super.findSetterInfo(config, annotated);
@@ -188,7 +202,10 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
       return setter;
     }
     return JsonSetter.Value.construct(
-        CanonicalRecordReader.isOptional(component) ? Nulls.DEFAULT : setter.getValueNulls(),
+        (CanonicalRecordReader.isOptional(component)
+                || component.getAnnotatedType() instanceof AnnotatedTypeVariable)
+            ? Nulls.DEFAULT
+            : setter.getValueNulls(),
         hasOptionalElements(component.getAnnotatedType())
             ? Nulls.DEFAULT
             : setter.getContentNulls());
@@ -214,6 +231,19 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
   @Override
   public boolean hasIgnoreMarker(MapperConfig<?> config, AnnotatedMember member) {
     return !isRecordProperty(member) && super.hasIgnoreMarker(config, member);
+  }
+
+  /** The mapper has no values to inject. */
+  @Override
+  public JacksonInject.@Nullable Value findInjectableValue(
+      MapperConfig<?> config, AnnotatedMember member) {
+    return findComponent(member) != null ? null : super.findInjectableValue(config, member);
+  }
+
+  /** The job writes each occurrence of a record in full. */
+  @Override
+  public @Nullable ObjectIdInfo findObjectIdInfo(MapperConfig<?> config, Annotated annotated) {
+    return annotated.getRawType().isRecord() ? null : super.findObjectIdInfo(config, annotated);
   }
 
   @Override

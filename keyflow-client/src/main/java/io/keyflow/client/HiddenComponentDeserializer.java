@@ -1,12 +1,17 @@
 package io.keyflow.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
+
 import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import io.keyflow.api.codec.ConvertWith;
+import io.keyflow.codec.CreatorParameters;
 import io.keyflow.codec.JsonNames;
-import java.lang.reflect.Executable;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
+import java.lang.reflect.RecordComponent;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -25,6 +30,10 @@ import tools.jackson.databind.util.TokenBuffer;
  */
 final class HiddenComponentDeserializer extends DelegatingDeserializer {
   private final Set<String> hiddenNames;
+
+  /** Whether the job's form takes precedence even without any of {@link #hiddenNames}. */
+  private final boolean prefersCanonical;
+
   private final CanonicalRecordReader canonicalReader;
 
   /** Accepts the names that a creator or an any-setter would receive. */
@@ -33,10 +42,12 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
   private HiddenComponentDeserializer(
       ValueDeserializer<?> delegate,
       Set<String> hiddenNames,
+      boolean prefersCanonical,
       CanonicalRecordReader canonicalReader,
       Predicate<String> isBoundName) {
     super(delegate);
     this.hiddenNames = hiddenNames;
+    this.prefersCanonical = prefersCanonical;
     this.canonicalReader = canonicalReader;
     this.isBoundName = isBoundName;
   }
@@ -47,51 +58,53 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
     if (!type.isRecord()) {
       return delegate;
     }
-    Set<String> hiddenNames = new HashSet<>();
-    for (Field field : type.getDeclaredFields()) {
-      if (!Modifier.isStatic(field.getModifiers())) {
-        String name = JsonNames.getName(type, field.getName());
-        if (field.isAnnotationPresent(JsonAnySetter.class)
-            || listExecutables(type).anyMatch(creator -> omitsComponent(creator, name))) {
-          hiddenNames.add(name);
-        }
-      }
-    }
-    return hiddenNames.isEmpty()
+    List<RecordComponent> hiddenComponents =
+        Stream.of(requireNonNull(type.getRecordComponents()))
+            .filter(CreatorParameters::isHidden)
+            .toList();
+    return hiddenComponents.isEmpty() && !needsCanonicalConstructor(type)
         ? delegate
         : new HiddenComponentDeserializer(
             delegate,
-            hiddenNames,
+            hiddenComponents.stream().map(JsonNames::getName).collect(toSet()),
+            hiddenComponents.stream().allMatch(CanonicalRecordReader::distinguishesNullFromAbsent),
             new CanonicalRecordReader(genericType, types),
             createBoundNameFilter(type));
   }
 
-  private static Stream<Executable> listExecutables(Class<?> type) {
-    return Stream.concat(
-        Stream.of(type.getDeclaredMethods()), Stream.of(type.getDeclaredConstructors()));
+  /**
+   * Returns whether Jackson may bind the job's form of {@code type} wrongly. A creator may expect
+   * either form of a converted component, and {@code JsonFormat} may ignore the case of names.
+   */
+  private static boolean needsCanonicalConstructor(Class<?> type) {
+    List<RecordComponent> components = List.of(requireNonNull(type.getRecordComponents()));
+    return CreatorParameters.hidesCanonicalConstructor(type)
+        || (CreatorParameters.listCreators(type).findAny().isPresent()
+            && components.stream()
+                .anyMatch(component -> component.isAnnotationPresent(ConvertWith.class)))
+        || (type.isAnnotationPresent(JsonFormat.class)
+            && components.stream()
+                    .map(component -> JsonNames.getName(component).toLowerCase(Locale.ROOT))
+                    .distinct()
+                    .count()
+                < components.size());
   }
 
   private static Predicate<String> createBoundNameFilter(Class<?> type) {
-    if (Stream.of(type.getDeclaredFields())
-        .anyMatch(field -> field.isAnnotationPresent(JsonAnySetter.class))) {
+    if (CreatorParameters.hidesCanonicalConstructor(type)
+        || Stream.of(type.getDeclaredFields())
+            .anyMatch(field -> field.isAnnotationPresent(JsonAnySetter.class))) {
       return name -> true;
     }
     List<String> parameterNames =
-        listExecutables(type)
-            .filter(CreatorParameters::bindsProperties)
-            .flatMap(CreatorParameters::listJsonNames)
-            .toList();
+        CreatorParameters.listCreators(type).flatMap(CreatorParameters::listJsonNames).toList();
     return parameterNames::contains;
-  }
-
-  private static boolean omitsComponent(Executable creator, String name) {
-    return CreatorParameters.bindsProperties(creator)
-        && CreatorParameters.listJsonNames(creator).noneMatch(name::equals);
   }
 
   @Override
   protected ValueDeserializer<?> newDelegatingInstance(ValueDeserializer<?> delegate) {
-    return new HiddenComponentDeserializer(delegate, hiddenNames, canonicalReader, isBoundName);
+    return new HiddenComponentDeserializer(
+        delegate, hiddenNames, prefersCanonical, canonicalReader, isBoundName);
   }
 
   @Override
@@ -99,22 +112,28 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
     if (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.PROPERTY_NAME)) {
       return super.deserialize(parser, context);
     }
-    TokenBuffer object = context.bufferForInputBuffering(parser).deserialize(parser, context);
-    try (JsonParser names = object.asParserOnFirstToken(context);
-        JsonParser values = object.asParserOnFirstToken(context)) {
-      Set<String> presentNames = new HashSet<>();
-      for (String name = names.nextName(); name != null; name = names.nextName()) {
-        presentNames.add(name);
-        names.nextToken();
-        names.skipChildren();
-      }
+    TokenBuffer object = context.bufferForInputBuffering(parser);
+    Set<String> presentNames = new HashSet<>();
+    object.writeStartObject();
+    for (String name =
+            parser.isExpectedStartObjectToken() ? parser.nextName() : parser.currentName();
+        name != null;
+        name = parser.nextName()) {
+      presentNames.add(name);
+      object.writeName(name);
+      parser.nextToken();
+      TokenBuffers.copyValue(parser, object);
+    }
+    object.writeEndObject();
+    try (JsonParser values = object.asParserOnFirstToken(context)) {
       List<String> discardedNames = hiddenNames.stream().filter(presentNames::contains).toList();
-      if (discardedNames.isEmpty()) {
-        return super.deserialize(values, context);
-      }
-      if (canonicalReader.hasRequiredComponents(presentNames)
+      if ((prefersCanonical || !discardedNames.isEmpty())
+          && canonicalReader.hasRequiredComponents(presentNames)
           && presentNames.stream().filter(isBoundName).allMatch(canonicalReader::hasComponent)) {
         return canonicalReader.readRecord(values, context);
+      }
+      if (discardedNames.isEmpty()) {
+        return super.deserialize(values, context);
       }
       return context.reportInputMismatch(
           this,

@@ -137,7 +137,7 @@ final class SealedTypeResolverProvider extends TypeResolverProvider {
           index = type.names().indexOf(parser.getString());
         } else {
           object.writeName(name);
-          object.copyCurrentStructure(parser);
+          TokenBuffers.copyValue(parser, object);
         }
       }
       object.writeEndObject();

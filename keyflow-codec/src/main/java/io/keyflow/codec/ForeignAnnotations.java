@@ -196,7 +196,7 @@ final class ForeignAnnotations {
     return annotation.annotationType().getName().matches("(.*[.$])?(" + alternatives + ")");
   }
 
-  private static List<String> listNames(Annotation annotation) {
+  static List<String> listNames(Annotation annotation) {
     return readAttributes(annotation, NAME_ATTRIBUTES)
         .flatMap(value -> value instanceof String[] names ? Stream.of(names) : Stream.of(value))
         .filter(value -> !(value instanceof Class<?>))
@@ -205,7 +205,7 @@ final class ForeignAnnotations {
         .toList();
   }
 
-  private static Stream<Object> readAttributes(Annotation annotation, Set<String> attributeNames) {
+  static Stream<Object> readAttributes(Annotation annotation, Set<String> attributeNames) {
     return Stream.of(annotation.annotationType().getDeclaredMethods())
         .filter(attribute -> attributeNames.contains(attribute.getName()))
         .map(attribute -> readAttribute(annotation, attribute));

@@ -67,7 +67,7 @@ final class StageViewReader implements ViewReader, StateReader {
         if (result == KeyReader.Result.FOUND) {
           json.reset();
           PageRenderer.renderPage(
-              reader.getPage(), paged.state(), view.codec(), new JsonWriter(json));
+              reader.getPage(), paged.state(), view.codec(), JsonWriter.createForView(json));
         }
       } else {
         result = reader.readKey(keyGroup, key, keyOffset, keyLength, () -> renderView(view));
@@ -135,6 +135,6 @@ final class StageViewReader implements ViewReader, StateReader {
 
   private void renderView(View<?> view) {
     json.reset();
-    view.renderJson(this, new JsonWriter(json));
+    view.renderJson(this, JsonWriter.createForView(json));
   }
 }

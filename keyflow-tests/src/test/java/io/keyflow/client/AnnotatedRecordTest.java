@@ -5,23 +5,38 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JacksonInject;
+import com.fasterxml.jackson.annotation.JsonAnySetter;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonIdentityInfo;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.ObjectIdGenerators;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.ConvertWith;
 import io.keyflow.api.codec.FieldConverter;
+import io.keyflow.api.codec.JsonName;
+import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.testsupport.ExpectedFailure;
+import java.beans.ConstructorProperties;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class AnnotatedRecordTest {
   record Scan(@JsonProperty(required = true) @Nullable String note) {}
@@ -164,14 +179,154 @@ class AnnotatedRecordTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "creator-defaults-empty-component", message = "default note")
   void keepsAnEmptyComponentThatACreatorOmits() {
     assertRoundTrip(Defaulted.class, new Defaulted("a", null));
   }
 
+  record DefaultedOptional(Optional<String> note, String id) {
+    @JsonCreator
+    static DefaultedOptional createDefault(@JsonProperty("id") String id) {
+      return new DefaultedOptional(Optional.of("default note"), id);
+    }
+  }
+
+  record DefaultedPatch(
+      String id,
+      Omittable<String> note,
+      @ConvertWith(OptionalText.class) @Nullable String label,
+      @ConvertWith(PatchText.class) String change) {
+    DefaultedPatch(@JsonProperty("id") String id) {
+      this(id, Omittable.of("default note"), "default label", "default change");
+    }
+  }
+
+  record Extensible(String id, @JsonAnySetter @Nullable Map<String, String> extras) {}
+
+  @Test
+  void keepsAnEmptyOptionalThatAFactoryOmits() {
+    assertRoundTrip(DefaultedOptional.class, new DefaultedOptional(Optional.empty(), "a"));
+  }
+
+  @Test
+  void keepsHiddenComponentsThatDistinguishNullFromAbsent() {
+    assertRoundTrip(
+        DefaultedPatch.class, new DefaultedPatch("a", Omittable.absent(), null, "unchanged"));
+    assertRoundTrip(
+        DefaultedPatch.class, new DefaultedPatch("a", Omittable.of(null), "", "cleared"));
+  }
+
+  @Test
+  void keepsANullComponentWithAnAnySetter() {
+    assertRoundTrip(Extensible.class, new Extensible("a", null));
+  }
+
+  @Test
+  void omitsAnEmptyHiddenComponentOutsideViews() {
+    var output = new ByteWriter();
+    Codecs.of(Defaulted.class).writeJson(new Defaulted("a", null), new JsonWriter(output));
+
+    assertThat(output.toByteArray()).asString(UTF_8).isEqualTo("{\"id\":\"a\"}");
+  }
+
+  @Test
+  void derivesAComponentThatTheRecordOfTheJobLacks() {
+    byte[] json = "{\"id\":\"a\"}".getBytes(UTF_8);
+    var decoder = new JsonValueDecoder<>(JsonValueDecoder.createReader(Defaulted.class));
+
+    assertThat(decoder.decodeValue(json, 0, json.length))
+        .isEqualTo(new Defaulted("a", "default note"));
+  }
+
+  static final class Cents implements FieldConverter<Long, BigDecimal> {
+    @Override
+    public BigDecimal fromWire(Long cents) {
+      return BigDecimal.valueOf(cents, 2);
+    }
+
+    @Override
+    public Long toWire(BigDecimal price) {
+      return price.movePointRight(2).longValueExact();
+    }
+  }
+
+  record Priced(@ConvertWith(Cents.class) BigDecimal price) {
+    @JsonCreator
+    static Priced fromNumber(@JsonProperty("price") Number price) {
+      return new Priced(new BigDecimal(price.toString()));
+    }
+  }
+
+  record Items<T extends @Nullable Object>(
+      @JsonSetter(contentNulls = Nulls.SKIP) List<T> items,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) T first) {}
+
+  record NullElements(
+      @JsonSetter(contentNulls = Nulls.SKIP) List<Object> values, Items<@Nullable String> page) {}
+
+  record Delegating(Map<String, Object> values) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    Delegating {}
+  }
+
+  record Disabled(String id) {
+    @JsonCreator(mode = JsonCreator.Mode.DISABLED)
+    Disabled {}
+  }
+
+  record BeanNamed(String parcelId, List<JsonNumber> offsets) {
+    @ConstructorProperties("parcelId")
+    BeanNamed(String id) {
+      this(id, List.of());
+    }
+  }
+
+  @JsonFormat(with = JsonFormat.Feature.ACCEPT_CASE_INSENSITIVE_PROPERTIES)
+  record Trade(@JsonName("t") long id, @JsonName("T") long time) {}
+
+  @JsonIdentityInfo(generator = ObjectIdGenerators.PropertyGenerator.class, property = "id")
+  record Depot(String id) {}
+
+  record Route(
+      Depot origin,
+      Depot destination,
+      @JacksonInject String tenant,
+      @JsonTypeInfo(use = JsonTypeInfo.Id.CLASS) Object payload) {}
+
+  static List<Record> listAnnotatedRecords() {
+    return List.of(
+        new Priced(new BigDecimal("12.34")),
+        new NullElements(
+            Arrays.asList("a", null), new Items<@Nullable String>(Arrays.asList("a", null), null)),
+        new Delegating(Map.of("a", "b")),
+        new Disabled("a"),
+        new BeanNamed("a", List.of(JsonNumber.parse("-0"), JsonNumber.parse("1.10"))),
+        new Trade(1, 2),
+        new Route(new Depot("a"), new Depot("a"), "b", Map.of("c", "d")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAnnotatedRecords")
+  @SuppressWarnings("unchecked")
+  void readsAnAnnotatedRecordAsAnEqualOne(Record expected) {
+    assertRoundTrip((Class<Record>) expected.getClass(), expected);
+  }
+
+  record Weighed(long weight) {
+    @JsonCreator
+    static Weighed fromKilograms(@JsonProperty("weight") long kilograms) {
+      return new Weighed(kilograms * 1000);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "creator-changes-value", message = "weight=5000")
+  void keepsAValueThatACreatorWouldChange() {
+    assertRoundTrip(Weighed.class, new Weighed(5));
+  }
+
   private static <T> void assertRoundTrip(Class<T> type, T expected) {
     var output = new ByteWriter();
-    Codecs.of(type).writeJson(expected, new JsonWriter(output));
+    Codecs.of(type).writeJson(expected, JsonWriter.createForView(output));
     var decoder = new JsonValueDecoder<>(JsonValueDecoder.createReader(type));
 
     assertThat(decoder.decodeValue(output.getArray(), 0, output.getPosition())).isEqualTo(expected);

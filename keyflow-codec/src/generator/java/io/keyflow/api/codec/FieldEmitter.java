@@ -2,6 +2,7 @@ package io.keyflow.api.codec;
 
 import static io.keyflow.api.codec.HiddenClassBuilder.emitCall;
 
+import io.keyflow.codec.CreatorParameters;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.Label;
 import java.lang.classfile.TypeKind;
@@ -77,7 +78,12 @@ final class FieldEmitter {
     if (field.codec() instanceof OptionalCodec optional) {
       builder.emitConstant(code, OptionalCodec.class, optional);
       emitComponent(code);
-      emitCall(code, OptionalCodec.class, "isOmitted");
+      if (!optional.distinguishesNullFromAbsent()
+          && CreatorParameters.isHidden(field.component())) {
+        emitCall(code.aload(OUTPUT_SLOT), OptionalCodec.class, "isOmittedUnlessInView");
+      } else {
+        emitCall(code, OptionalCodec.class, "isOmitted");
+      }
       code.ifne(end);
     } else if (field.hasOmittableWireType()) {
       builder.emitConstant(code, ConvertingCodec.class, (ConvertingCodec<?, ?>) field.codec());

@@ -18,9 +18,27 @@ public final class JsonWriter {
   private static final int MAX_LONG_LENGTH = 20;
 
   private final ByteWriter output;
+  private final boolean isForView;
 
   public JsonWriter(ByteWriter output) {
+    this(output, /* isForView= */ false);
+  }
+
+  private JsonWriter(ByteWriter output, boolean isForView) {
     this.output = output;
+    this.isForView = isForView;
+  }
+
+  /**
+   * Returns a writer of a view's value. An empty component that a Jackson creator or any-setter of
+   * its record hides is written as null, so that the client does not apply the creator's default.
+   */
+  public static JsonWriter createForView(ByteWriter output) {
+    return new JsonWriter(output, /* isForView= */ true);
+  }
+
+  boolean isForView() {
+    return isForView;
   }
 
   static String quoteString(String text) {

@@ -55,6 +55,18 @@ record OptionalCodec(
             && content.isEmpty(unwrapper.apply(value)));
   }
 
+  boolean isOmittedUnlessInView(@Nullable Object value, JsonWriter output) {
+    return !output.isForView() && isOmitted(value);
+  }
+
+  /** Returns whether JSON null can represent a value other than {@code emptyValue}. */
+  boolean distinguishesNullFromAbsent() {
+    return !isJsonNullEmpty
+        || (contentCodec instanceof OptionalCodec content && content.distinguishesNullFromAbsent())
+        || (contentCodec instanceof ConvertingCodec<?, ?> converting
+            && converting.scalarCodec() instanceof OptionalCodec);
+  }
+
   boolean isEmpty(@Nullable Object value) {
     return Objects.equals(emptyValue, value);
   }
