@@ -86,10 +86,13 @@ final class ReadSection {
   Outcome runCopy(Runnable copy) {
     int largeAttemptCount = 0;
     long deadlineNanos = 0;
+    long awaitedStamp = 0;
     for (int attempt = 0; largeAttemptCount < MAX_LARGE_ATTEMPTS; attempt++) {
       if (attempt == MAX_ATTEMPTS) {
         deadlineNanos = System.nanoTime() + WRITER_TIMEOUT_NANOS;
+        awaitedStamp = stamp;
       } else if (attempt > MAX_ATTEMPTS && System.nanoTime() - deadlineNanos >= 0) {
+        group.getLock().markWriterStalled(awaitedStamp);
         break;
       }
       copiedBytes = 0;
@@ -104,6 +107,10 @@ final class ReadSection {
       }
       if (tryCopy(copy)) {
         return Outcome.VALID;
+      }
+      // Replies are in order, so a wait for each read would delay those of all other keys.
+      if (group.getLock().isWriterStalled()) {
+        break;
       }
       largeAttemptCount += copiedBytes > LARGE_COPY_BYTES ? 1 : 0;
       backOff(attempt);

@@ -35,6 +35,9 @@ public final class SequenceLock {
   /** A renewal counter in the high half, and the requested spin count in the low half. */
   private volatile long pauseRequest;
 
+  /** The sequence of the last write section that outlasted a reader's timeout. */
+  private volatile long stalledSequence = -1;
+
   public void beginWrite() {
     if (writeDepth++ == 0) {
       if (pauseRequest != NO_REQUEST) {
@@ -74,6 +77,15 @@ public final class SequenceLock {
     long renewalCount = (pauseRequest >>> Integer.SIZE) + 1;
     pauseRequest =
         (renewalCount << Integer.SIZE) | (MIN_SPINS_PER_REQUEST + byteCount / BYTES_PER_SPIN);
+  }
+
+  /** Marks the write section that followed {@code stamp}. It has no effect once that has ended. */
+  public void markWriterStalled(long stamp) {
+    stalledSequence = stamp + 1;
+  }
+
+  public boolean isWriterStalled() {
+    return (long) SEQUENCE.getAcquire(this) == stalledSequence;
   }
 
   public void cancelPause() {

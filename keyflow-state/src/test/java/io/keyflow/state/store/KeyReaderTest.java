@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -98,6 +99,32 @@ class KeyReaderTest {
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .as("the time for which the read was retried")
         .isGreaterThanOrEqualTo(Duration.ofMillis(500));
+  }
+
+  @Test
+  void waitsOnlyOnceForEachStalledWriteSection() {
+    var group = new KeyGroup(0, test.factory.getSchema());
+    var attemptCount = new AtomicInteger();
+    var groupReader =
+        new KeyReader(
+            group.getSchema(),
+            _ -> {
+              attemptCount.incrementAndGet();
+              return group;
+            },
+            new ExpiryClock(TestStore.LAYOUT),
+            null);
+    for (int section = 0; section < 2; section++) {
+      group.getLock().beginWrite();
+      assertThat(test.readKey(groupReader, "key", () -> {})).isEqualTo(KeyReader.Result.BUSY);
+      assertThat(attemptCount.getAndSet(0)).as("attempts of the first read").isGreaterThan(20_000);
+
+      assertThat(test.readKey(groupReader, "key", () -> {})).isEqualTo(KeyReader.Result.BUSY);
+      assertThat(attemptCount).as("attempts of the second read").hasValue(1);
+
+      group.getLock().endWrite();
+      assertThat(test.readKey(groupReader, "key", () -> {})).isNotEqualTo(KeyReader.Result.BUSY);
+    }
   }
 
   @Test
