@@ -9,3 +9,5 @@
 **Cost.** Eight bytes per key group, and one comparison after a failed attempt.
 
 **Test.** `KeyReaderTest.waitsOnlyOnceForEachStalledWriteSection` failed without the fix.
+
+**Rerun.** In one fault on real processes, other keys waited for at most 0.46 s, and 4.67 s without the fix. Status still reported `SLOW_VIEW`. The script then failed before its second fault, because its chosen worker owned no key.
