@@ -54,6 +54,7 @@ public final class WorkerSession {
   private long lastReportNanos;
   private long responsiveSinceNanos;
   private long drainRequestNanos;
+  private long leaseLossNanos;
 
   private long statisticsReceiptNanos;
   private Optional<String> terminationEvidence = Optional.empty();
@@ -71,6 +72,7 @@ public final class WorkerSession {
     this.creationNanos = context.getNowNanos();
     this.lastReportNanos = creationNanos;
     this.responsiveSinceNanos = lastReportNanos;
+    this.leaseLossNanos = lastReportNanos;
     this.statisticsReceiptNanos = lastReportNanos;
   }
 
@@ -182,6 +184,11 @@ public final class WorkerSession {
     return Math.max(creationNanos, liveness.getSilenceStartNanos());
   }
 
+  /** Returns when the worker last reported that its lease had ended, or else the creation time. */
+  public long getLeaseLossNanos() {
+    return leaseLossNanos;
+  }
+
   /** Returns the end of the latest period in which the worker was suspected or unknown. */
   public long getResponsiveSinceNanos() {
     return isSuspected()
@@ -278,6 +285,9 @@ public final class WorkerSession {
             : Math.max(responsiveSinceNanos, liveness.getStateChangeNanos());
     if (received.getDrainRequested() && !lastReport.getDrainRequested()) {
       drainRequestNanos = context.getNowNanos();
+    }
+    if (lastReport.getLeaseHeld() && !received.getLeaseHeld()) {
+      leaseLossNanos = context.getNowNanos();
     }
     isSampleOfPresentPhase &=
         received.getAttempt() == lastReport.getAttempt()

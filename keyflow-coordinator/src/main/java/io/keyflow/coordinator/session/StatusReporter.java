@@ -51,6 +51,9 @@ final class StatusReporter {
           WaitReason.Code.INPUT_REJECTED,
           WaitReason.Code.SINK_UNAVAILABLE);
 
+  /** The limit on a key's wait while a machine is degraded. */
+  private static final long MAX_STALL_MILLIS = 1000;
+
   private final LeaderContext context;
   private final Membership membership;
   private final RedundancyMonitor redundancy;
@@ -197,10 +200,15 @@ final class StatusReporter {
     return !member.isSuspected() && member.getAttemptReport().getLeaseHeld();
   }
 
-  /** The stalls of a degraded machine start no recovery (S4). */
+  /**
+   * The stalls of a degraded machine start no recovery (S4), and a short one only delays answers.
+   */
   private boolean isStalled(WorkerSession member) {
     return (!member.isSuspected() || member.getLiveness().isPaused())
-        && health.isOnStallingMachine(member);
+        && health.isOnStallingMachine(member)
+        && context.getMillisSince(member.getLastContactNanos()) < MAX_STALL_MILLIS
+        && (member.getAttemptReport().getLeaseHeld()
+            || context.getMillisSince(member.getLeaseLossNanos()) < MAX_STALL_MILLIS);
   }
 
   private WorkerStatus createWorkerStatus(WorkerSession worker) {

@@ -2,6 +2,7 @@ package io.keyflow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.tests.simulation.cluster.SimulatedWorker;
 import io.keyflow.tests.simulation.fault.FaultInjector;
@@ -44,6 +45,33 @@ class PausedWorkerScenarioTest extends SimulationScenario {
     getWorker(2).getProcess().pauseFor(PERMANENT);
 
     assertThat(driver.waitUntilServing(2)).isBetween(Duration.ofSeconds(3), LIMIT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void doesNotReportRunningWhileAWorkerOfAStarvedMachineAnswersNothing(boolean isPaused) {
+    startCluster(6, 2, Map.of());
+    new FaultInjector(cluster).degradeMachine(1, PERMANENT);
+    runForSeconds(8);
+
+    if (isPaused) {
+      getWorker(2).getProcess().pauseFor(PERMANENT);
+    } else {
+      cluster
+          .getFollowers()
+          .forEach(
+              follower ->
+                  cluster
+                      .getNetwork()
+                      .isolateHost(
+                          follower.getProcess().getHost(),
+                          getWorker(2).getName()::equals,
+                          PERMANENT));
+    }
+    runForSeconds(2);
+
+    assertNoRollback();
+    assertThat(driver.getStatus().state()).isNotEqualTo(ClusterStatus.State.RUNNING);
   }
 
   @Test
