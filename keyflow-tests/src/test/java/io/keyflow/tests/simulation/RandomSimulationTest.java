@@ -34,6 +34,22 @@ class RandomSimulationTest {
     assertReplicationCoverage(coverage.replicationCounts());
   }
 
+  @Test
+  void givesNoAnswerThatIsStalerThanItsLag() {
+    assertThat(listFailures(4_220_499)).isEmpty();
+  }
+
+  @Test
+  void lowersNoProtectionWithACheckpoint() {
+    assertThat(listFailures(4_213_902)).isEmpty();
+  }
+
+  private static Queue<String> listFailures(int seed) {
+    Queue<String> failures = new ConcurrentLinkedQueue<>();
+    var _ = SimulationMain.runSeeds(seed, 1, 0, failure -> failures.add(failure.getMessage()));
+    return failures;
+  }
+
   private static RandomSimulation.Coverage verifySeeds(int seedCount) {
     Queue<String> failures = new ConcurrentLinkedQueue<>();
     RandomSimulation.Coverage coverage =
