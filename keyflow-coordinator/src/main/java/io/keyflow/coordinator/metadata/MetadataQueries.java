@@ -97,8 +97,12 @@ public final class MetadataQueries {
             ? metadata.getReplicatedCheckpoint().getInput()
             : metadata.getInput();
     return input.getSplitsList().stream()
-        .filter(SplitPosition::hasReadUpToMillis)
-        .mapToLong(SplitPosition::getReadUpToMillis)
+        .filter(split -> split.hasReadUpToMillis() || split.hasUnreadSinceMillis())
+        .mapToLong(
+            split ->
+                split.hasReadUpToMillis()
+                    ? split.getReadUpToMillis()
+                    : split.getUnreadSinceMillis())
         .reduce(
             metadata.getCheckpointsCount() == 0
                 ? Long.MAX_VALUE

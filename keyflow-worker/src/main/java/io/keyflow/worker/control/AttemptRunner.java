@@ -89,7 +89,8 @@ final class AttemptRunner {
             progress.assignment,
             new CheckpointId(plan.getRestoreCheckpoint().getCheckpointId()),
             plan.getReplicatedRestore(),
-            plan.getInput()));
+            plan.getInput(),
+            plan.getReadUpToMillis()));
     lifecycle.finishLaunch();
     queryWaitTimer.cancel();
     queryWaitTimer =

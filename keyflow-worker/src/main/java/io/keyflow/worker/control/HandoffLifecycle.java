@@ -99,7 +99,8 @@ final class HandoffLifecycle implements Handoff.Listener {
                 epoch,
                 target,
                 new CheckpointId(plan.getDurableCheckpointId()),
-                plan.getInput()),
+                plan.getInput(),
+                plan.getReadUpToMillis()),
             this);
   }
 

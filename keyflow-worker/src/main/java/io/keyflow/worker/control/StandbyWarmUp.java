@@ -142,6 +142,7 @@ final class StandbyWarmUp {
                         input.getSplitsList().stream().map(SplitPosition::getId).toList()))
             .build();
     // No attempt restores NONE, so the warm-up's state can never be rolled back into one.
-    return new DataflowPlan(progress.attempt, progress.epoch, assignment, CheckpointId.NONE, input);
+    return new DataflowPlan(
+        progress.attempt, progress.epoch, assignment, CheckpointId.NONE, input, 0);
   }
 }

@@ -15,6 +15,8 @@ import io.keyflow.protocol.manifest.InputPosition;
  *     nothing
  * @param replicatedRestore the default instance, unless the epoch restores a replicated checkpoint
  * @param input this worker's splits and the stage clocks, as of the restored checkpoint (R1)
+ * @param readUpToMillis the cluster time up to which the restored checkpoint had read all splits
+ *     (Q3), or 0 if it is unknown
  */
 public record DataflowPlan(
     AttemptId attempt,
@@ -22,7 +24,8 @@ public record DataflowPlan(
     Assignment assignment,
     CheckpointId durableCheckpointId,
     ReplicatedRestore replicatedRestore,
-    InputPosition input) {
+    InputPosition input,
+    long readUpToMillis) {
 
   /** Creates a plan that restores no replicated checkpoint. */
   public DataflowPlan(
@@ -30,14 +33,16 @@ public record DataflowPlan(
       OwnershipEpoch epoch,
       Assignment assignment,
       CheckpointId durableCheckpointId,
-      InputPosition input) {
+      InputPosition input,
+      long readUpToMillis) {
     this(
         attempt,
         epoch,
         assignment,
         durableCheckpointId,
         ReplicatedRestore.getDefaultInstance(),
-        input);
+        input,
+        readUpToMillis);
   }
 
   public boolean restoresReplicatedCheckpoint() {
@@ -57,6 +62,12 @@ public record DataflowPlan(
 
   DataflowPlan withAssignment(Assignment newAssignment) {
     return new DataflowPlan(
-        attempt, epoch, newAssignment, durableCheckpointId, replicatedRestore, input);
+        attempt,
+        epoch,
+        newAssignment,
+        durableCheckpointId,
+        replicatedRestore,
+        input,
+        readUpToMillis);
   }
 }

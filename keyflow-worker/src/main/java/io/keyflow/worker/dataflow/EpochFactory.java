@@ -3,6 +3,7 @@ package io.keyflow.worker.dataflow;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.KeyGroupSets;
 import io.keyflow.protocol.control.Assignment;
+import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.backup.BackupService;
 import io.keyflow.worker.memory.MemoryQuota;
@@ -14,8 +15,11 @@ import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.SplitCatalog;
 import io.keyflow.worker.task.TaskEpoch;
+import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.replay.ReplayTask;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -128,8 +132,31 @@ final class EpochFactory {
                 memoryQuota,
                 attempt.backups(),
                 tracker,
-                isRecovery));
+                isRecovery,
+                computeReadUpToMillisByStage(plan)));
     launcher.connectTasks(channels);
     return new DataflowEpoch(plan.epoch(), tracker, channels, launcher, memoryQuota, readsReplays);
+  }
+
+  /**
+   * A stage also lacks what earlier stages may have held. The checkpoint does not say since when.
+   */
+  private List<Long> computeReadUpToMillisByStage(DataflowPlan plan) {
+    List<Long> millisByStage = new ArrayList<>();
+    long millis =
+        Math.min(
+            plan.readUpToMillis(),
+            clock.getClusterMillis() - settings.source().catchUpLag().toMillis());
+    for (List<KeyedTask<?>> stageTasks : tasks.stages()) {
+      millisByStage.add(millis);
+      String stageName = stageTasks.getFirst().getDefinition().stage().name();
+      for (StageWatermark clocks : plan.input().getWatermarksList()) {
+        if (clocks.getStage().equals(stageName)
+            && (!clocks.hasSnapshotTimes() || clocks.getSnapshotTimes().getHasDelayedCalls())) {
+          millis = 0;
+        }
+      }
+    }
+    return millisByStage;
   }
 }

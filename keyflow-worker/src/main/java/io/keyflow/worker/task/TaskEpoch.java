@@ -2,11 +2,14 @@ package io.keyflow.worker.task;
 
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.worker.memory.MemoryQuota;
+import java.util.List;
 
 /**
  * What all tasks of one worker share during one ownership epoch.
  *
  * @param isRecovery whether the epoch starts from a checkpoint, and not from a handoff
+ * @param readUpToMillisByStage the cluster time up to which each stage's initial state reflects all
+ *     input (Q3), or 0 if it is unknown
  */
 public record TaskEpoch(
     AttemptId attempt,
@@ -16,4 +19,5 @@ public record TaskEpoch(
     MemoryQuota memoryQuota,
     BackupFeed backups,
     TaskListener listener,
-    boolean isRecovery) {}
+    boolean isRecovery,
+    List<Long> readUpToMillisByStage) {}

@@ -202,7 +202,8 @@ class DataflowExpiryTest {
                 new OwnershipEpoch(cluster.attempt),
                 cluster.createAssignment(),
                 CheckpointId.INITIAL,
-                cluster.saved.getInput(List.of())));
+                cluster.saved.getInput(List.of()),
+                0));
     runForSeconds(1);
     new TestHandoff(cluster, cluster.workers.getLast()).switchOwnership();
     appendRecord(0, KEY, -1);

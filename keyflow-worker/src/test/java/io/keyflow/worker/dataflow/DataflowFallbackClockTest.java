@@ -629,7 +629,6 @@ class DataflowFallbackClockTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "held-key-unknown-lag", message = "lag_ms after the fallback")
   void reportsTheLagBehindAHeldKeyAfterAFallback() {
     startJob(
         1,
@@ -648,6 +647,40 @@ class DataflowFallbackClockTest {
 
     assertThat(computeMaxLagMillis(1)).isGreaterThanOrEqualTo(2000);
     assertThat(computeMaxLagMillis(1)).as("lag_ms after the fallback").isLessThan(60_000);
+  }
+
+  /**
+   * The event is older than the restored checkpoint, and reaches the second stage before any
+   * progress.
+   */
+  @Test
+  @ExpectedFailure(bug = "held-key-unknown-lag", message = "lag_ms of the third stage")
+  void reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterARecovery() {
+    var isFirstStageFailing = new AtomicBoolean(true);
+    startJob(
+        1,
+        job ->
+            countEvents(
+                "third",
+                forwardEvents(readEvents(job), _ -> isFirstStageFailing.get(), _ -> {})
+                    .keyBy(Event.class, Event::key)
+                    .<Event>process(
+                        "second",
+                        (_, _) -> {
+                          throw new IllegalStateException("invalid event");
+                        }),
+                Event::key));
+    cluster.source.appendRecord(1, new Event(KEYS.getFirst(), "", 0).toJson());
+    checkpoints.replicateCheckpoints(80);
+    checkpoints.saveCheckpoint();
+
+    isFirstStageFailing.set(false);
+    cluster.startAttempt(cluster.members);
+    checkpoints.waitUntilRegained();
+    checkpoints.replicateCheckpoints(8);
+
+    assertThat(computeMaxLagMillis(1)).isLessThan(1000);
+    assertThat(computeMaxLagMillis(2)).as("lag_ms of the third stage").isBetween(20_000L, 60_000L);
   }
 
   @Test

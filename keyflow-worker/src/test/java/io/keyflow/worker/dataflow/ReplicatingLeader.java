@@ -182,7 +182,8 @@ final class ReplicatingLeader {
                     input.getSplitsList().stream()
                         .filter(split -> shares.get(worker).getSplitsList().contains(split.getId()))
                         .toList())
-                .build()));
+                .build(),
+            cluster.saved.getReadUpToMillis()));
   }
 
   private TestWorker getHolder(TestWorker owner) {

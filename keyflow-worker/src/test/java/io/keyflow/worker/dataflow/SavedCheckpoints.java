@@ -102,6 +102,10 @@ final class SavedCheckpoints {
     positions.replaceAll((_, position) -> position.toBuilder().setNextOffset(offset).build());
   }
 
+  long getReadUpToMillis() {
+    return positions.values().stream().mapToLong(SplitPosition::getReadUpToMillis).min().orElse(0);
+  }
+
   long sumOffsets() {
     return positions.values().stream().mapToLong(SplitPosition::getNextOffset).sum();
   }

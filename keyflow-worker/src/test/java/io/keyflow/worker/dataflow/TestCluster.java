@@ -143,7 +143,8 @@ final class TestCluster implements AutoCloseable {
                   new OwnershipEpoch(attempt),
                   assignment,
                   new CheckpointId(saved.getLatestId()),
-                  input));
+                  input,
+                  saved.getReadUpToMillis()));
       advanceMillis(random.nextInt(4));
     }
   }

@@ -36,7 +36,8 @@ final class TestHandoff implements Handoff.Listener {
             new OwnershipEpoch(cluster.attempt + ++cluster.handoffCount),
             cluster.createAssignment(),
             new CheckpointId(cluster.saved.getLatestId()),
-            InputPosition.getDefaultInstance());
+            InputPosition.getDefaultInstance(),
+            cluster.saved.getReadUpToMillis());
     cluster.members = members;
     cluster.workers.forEach(
         worker -> handoffs.add(worker.dataflow.startHandoff(previous, plan, this)));

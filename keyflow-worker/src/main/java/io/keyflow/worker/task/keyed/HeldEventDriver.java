@@ -32,23 +32,33 @@ final class HeldEventDriver {
 
   private final HeldEvents heldEvents;
   private final Clock clock;
+  private final long initialReadUpToMillis;
   private boolean hasAbandonedThreads;
   private boolean hasAppliedItems;
   private long consecutiveFailureCount;
   private long lastLimitMillis = Long.MAX_VALUE;
   private long limitNanos;
 
-  HeldEventDriver(HeldEvents heldEvents, Clock clock) {
+  /**
+   * {@code initialReadUpToMillis} applies until the input's time is known. It is 0 if it is unknown
+   * too.
+   */
+  HeldEventDriver(HeldEvents heldEvents, Clock clock, long initialReadUpToMillis) {
     this.heldEvents = heldEvents;
     this.clock = clock;
-    heldEvents.setReadUpTo(0, Progress.UNKNOWN_TIME);
+    this.initialReadUpToMillis = initialReadUpToMillis;
+    heldEvents.setReadUpTo(
+        initialReadUpToMillis, clock.convertToElapsedNanos(initialReadUpToMillis));
   }
 
-  /** Sets the {@link Progress#readUpToNanos} of the task's input. */
+  /**
+   * Sets the {@link Progress#readUpToNanos} of the task's input. An earlier bound stays valid while
+   * that is unknown.
+   */
   void setReadUpToNanos(long readUpToNanos) {
-    heldEvents.setReadUpTo(
-        readUpToNanos == Progress.UNKNOWN_TIME ? 0 : clock.convertToClusterMillis(readUpToNanos),
-        readUpToNanos);
+    if (readUpToNanos != Progress.UNKNOWN_TIME) {
+      heldEvents.setReadUpTo(clock.convertToClusterMillis(readUpToNanos), readUpToNanos);
+    }
   }
 
   /** Returns the time for the next stage, which lacks the output of held events (Q3). */
@@ -65,7 +75,9 @@ final class HeldEventDriver {
     }
     long minNanos = Math.min(limitNanos, heldEvents.getLocalReadUpToLimitNanos());
     // An unknown time stands for that of the restored checkpoint, which follows its held events.
-    return readUpToNanos == Progress.UNKNOWN_TIME ? minNanos : Math.min(readUpToNanos, minNanos);
+    return readUpToNanos == Progress.UNKNOWN_TIME && limitMillis != initialReadUpToMillis
+        ? minNanos
+        : Math.min(readUpToNanos, minNanos);
   }
 
   /** Applies or retries what is due, for one step or until the output is full. */

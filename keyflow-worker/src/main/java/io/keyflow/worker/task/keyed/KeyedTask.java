@@ -96,7 +96,13 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
           new AttemptSchedules(
               attempt,
               new WatermarkGate(),
-              new HeldEventDriver(operator.getHeldEvents(), definition.clock()));
+              new HeldEventDriver(
+                  operator.getHeldEvents(),
+                  definition.clock(),
+                  requireNonNull(plan)
+                      .epoch()
+                      .readUpToMillisByStage()
+                      .get(definition.stageIndex())));
     }
     return schedules;
   }
@@ -125,6 +131,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
           retainKeyGroups(new BitSet());
           current = null;
           plan = null;
+          schedules = null;
           statistics.resetReadUpTo();
           discardHandoff();
         });

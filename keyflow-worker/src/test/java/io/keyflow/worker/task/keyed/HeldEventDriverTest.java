@@ -40,7 +40,7 @@ class HeldEventDriverTest implements Clock {
                       }
                       default -> null;
                     });
-    var driver = new HeldEventDriver(heldEvents, this);
+    var driver = new HeldEventDriver(heldEvents, this, 0);
 
     while (nowNanos < PERIOD_NANOS) {
       driver.applyDueItems(0);
