@@ -123,6 +123,7 @@ final class AttemptHistory {
   /** Returns when {@code event} became input of the job, or {@code Long.MAX_VALUE}. */
   long getInputMillis(InputEvent event) {
     if (predecessor != null
+        && predecessor.splitStartMillis.containsKey(event.split())
         && event.offset() < restoredOffsets.getOrDefault(event.split(), 0L)
         && restoredHeldKeys.contains(List.of(CountingJob.KEY_STAGE, event.key()))) {
       return predecessor.getInputMillis(event);
