@@ -153,6 +153,10 @@ record FileFingerprint(
     return computeCrc(bytes, 0, (int) (endOffset - getTailStart())) == tailChecksum;
   }
 
+  boolean matchesTail(JsonLinesFile file) throws IOException {
+    return file.getSize() >= endOffset && matchesTail(file.readRange(getTailStart(), endOffset));
+  }
+
   /** {@code bytes} start at {@link #getTailStart}, and reach at least {@code newEndOffset}. */
   FileFingerprint extendTo(long newEndOffset, byte[] bytes) {
     int tailIndex = (int) (getTailStart(newEndOffset) - getTailStart());

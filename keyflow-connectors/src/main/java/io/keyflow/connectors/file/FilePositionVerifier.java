@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Compares a file with what was read from it, and finds where reading continues after an edit. */
 final class FilePositionVerifier implements PositionVerifier {
@@ -28,6 +29,9 @@ final class FilePositionVerifier implements PositionVerifier {
           "(?i).+(~|\\.(bak|backup|orig)|\\.(jsonl?|ndjson|log)(" + BACKUP_SUFFIX + "))");
 
   private static final Pattern ROTATED_NAME = Pattern.compile("(.+\\.)(\\d{1,4})");
+
+  /** The start of the number or date that a rotation appends. */
+  private static final Pattern ROTATION_SUFFIX = Pattern.compile("(?<=.)[._-]\\d");
 
   private static final int BACKUP_TAIL_BYTES = 128 << 10;
   private static final int SAMPLE_BYTES = 1 << 20;
@@ -100,8 +104,7 @@ final class FilePositionVerifier implements PositionVerifier {
       if (!hasSameStart) {
         return Match.NONE;
       }
-      if (!isShorter
-          && expected.matchesTail(file.readRange(expected.getTailStart(), expected.endOffset()))) {
+      if (!isShorter && expected.matchesTail(file)) {
         return Match.COMPLETE;
       }
       if (!isShorter) {
@@ -153,21 +156,41 @@ final class FilePositionVerifier implements PositionVerifier {
     LineSample otherSample = getSample(otherId);
     return isBackupName(splitId, otherId)
         || isBackupName(otherId, splitId)
+        || isRotatedOriginal(splitId, otherId)
         || (sample.leadingBlankLineCount() == otherSample.leadingBlankLineCount()
             && (sample.sharesMostLines(otherSample)
                 || hasEventsOfBackup(splitId, otherId)
                 || hasEventsOfBackup(otherId, splitId)));
   }
 
+  /** A rotation creates the former name again, unlike an operator who renames new input. */
+  private boolean isRotatedOriginal(String splitId, String backupId) {
+    return streamFormerNames(splitId)
+        .anyMatch(
+            name ->
+                isBackupName(backupId, name)
+                    && Files.exists(FileNames.resolveSplit(sourcePath, name)));
+  }
+
+  private static Stream<String> streamFormerNames(String rotatedId) {
+    return ROTATION_SUFFIX
+        .matcher(rotatedId)
+        .results()
+        .map(suffix -> rotatedId.substring(0, suffix.start()));
+  }
+
   /**
    * Returns whether {@code backupId} is {@code editedId} with a suffix, or was so before rotations.
    */
   private static boolean mayNameBackup(String editedId, String backupId) {
+    if (streamFormerNames(editedId)
+        .anyMatch(name -> backupId.equals(name + ".old") || isBackupName(backupId, name))) {
+      return true;
+    }
     Matcher rotated = ROTATED_NAME.matcher(editedId);
     if (rotated.matches()) {
       int nextNumber = Integer.parseInt(requireNonNull(rotated.group(2))) + 1;
-      if (backupId.equals(rotated.group(1) + "old")
-          || backupId.equals(rotated.group(1) + nextNumber)) {
+      if (backupId.equals(rotated.group(1) + nextNumber)) {
         return true;
       }
     }

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -36,6 +37,8 @@ public final class ContentMatch {
   /** {@code takesPosition} is whether the position of {@code split} matches {@code backup}. */
   private record EditCandidate(SplitId split, SplitId backup, boolean takesPosition) {}
 
+  private static final Pattern ROTATION_NUMBER = Pattern.compile("\\d{1,9}");
+
   private final String sourceName;
   private final List<SplitPosition> discovered;
 
@@ -46,6 +49,9 @@ public final class ContentMatch {
   private final Set<SplitId> comparedSplitIds = new HashSet<>();
 
   private final Set<SplitId> prefixMatchIds = new HashSet<>();
+
+  /** Backups that have the records of a position which stays with its edited split. */
+  private final Set<SplitId> matchingBackupIds = new LinkedHashSet<>();
 
   /** For each backup of an edited split, that split. Its position does not move to the backup. */
   private final Map<SplitId, SplitId> editedSplitsByBackup = new LinkedHashMap<>();
@@ -207,6 +213,9 @@ public final class ContentMatch {
       for (SplitPosition position : positions) {
         if (matchSplit(verifier, position, split.getSplit()) == Match.COMPLETE) {
           prefixMatchIds.add(split);
+          if (unmatched.contains(position)) {
+            matchingBackupIds.add(split);
+          }
           if (position.getFingerprint().isEmpty()
               && position.getNextOffset() > 0
               && split.getSplit().startsWith(position.getId().getSplit())) {
@@ -229,7 +238,7 @@ public final class ContentMatch {
                 .formatted(split.getId().getSplit(), sourceName));
       }
     }
-    List<EditCandidate> candidates = listEditCandidates(positions);
+    List<EditCandidate> candidates = listEditCandidates(source, positions);
     try (PositionVerifier verifier =
         candidates.isEmpty() ? null : source.createPositionVerifier()) {
       for (EditCandidate candidate : candidates) {
@@ -255,9 +264,9 @@ public final class ContentMatch {
   /**
    * Pairs each unread split with the one that takes the position of its name, and with each read
    * one whose name starts with its own. It may also be the backup of any split whose name it
-   * extends.
+   * extends, or the edited file of a backup, under the name that a rotation has given it.
    */
-  private List<EditCandidate> listEditCandidates(List<SplitPosition> positions) {
+  private List<EditCandidate> listEditCandidates(Source source, List<SplitPosition> positions) {
     Map<SplitId, String> identitiesBySplit = new LinkedHashMap<>();
     discovered.forEach(split -> identitiesBySplit.put(split.getId(), split.getIdentity()));
     Map<SplitId, SplitId> targetsByFormerId = new HashMap<>();
@@ -271,12 +280,21 @@ public final class ContentMatch {
                 readIdsByName.put(target.getSplit(), target);
               });
     }
-    List<EditCandidate> candidates = new ArrayList<>();
+    Set<SplitId> backupIds = new LinkedHashSet<>(matchingBackupIds);
+    readIdsByName.values().stream()
+        .filter(read -> source.isBackupName(read.getSplit()) || read.getSplit().endsWith(".old"))
+        .forEach(backupIds::add);
+    Set<EditCandidate> candidates = new LinkedHashSet<>();
     identitiesBySplit.forEach(
         (split, identity) -> {
           String name = split.getSplit();
           if (!readIdsByName.containsKey(name)) {
             SplitId target = targetsByFormerId.get(split);
+            backupIds.stream()
+                .filter(
+                    backup ->
+                        !backup.equals(split) && mayBeRotatedOriginal(name, backup.getSplit()))
+                .forEach(backup -> candidates.add(new EditCandidate(split, backup, false)));
             Stream.of(
                     IntStream.range(1, name.length())
                         .filter(length -> !Character.isLetterOrDigit(name.charAt(length)))
@@ -294,7 +312,19 @@ public final class ContentMatch {
                             new EditCandidate(split, backup, Objects.equals(backup, target))));
           }
         });
-    return candidates;
+    return List.copyOf(candidates);
+  }
+
+  /**
+   * Returns whether a separator and a digit follow a prefix of {@code backupName} in {@code name}.
+   */
+  private static boolean mayBeRotatedOriginal(String name, String backupName) {
+    return IntStream.range(1, name.length() - 1)
+        .anyMatch(
+            length ->
+                !Character.isLetterOrDigit(name.charAt(length))
+                    && Character.isDigit(name.charAt(length + 1))
+                    && backupName.regionMatches(0, name, 0, length));
   }
 
   /**
@@ -367,7 +397,8 @@ public final class ContentMatch {
 
   /**
    * Returns the next and the last read split whose name differs from {@code name} only in its last
-   * suffix. A rotation makes the backup of an edited split one of them.
+   * suffix, and the one with the next number. A rotation makes the backup of an edited split one of
+   * them.
    */
   private static Stream<SplitId> streamLaterSiblings(
       String name, NavigableMap<String, SplitId> readIdsByName) {
@@ -377,9 +408,12 @@ public final class ContentMatch {
       return Stream.empty();
     }
     var siblings = readIdsByName.subMap(name, false, upperBound, false).sequencedValues();
-    return siblings.isEmpty()
-        ? Stream.empty()
-        : Stream.of(siblings.getFirst(), siblings.getLast()).distinct();
+    String suffix = name.substring(stem.length());
+    return Stream.concat(
+        siblings.isEmpty() ? Stream.empty() : Stream.of(siblings.getFirst(), siblings.getLast()),
+        ROTATION_NUMBER.matcher(suffix).matches()
+            ? Stream.ofNullable(readIdsByName.get(stem + (Integer.parseInt(suffix) + 1)))
+            : Stream.empty());
   }
 
   private Optional<SplitId> findTarget(SplitPosition position) {

@@ -449,6 +449,68 @@ class FileRotationTest implements RecordHandler {
     assertThat(waitCauses).anyMatch(cause -> cause.contains("edited copy"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "log.bak, log.1, '.*10[03]0\\d.*\\n', false",
+    "log.bak, log.1, '.*10[0134]\\d\\d.*\\n', true",
+    "log.bak, log.1, '.*(header|1000).*\\n', true",
+    "log.bak, log.1, event_id, true",
+    "log~, log-20270109, event_id, true",
+    "log.old, log-20270109, '.*10[0134]\\d\\d.*\\n', true"
+  })
+  void keepsWaitingAfterARotationThatDoesNotRenameTheBackup(
+      String backupName, String rotatedName, String removedRegex, boolean hasNewFile)
+      throws IOException {
+    for (String header : List.of("", HEADER)) {
+      String prefix = header.isEmpty() ? "plain." : "headed.";
+      writeFile(prefix + "log", header, 300);
+      readDirectory();
+      int expectedCount = readEvents.size();
+      editFile(prefix + "log", prefix + backupName, removedRegex, "");
+      readDirectory();
+      renameFile(prefix + "log", prefix + rotatedName);
+      if (hasNewFile) {
+        writeFile(prefix + "log", header, 0);
+      }
+      readDirectory();
+      readDirectory();
+      assertThat(readEvents.size()).as("events of %slog", prefix).isEqualTo(expectedCount);
+      assertThat(waitCauses).anyMatch(cause -> cause.startsWith("Split " + prefix + rotatedName));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", HEADER})
+  void continuesOnceABackupReplacesItsRotatedEditedFile(String header) throws IOException {
+    writeFile("log", header, 20);
+    readDirectory();
+    editFile("log", "log.bak", "event_id", "id");
+    renameFile("log", "log.2");
+    writeFile("log.1", header, 20);
+    writeFile("log", header, 20);
+    readDirectory();
+    renameFile("log.bak", "log.2");
+    assertEventsAreReadOnce();
+  }
+
+  @Test
+  void keepsWaitingWhenTheNumberOfABackupGainsADigit() throws IOException {
+    writeFile("log", "", 200);
+    readDirectory();
+    editFile("log", "log.1", ".*1000\\d.*\n", "");
+    for (int lastNumber = 1; lastNumber <= 11; lastNumber++) {
+      for (int number = lastNumber; number > 0; number--) {
+        renameFile("log." + number, "log." + (number + 1));
+      }
+      renameFile("log", "log.1");
+      writeFile("log", "", 20);
+      readDirectory();
+      readDirectory();
+      assertThat(readEvents).containsExactlyInAnyOrderElementsOf(writtenEvents);
+      assertThat(waitCauses.getFirst()).contains("edited copy of split log." + (lastNumber + 1));
+    }
+  }
+
   @Test
   void doesNotReadTheTemporaryFileOfAnEditInProgress() throws IOException {
     writeFile("sediments", "", 20);
