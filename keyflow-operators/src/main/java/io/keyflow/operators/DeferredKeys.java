@@ -1,5 +1,7 @@
 package io.keyflow.operators;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.store.GroupedKey;
@@ -11,7 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,10 @@ import org.jspecify.annotations.Nullable;
  * The keys that a fallback holds without a failure. A replay interleaves its splits differently, so
  * whether a key had expired or a timer had fired before an event is known only once all of the
  * key's events have arrived. They are then applied in the order of their barriers.
+ *
+ * <p>A key that is deferred only for {@link ReplayClock#ordersAllKeys} does not count for the limit
+ * on keys with timers. Once released, it is deferred again by whatever defers a key that is not
+ * held, so it can be released before all input has arrived.
  *
  * <p>Thread ownership: the keyed task.
  */
@@ -36,6 +42,7 @@ final class DeferredKeys {
     /** Whether a restored event has no known end, and so must not be overtaken by later ones. */
     private boolean keepsArrivalOrder;
 
+    private boolean isOnlyForOrdering;
     private boolean isSorted;
 
     /** Whether no event of the replay can follow the held ones. */
@@ -45,8 +52,10 @@ final class DeferredKeys {
   private record RangedEvent(HeldItem.Event event, BarrierRange range) {}
 
   private final Map<GroupedKey, DeferredKey> keys = new HashMap<>();
-  private final Set<GroupedKey> keysWaitingForTimers = new LinkedHashSet<>();
-  private final Set<GroupedKey> keysWaitingForAllInput = new LinkedHashSet<>();
+  private final SequencedSet<GroupedKey> keysWaitingForTimers = new LinkedHashSet<>();
+  private final SequencedSet<GroupedKey> keysWaitingForAllInput = new LinkedHashSet<>();
+  private final SequencedSet<GroupedKey> keysWaitingForOrdering = new LinkedHashSet<>();
+  private int orderingKeyCount;
   private long eventCount;
 
   /** The timestamps of a stage's output can depend on the watermarks of the replay. */
@@ -64,20 +73,41 @@ final class DeferredKeys {
   }
 
   boolean hasReleasedKeys() {
-    return keys.size() > keysWaitingForTimers.size() + keysWaitingForAllInput.size();
+    return keys.size()
+        > keysWaitingForTimers.size()
+            + keysWaitingForAllInput.size()
+            + keysWaitingForOrdering.size();
   }
 
   boolean acceptsKeysWithTimers() {
-    return Math.max(eventCount, keys.size()) < MAX_EVENT_COUNT_FOR_TIMERS;
+    return Math.max(eventCount, keys.size() - orderingKeyCount) < MAX_EVENT_COUNT_FOR_TIMERS;
   }
 
   private @Nullable DeferredKey findKey(GroupedKey key) {
     return keys.isEmpty() ? null : keys.get(key);
   }
 
-  void addKey(GroupedKey key) {
-    keys.put(key, new DeferredKey());
-    keysWaitingForTimers.add(key);
+  void addKey(GroupedKey key, ReplayedCall call, boolean needsAllInput) {
+    var deferred = new DeferredKey();
+    deferred.isOnlyForOrdering = call.needsOrdering && !call.hasShortTimer() && !needsAllInput;
+    keys.put(key, deferred);
+    orderingKeyCount += deferred.isOnlyForOrdering ? 1 : 0;
+    (deferred.isOnlyForOrdering ? keysWaitingForOrdering : keysWaitingForTimers).add(key);
+  }
+
+  boolean isOnlyForOrdering(GroupedKey key) {
+    DeferredKey deferred = findKey(key);
+    return deferred != null && deferred.isOnlyForOrdering;
+  }
+
+  /** Defers a released key that {@link #isOnlyForOrdering} again, for its undone {@code call}. */
+  void deferKeyAgain(GroupedKey key, HeldKey header, ReplayedCall call, boolean needsAllInput) {
+    removeKey(key);
+    var deferred = new DeferredKey();
+    deferred.timerDelayMillis = call.minTimerDelayMillis;
+    keys.put(key, deferred);
+    eventCount += header.getEventCount();
+    (needsAllInput ? keysWaitingForAllInput : keysWaitingForTimers).add(key);
   }
 
   /** Returns the form in which to store an item of a held key. A deferred event has its range. */
@@ -88,7 +118,7 @@ final class DeferredKeys {
     DeferredKey deferred = findKey(key);
     if (deferred != null && item instanceof HeldItem.Event event) {
       deferred.timerDelayMillis = Math.min(deferred.timerDelayMillis, call.minTimerDelayMillis);
-      eventCount++;
+      eventCount += deferred.isOnlyForOrdering ? 0 : 1;
       return event.withTimes(event.clocks(), call.encodeRange());
     }
     return item;
@@ -159,18 +189,24 @@ final class DeferredKeys {
 
   /** Forgets a released key. */
   void removeKey(GroupedKey key) {
-    keys.remove(key);
+    DeferredKey deferred = keys.remove(key);
+    orderingKeyCount -= deferred != null && deferred.isOnlyForOrdering ? 1 : 0;
   }
 
   void clearKeys() {
     keys.clear();
     keysWaitingForTimers.clear();
     keysWaitingForAllInput.clear();
+    keysWaitingForOrdering.clear();
+    orderingKeyCount = 0;
     eventCount = 0;
   }
 
   /** Passes the keys that may wait no longer to {@code receiver}. */
-  void releaseKeys(boolean releasesAll, Consumer<GroupedKey> receiver) {
+  void releaseKeys(boolean releasesAll, ReplayClock clock, Consumer<GroupedKey> receiver) {
+    if (releasesAll || !clock.ordersAllKeys()) {
+      drainKeys(keysWaitingForOrdering, receiver);
+    }
     if (releasesAll || !acceptsKeysWithTimers()) {
       drainKeys(keysWaitingForTimers, receiver);
     }
@@ -179,33 +215,45 @@ final class DeferredKeys {
     }
   }
 
-  private static void drainKeys(Set<GroupedKey> waitingKeys, Consumer<GroupedKey> receiver) {
-    if (!waitingKeys.isEmpty()) {
-      waitingKeys.forEach(receiver);
-      waitingKeys.clear();
+  private static void drainKeys(
+      SequencedSet<GroupedKey> waitingKeys, Consumer<GroupedKey> receiver) {
+    // clear() takes time in proportion to the greatest size that the set has had.
+    while (!waitingKeys.isEmpty()) {
+      receiver.accept(waitingKeys.removeFirst());
     }
   }
 
+  boolean isUnsorted(GroupedKey key) {
+    DeferredKey deferred = findKey(key);
+    return deferred != null && !deferred.isSorted;
+  }
+
   /**
-   * Sorts the events of a released key, once. Each gets the times up to which the key's timers had
-   * fired before it, as far as no later event becomes late.
+   * Sorts the events of a released key that {@link #isUnsorted}. Each gets the times up to which
+   * the key's timers had fired before it, as far as no later event becomes late.
    */
   void sortEvents(
-      GroupedKey key, HeldKey header, HeldEntries entries, ReplayClock clock, long maxWatermark) {
-    DeferredKey deferred = findKey(key);
-    if (deferred == null || deferred.isSorted) {
-      return;
-    }
+      GroupedKey key,
+      HeldKey header,
+      List<HeldItem.Event> storedEvents,
+      HeldEntries entries,
+      ReplayClock clock,
+      long maxWatermark) {
+    DeferredKey deferred = requireNonNull(findKey(key));
     deferred.isSorted = true;
     deferred.hasAllEvents = clock.isInputComplete();
+    if (deferred.hasAllEvents) {
+      clock.reserveKeyTimes(key);
+    }
     List<RangedEvent> events = new ArrayList<>();
-    for (HeldItem.Event event : header.readEvents(key, entries)) {
+    for (HeldItem.Event event : storedEvents) {
       events.add(new RangedEvent(event, clock.getTimeline().decodeRange(event.sourceTimestamp())));
     }
     if (!deferred.keepsArrivalOrder) {
       events.sort(Comparator.comparingInt(event -> event.range().endIndex()));
     }
-    if (hasUnknownTimerOrder(events, deferred.timerDelayMillis, clock)) {
+    if (!deferred.isOnlyForOrdering
+        && hasUnknownTimerOrder(events, deferred.timerDelayMillis, clock)) {
       clock.advanceKeyToPresent(key);
     }
     int startIndex = Integer.MAX_VALUE;

@@ -44,13 +44,14 @@ final class FunctionCaller<O> {
       KeyedStore store,
       OperatorOutput<O> output,
       CallGuard guard,
-      TimerLoopDetector timerLoops) {
+      TimerLoopDetector timerLoops,
+      ProcessingTimeUsage timeUsage) {
     this.timerLoops = timerLoops;
     this.stage = stage;
     this.output = output;
     this.guard = guard;
     transaction = store.replaceTransaction(guard::checkActive);
-    context = new FunctionContext<>(stage, transaction, output, guard, event, metadata);
+    context = new FunctionContext<>(stage, transaction, output, guard, event, metadata, timeUsage);
   }
 
   /** Returns whether {@code failure} may have left a caller's buffers inconsistent or large. */

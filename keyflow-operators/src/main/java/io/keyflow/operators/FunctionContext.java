@@ -33,6 +33,7 @@ final class FunctionContext<O> implements StageContext<O> {
   private final CallGuard guard;
   private final CurrentEvent event;
   private final RecordMetadata metadata;
+  private final ProcessingTimeUsage timeUsage;
   private final ByteWriter keyScratch = new ByteWriter();
   private final long[] minRegisteredTimestamps = new long[2];
   private long watermark = Long.MIN_VALUE;
@@ -46,7 +47,8 @@ final class FunctionContext<O> implements StageContext<O> {
       OperatorOutput<O> output,
       CallGuard guard,
       CurrentEvent event,
-      RecordMetadata metadata) {
+      RecordMetadata metadata,
+      ProcessingTimeUsage timeUsage) {
     this.slots = new StateSlots(stage);
     var inputs = new InputMatcher(stage);
     this.inputNames = inputs.getInputNames();
@@ -56,6 +58,7 @@ final class FunctionContext<O> implements StageContext<O> {
     this.guard = guard;
     this.event = event;
     this.metadata = metadata;
+    this.timeUsage = timeUsage;
   }
 
   /** Returns the number under which checkpoints store the timers of {@code domain}. */
@@ -141,6 +144,7 @@ final class FunctionContext<O> implements StageContext<O> {
 
   @Override
   public long getProcessingTime() {
+    timeUsage.recordRead();
     return replayedCall == null ? processingTime : replayedCall.readProcessingMillis();
   }
 
@@ -161,6 +165,10 @@ final class FunctionContext<O> implements StageContext<O> {
   public void registerTimer(TimeDomain domain, long timestamp) {
     int domainId = getDomainId(domain);
     transaction.registerTimer(domainId, timestamp);
+    if (domain == TimeDomain.PROCESSING_TIME) {
+      timeUsage.recordTimer(
+          timestamp, replayedCall == null ? processingTime : replayedCall.processingMillis);
+    }
     minRegisteredTimestamps[domainId] = Math.min(minRegisteredTimestamps[domainId], timestamp);
     if (replayedCall != null) {
       replayedCall.recordTimer(domain, timestamp);

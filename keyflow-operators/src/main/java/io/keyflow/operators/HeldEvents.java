@@ -52,7 +52,11 @@ public interface HeldEvents {
   void raiseWatermarkLimits();
 
   /** Returns whether a fallback holds keys that have not failed, to restore their events' order. */
-  boolean hasDeferredKeys();
+  default boolean hasDeferredKeys() {
+    return getDeferredKeyCount() > 0;
+  }
+
+  int getDeferredKeyCount();
 
   /** Returns whether {@link #applyNextItem} has items of such keys. */
   boolean hasReleasedDeferredKeys();

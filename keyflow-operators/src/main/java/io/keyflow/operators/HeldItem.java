@@ -104,7 +104,8 @@ sealed interface HeldItem {
       return output.toByteArray();
     }
 
-    static Event fromBytes(byte[] bytes) {
+    /** Parses {@link #toBytes}, much faster if the schema is one of {@code expectedSchemas}. */
+    static Event fromBytes(byte[] bytes, List<byte[]> expectedSchemas) {
       var input = new ByteReader(bytes);
       int inputIndex = input.readByte();
       RecordOrigin origin =
@@ -114,10 +115,7 @@ sealed interface HeldItem {
       long timestamp = input.readLong();
       long sourceTimestamp = input.readLong();
       var clocks = new Clocks(input.readLong(), input.readLong(), input.readLong());
-      // The schema has no length of its own.
-      byte[] schema =
-          JobSchema.encodeSchema(
-              JobSchema.decodeSchema(Arrays.copyOfRange(bytes, input.getPosition(), bytes.length)));
+      byte[] schema = readSchema(bytes, input.getPosition(), expectedSchemas);
       input.skipBytes(schema.length);
       List<String> inputNames = new ArrayList<>();
       while (input.hasRemaining()) {
@@ -133,6 +131,18 @@ sealed interface HeldItem {
           sourceOffset,
           schema,
           payload);
+    }
+
+    /** A schema has no length of its own, and none is a prefix of another. */
+    private static byte[] readSchema(byte[] bytes, int start, List<byte[]> expectedSchemas) {
+      for (byte[] schema : expectedSchemas) {
+        int end = Math.min(bytes.length, start + schema.length);
+        if (Arrays.equals(bytes, start, end, schema, 0, schema.length)) {
+          return schema;
+        }
+      }
+      return JobSchema.encodeSchema(
+          JobSchema.decodeSchema(Arrays.copyOfRange(bytes, start, bytes.length)));
     }
 
     /**

@@ -1,15 +1,10 @@
 package io.keyflow.operators;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.codec.DecodeException;
-import io.keyflow.state.store.GroupedKey;
-import io.keyflow.state.store.HeldEntries;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,14 +79,6 @@ final class HeldKey {
 
   long getEventCount() {
     return nextSequence - firstSequence;
-  }
-
-  /** Returns the held events of {@code key}, whose header this is. */
-  List<HeldItem.Event> readEvents(GroupedKey key, HeldEntries entries) {
-    return LongStream.range(firstSequence, nextSequence)
-        .mapToObj(sequence -> requireNonNull(entries.readEvent(key, sequence)))
-        .map(HeldItem.Event::fromBytes)
-        .toList();
   }
 
   void clearFailedItem() {

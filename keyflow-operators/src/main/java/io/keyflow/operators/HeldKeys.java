@@ -42,7 +42,11 @@ final class HeldKeys<O> implements HeldEvents {
 
   /** A held item whose call is in progress. */
   private record Call(
-      GroupedKey key, HeldKey header, HeldItem item, HeldItem.@Nullable Event nextEvent) {}
+      GroupedKey key,
+      HeldKey header,
+      HeldItem item,
+      HeldItem.@Nullable Event nextEvent,
+      @Nullable ReplayedCall replayed) {}
 
   private final StageNode<O> stage;
   private final StageOperator<O> operator;
@@ -115,7 +119,7 @@ final class HeldKeys<O> implements HeldEvents {
   void deferKey(GroupedKey key, HeldItem item, ReplayedCall replayed, boolean needsAllInput) {
     HeldKey header = createHeader();
     rebuildIndexesIfInvalid();
-    deferredKeys.addKey(key);
+    deferredKeys.addKey(key, replayed, needsAllInput);
     storeItem(key, header, deferredKeys.addItem(key, item, replayed, needsAllInput));
     getEntries().writeHeader(key, header.toBytes());
     indexKey(key, header);
@@ -128,9 +132,9 @@ final class HeldKeys<O> implements HeldEvents {
   }
 
   @Override
-  public boolean hasDeferredKeys() {
+  public int getDeferredKeyCount() {
     rebuildIndexesIfInvalid();
-    return deferredKeys.getKeyCount() > 0;
+    return deferredKeys.getKeyCount();
   }
 
   @Override
@@ -146,7 +150,7 @@ final class HeldKeys<O> implements HeldEvents {
     if (!replayClock.isInputComplete() && (releasesAll || !canDeferKeysWithTimers())) {
       replayClock.advanceAllKeysToPresent();
     }
-    deferredKeys.releaseKeys(releasesAll, schedule::markReady);
+    deferredKeys.releaseKeys(releasesAll, replayClock, schedule::markReady);
   }
 
   private HeldKey createHeader() {
@@ -221,9 +225,14 @@ final class HeldKeys<O> implements HeldEvents {
     operator.holdDueTimers(key);
     HeldKey header = readHeader(key);
     ReplayClock replayClock = operator.getReplayClock();
-    if (replayClock != null) {
+    if (replayClock != null && deferredKeys.isUnsorted(key)) {
       deferredKeys.sortEvents(
-          key, header, getEntries(), replayClock, operator.getClocks().watermark());
+          key,
+          header,
+          readEvents(key, header),
+          getEntries(),
+          replayClock,
+          operator.getClocks().watermark());
     }
     HeldItem.Event nextEvent = readFirstEvent(key, header);
     if (operator.areProcessingTimersSuspended()) {
@@ -243,7 +252,9 @@ final class HeldKeys<O> implements HeldEvents {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
-    Call started = new Call(key, header, item, nextEvent);
+    ReplayedCall replayed =
+        replayClock == null ? null : deferredKeys.createCall(key, item, replayClock);
+    Call started = new Call(key, header, item, nextEvent, replayed);
     call = started;
     return finishCall(started, callFunction(started, clocks));
   }
@@ -273,7 +284,7 @@ final class HeldKeys<O> implements HeldEvents {
   private void raiseWatermarkLimit(GroupedKey key) {
     operator.holdDueTimers(key);
     HeldKey header = readHeader(key);
-    List<HeldItem.Event> events = header.readEvents(key, getEntries());
+    List<HeldItem.Event> events = readEvents(key, header);
     long limit =
         LongStream.concat(
                 events.stream()
@@ -385,7 +396,7 @@ final class HeldKeys<O> implements HeldEvents {
     for (GroupedKey key : getEntries().scanKeys()) {
       HeldKey header = readHeader(key);
       for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
-        var event = HeldItem.Event.fromBytes(requireNonNull(getEntries().readEvent(key, sequence)));
+        HeldItem.Event event = requireNonNull(readEvent(key, sequence));
         if (event.origin() != null || ReplayedOffsets.hasMark(event.sourceOffset())) {
           visitor.accept(
               event.origin() == null ? new RecordOrigin("", "") : event.origin(),
@@ -433,10 +444,16 @@ final class HeldKeys<O> implements HeldEvents {
     if (header.failureCount > 0) {
       caller.getGuard().markNextCallAsRetry();
     }
-    ReplayClock replayClock = operator.getReplayClock();
+    ReplayedCall replayed = started.replayed();
     long replayedSourceTime = Long.MIN_VALUE;
-    if (replayClock != null) {
-      ReplayedCall replayed = deferredKeys.createCall(started.key(), started.item(), replayClock);
+    if (replayed != null) {
+      ReplayClock replayClock = requireNonNull(operator.getReplayClock());
+      replayed.isDeferrable = deferredKeys.isOnlyForOrdering(started.key());
+      if (replayed.isDeferrable
+          && replayClock.areTimersSuspended()
+          && needsAllInput(started.key(), header, replayed)) {
+        return new FunctionCaller.DeferredCallException();
+      }
       caller.getContext().setReplayedCall(replayed);
       if (stage.timeToLive() != null) {
         replayedSourceTime =
@@ -470,6 +487,13 @@ final class HeldKeys<O> implements HeldEvents {
     };
   }
 
+  /** Returns whether an event that has not arrived may delete the call's timer or renew its key. */
+  private boolean needsAllInput(GroupedKey key, HeldKey header, ReplayedCall replayed) {
+    store.beginHeldTransaction(key, header.sourceTime);
+    return operator.mayHaveExpired(replayed)
+        || (replayed.timer != null && replayed.timer.domain() == TimeDomain.PROCESSING_TIME);
+  }
+
   private Outcome finishCall(Call finished, @Nullable Throwable failure) {
     call = null;
     operator.resetCaller(failure);
@@ -479,7 +503,14 @@ final class HeldKeys<O> implements HeldEvents {
     if (failure == null) {
       return resolveItem(key, header, item);
     }
-    if (failure instanceof FunctionCaller.DeferredCallException) {
+    boolean isUndone = failure instanceof FunctionCaller.DeferredCallException;
+    if (deferredKeys.isOnlyForOrdering(key) && (isUndone || operator.defersFailedKey(failure))) {
+      ReplayedCall replayed = requireNonNull(finished.replayed());
+      deferredKeys.deferKeyAgain(key, header, replayed, !isUndone || !replayed.hasShortTimer());
+      releaseDeferredKeys(false);
+      return Outcome.PROGRESS;
+    }
+    if (isUndone) {
       schedule.markReady(key);
       return Outcome.PROGRESS;
     }
@@ -668,14 +699,18 @@ final class HeldKeys<O> implements HeldEvents {
   }
 
   private int findInputIndex(HeldItem.Event event) {
+    boolean isOriginRemoved = event.origin() != null && getOutput().isOriginRemoved(event.origin());
+    if (!isOriginRemoved
+        && event.inputNames().equals(inputMatcher.getInputNames())
+        && Arrays.equals(event.schema(), inputSchemas.get(event.inputIndex()))) {
+      return event.inputIndex();
+    }
     return inputMatcher.findInputIndex(
         event.inputIndex(),
         event.inputNames(),
         event.origin() == null ? null : event.origin().source(),
         // An input that has replaced that of a removed source can have the same type.
-        event.origin() != null && getOutput().isOriginRemoved(event.origin())
-            ? null
-            : JobSchema.decodeSchema(event.schema()));
+        isOriginRemoved ? null : JobSchema.decodeSchema(event.schema()));
   }
 
   private void setMetadata(HeldItem.Event event, RecordMetadata metadata) {
@@ -701,8 +736,20 @@ final class HeldKeys<O> implements HeldEvents {
   }
 
   private HeldItem.@Nullable Event readFirstEvent(GroupedKey key, HeldKey header) {
-    byte[] bytes = getEntries().readEvent(key, header.firstSequence);
-    return bytes == null ? null : HeldItem.Event.fromBytes(bytes);
+    return header.getEventCount() == 0 ? null : readEvent(key, header.firstSequence);
+  }
+
+  private List<HeldItem.Event> readEvents(GroupedKey key, HeldKey header) {
+    List<HeldItem.Event> events = new ArrayList<>();
+    for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
+      events.add(requireNonNull(readEvent(key, sequence)));
+    }
+    return events;
+  }
+
+  private HeldItem.@Nullable Event readEvent(GroupedKey key, long sequence) {
+    byte[] bytes = getEntries().readEvent(key, sequence);
+    return bytes == null ? null : HeldItem.Event.fromBytes(bytes, inputSchemas);
   }
 
   private HeldKey readHeader(GroupedKey key) {
@@ -739,8 +786,7 @@ final class HeldKeys<O> implements HeldEvents {
       indexKey(key, header);
       ReplayClock replayClock = operator.getReplayClock();
       if (replayClock != null && header.id.isEmpty()) {
-        deferredKeys.restoreKey(
-            key, header.readEvents(key, getEntries()), replayClock.getTimeline());
+        deferredKeys.restoreKey(key, readEvents(key, header), replayClock.getTimeline());
       } else if (header.failureCount == 0
           || header.isFailedItemRejected
           || header.retryJobMillis == HeldKey.RETRY_NOW) {

@@ -36,6 +36,8 @@ public interface KeyedOperator extends AutoCloseable {
   /** Starts an epoch, whose calls take their times from {@code replayClock} unless it is null. */
   void setReplayClock(@Nullable ReplayClock replayClock);
 
+  ProcessingTimeUsage getProcessingTimeUsage();
+
   /** Returns to the present times. Requires that no key is deferred. */
   void finishReplay();
 

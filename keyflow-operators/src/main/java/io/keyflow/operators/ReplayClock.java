@@ -42,6 +42,7 @@ public final class ReplayClock {
   private boolean isInputComplete;
   private boolean hasFreeMemory = true;
   private boolean usesPresentTime;
+  private boolean isOrderingEnabled;
   private boolean hasPostponedInput;
   private boolean hasPostponedOutput;
 
@@ -110,6 +111,19 @@ public final class ReplayClock {
    */
   public boolean areTimersSuspended() {
     return timeline.isRecorded() && !isInputComplete && hasFreeMemory;
+  }
+
+  /**
+   * Sets whether every key's events are applied in the order of their barriers. Otherwise the
+   * output of an event gets the range of a later one that has overtaken it.
+   */
+  public void setOrderingEnabled(boolean isEnabled) {
+    isOrderingEnabled = isEnabled;
+  }
+
+  /** Returns whether each event must be deferred, because an earlier one may still arrive. */
+  boolean ordersAllKeys() {
+    return isOrderingEnabled && areTimersSuspended() && !usesPresentTime;
   }
 
   /**
@@ -276,6 +290,11 @@ public final class ReplayClock {
       hasPostponedOutput =
           !timeline.getBarrier(index).hasDelayedCalls() || timeline.hasRunDelayedCalls(index);
     }
+  }
+
+  /** Exempts a deferred key from {@link #MAX_KEY_COUNT}. The size of held events limits those. */
+  void reserveKeyTimes(GroupedKey key) {
+    timesByKeyHash.putIfAbsent(computeKeyHash(key), otherKeyTimes);
   }
 
   private void setKeyTimes(long keyHash, KeyTimes times) {

@@ -37,6 +37,9 @@ final class ReplayedCall {
   /** Whether the registration of such a timer undoes the call and defers its key. */
   boolean isDeferrable;
 
+  /** Whether the call is undone in any case. It runs only to show the timers that it registers. */
+  boolean needsOrdering;
+
   private final ReplayClock clock;
 
   ReplayedCall(
@@ -80,7 +83,12 @@ final class ReplayedCall {
       clock.recordUndoneTimer(futureTimerMillis);
       return true;
     }
-    return isDeferrable && maxRegisteredMillis != Long.MIN_VALUE;
+    return needsOrdering || (isDeferrable && maxRegisteredMillis != Long.MIN_VALUE);
+  }
+
+  /** Returns whether the call has registered a timer that may have fired in a lost checkpoint. */
+  boolean hasShortTimer() {
+    return maxRegisteredMillis != Long.MIN_VALUE || futureTimerMillis != Long.MIN_VALUE;
   }
 
   /**

@@ -37,6 +37,7 @@ final class StageOperator<O> implements KeyedOperator {
   private final @Nullable MapLookahead mapLookahead;
   private final int[] keyHashes = new int[KeyedStore.PREFETCH_BATCH_SIZE];
   private final TimerLoopDetector timerLoops = new TimerLoopDetector();
+  private final ProcessingTimeUsage timeUsage = new ProcessingTimeUsage();
   private final RecordMetadata replayedMetadata = new RecordMetadata();
   private @Nullable ReplayClock replayClock;
 
@@ -64,7 +65,7 @@ final class StageOperator<O> implements KeyedOperator {
       String jobFingerprint) {
     this.stage = stage;
     this.store = store;
-    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops);
+    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops, timeUsage);
     resetCaller(null);
     mapLookahead = MapLookahead.createIfNeeded(stage, store);
     heldKeys = new HeldKeys<>(stage, this, store, jobFingerprint);
@@ -92,6 +93,11 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
+  public ProcessingTimeUsage getProcessingTimeUsage() {
+    return timeUsage;
+  }
+
+  @Override
   public void finishReplay() {
     replayClock = null;
   }
@@ -105,7 +111,7 @@ final class StageOperator<O> implements KeyedOperator {
     GroupedKey key = getCurrentKey();
     caller =
         new FunctionCaller<>(
-            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops);
+            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops, timeUsage);
     resetCaller(null);
     byte[] batch = currentBatch;
     currentBatch = null;
@@ -352,7 +358,7 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   /** Returns whether the open transaction's key may have expired before {@code call} first ran. */
-  private boolean mayHaveExpired(ReplayedCall call) {
+  boolean mayHaveExpired(ReplayedCall call) {
     ReplayClock clock = requireNonNull(replayClock);
     Duration timeToLive = stage.timeToLive();
     if (timeToLive == null) {
@@ -373,6 +379,7 @@ final class StageOperator<O> implements KeyedOperator {
     call.isDeferrable = clock.areTimersSuspended() && heldKeys.canDeferKeysWithTimers();
     boolean isProcessingTimer =
         call.timer != null && call.timer.domain() == TimeDomain.PROCESSING_TIME;
+    call.needsOrdering = call.timer == null && clock.ordersAllKeys();
     if ((mayHaveExpired && (clock.areTimersSuspended() || clock.isInputComplete()))
         || (isProcessingTimer && call.isDeferrable)) {
       return false;
@@ -511,7 +518,7 @@ final class StageOperator<O> implements KeyedOperator {
       return;
     }
     resetCaller(failure);
-    if (call != null && defersFailedKeys() && !(failure instanceof CallTimeoutException)) {
+    if (call != null && defersFailedKey(failure)) {
       heldKeys.deferKey(key, item, call, true);
     } else {
       heldKeys.holdKey(key, item, failure);
@@ -522,8 +529,9 @@ final class StageOperator<O> implements KeyedOperator {
    * A key that was held at once would also hold the timers and other splits' events that had
    * preceded its failure, and later stages would lack their output (R2).
    */
-  private boolean defersFailedKeys() {
+  boolean defersFailedKey(Throwable failure) {
     return requireNonNull(replayClock).areTimersSuspended()
+        && !(failure instanceof CallTimeoutException)
         && stage.outputs().stream().anyMatch(KeyedEdge.class::isInstance);
   }
 
@@ -554,7 +562,8 @@ final class StageOperator<O> implements KeyedOperator {
   void resetCaller(@Nullable Throwable failure) {
     if (FunctionCaller.needsReplacementAfter(failure)) {
       caller =
-          new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard(), timerLoops);
+          new FunctionCaller<>(
+              stage, store, caller.getOutput(), caller.getGuard(), timerLoops, timeUsage);
     }
     caller.setOutputIdle(isOutputIdle);
     caller.setEncodedOutputRange(encodedNewInputRange);

@@ -74,7 +74,8 @@ public final class StateExporter {
   }
 
   private static HeldItem.Event decodeEvent(StoredHeldEntry held) {
-    return HeldItem.Event.fromBytes(Elements.readElement(new ByteReader(held.element())));
+    return HeldItem.Event.fromBytes(
+        Elements.readElement(new ByteReader(held.element())), List.of());
   }
 
   private byte[] renderKey(StoredKey key) {

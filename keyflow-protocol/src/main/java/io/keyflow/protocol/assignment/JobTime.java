@@ -61,7 +61,12 @@ public final class JobTime {
   }
 
   private static SnapshotTimes mergeSnapshotTimes(SnapshotTimes left, SnapshotTimes right) {
-    return SnapshotTimes.newBuilder()
+    SnapshotTimes.Builder merged = left.toBuilder().mergeFrom(right);
+    if (left.hasMinTimerDelayMillis()) {
+      merged.setMinTimerDelayMillis(
+          Math.min(left.getMinTimerDelayMillis(), merged.getMinTimerDelayMillis()));
+    }
+    return merged
         .setMinProcessingTimeMillis(
             Math.min(left.getMinProcessingTimeMillis(), right.getMinProcessingTimeMillis()))
         .setMaxProcessingTimeMillis(
@@ -72,6 +77,7 @@ public final class JobTime {
         .setDelayedCallJobTimeMillis(
             Math.max(left.getDelayedCallJobTimeMillis(), right.getDelayedCallJobTimeMillis()))
         .setHasDelayedCalls(left.getHasDelayedCalls() || right.getHasDelayedCalls())
+        .setUsesProcessingTime(left.getUsesProcessingTime() || right.getUsesProcessingTime())
         .build();
   }
 

@@ -11,7 +11,6 @@ import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.TimeDomain;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.time.Duration;
 import java.util.Map;
@@ -29,11 +28,11 @@ class DataflowFallbackLaterStageTimerTest {
   private static final int MAX_HISTORY_BYTES = 1 << 20;
   private static final long TIMEOUT_MILLIS = 3000;
   private static final long HOUR_MILLIS = 3_600_000;
-  private static final ValueStateDescriptor<Long> DEADLINE =
+  static final ValueStateDescriptor<Long> DEADLINE =
       new ValueStateDescriptor<>("deadline", Codecs.LONG);
 
   /** Counts fired timers. An event replaces its key's timer, and its time is the new delay. */
-  private static final class TimeoutFunction implements KeyedFunction<Event, Event> {
+  static final class TimeoutFunction implements KeyedFunction<Event, Event> {
     @Override
     public void processEvent(Event event, KeyedContext<Event> context) {
       Long previousMillis = context.get(DEADLINE).get();
@@ -80,7 +79,6 @@ class DataflowFallbackLaterStageTimerTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "fallback-later-stage-timers", message = "fired timers after the fallback")
   void repeatsATimeoutIfTheFirstStageKeyIsInTwoSplits() {
     assertFallbackRepeatsTimeout(OTHER_PARTITION);
   }
@@ -91,7 +89,6 @@ class DataflowFallbackLaterStageTimerTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "fallback-later-stage-timers", message = "fired timers after the fallback")
   void firesNoDeletedTimerIfTheFirstStageKeyIsInTwoSplits() {
     assertFallbackFiresNoDeletedTimer(OTHER_PARTITION);
   }

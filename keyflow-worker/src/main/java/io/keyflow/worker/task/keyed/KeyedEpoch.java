@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.keyflow.operators.HeldEvents;
 import io.keyflow.operators.KeyedOperator;
+import io.keyflow.operators.ProcessingTimeUsage;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.manifest.SnapshotTimes;
@@ -68,6 +69,7 @@ final class KeyedEpoch<O> {
   private final TimerDriver timerDriver;
   private final TimerWaits timerWaits;
   private final ExpiryRounding expiryRounding;
+  private final int maxOrderedKeyCount;
   private @Nullable RegainTracker regainTracker;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
@@ -104,6 +106,7 @@ final class KeyedEpoch<O> {
     heldEventDriver = schedules.heldEventDriver();
     watermarkGate = schedules.watermarkGate();
     expiryRounding = new ExpiryRounding(definition.stage().timeToLive());
+    maxOrderedKeyCount = plan.maxOrderedKeyCount();
     regainTracker = plan.clocks().hasRegainTimes() ? new RegainTracker(operator, plan) : null;
     operator.setReplayClock(regainTracker == null ? null : regainTracker.getReplayClock());
     advanceMonotonicTimes();
@@ -186,6 +189,12 @@ final class KeyedEpoch<O> {
     if (regainTracker != null) {
       regainTracker.advanceTime(
           wallMillis, isInputCaughtUp, !isMemoryFull && pauseRequest != PauseRequest.SOURCES);
+      // Ordering must end before the limits at which all calls would get the present time.
+      if (task.isAtHeldLimit(2 * heldEvents.getSizeBytes())
+          || heldEvents.getDeferredKeyCount() >= maxOrderedKeyCount
+          || epoch.memoryQuota().isExhausted(false)) {
+        regainTracker.getReplayClock().setOrderingEnabled(false);
+      }
       heldEvents.releaseDeferredKeys(task.isAtHeldLimit(heldEvents.getSizeBytes()));
     }
     boolean areTablesCurrent = definition.tables().areCurrent();
@@ -360,8 +369,18 @@ final class KeyedEpoch<O> {
     boolean hasRunDelayedCalls =
         heldEventDriver.takeAppliedItemsFlag() || hadDueTimers || hasDueTimers;
     hadDueTimers = hasDueTimers;
+    // The usage accumulates, because the history can omit any barrier.
+    SnapshotTimes.Builder times = clocks.getSnapshotTimes().toBuilder();
+    ProcessingTimeUsage usage = operator.getProcessingTimeUsage();
+    if (usage.isUsed() || operator.getNextProcessingTimerMillis() != Long.MAX_VALUE) {
+      times.setUsesProcessingTime(true);
+    }
+    if (usage.getMinTimerDelayMillis()
+        < (times.hasMinTimerDelayMillis() ? times.getMinTimerDelayMillis() : Long.MAX_VALUE)) {
+      times.setMinTimerDelayMillis(usage.getMinTimerDelayMillis());
+    }
     clocks.setSnapshotTimes(
-        SnapshotTimes.newBuilder()
+        times
             .setMinProcessingTimeMillis(wallMillis)
             .setMaxProcessingTimeMillis(wallMillis)
             .setMaxJobTimeMillis(expiryRounding.addSnapshot(barrier, jobMillis))

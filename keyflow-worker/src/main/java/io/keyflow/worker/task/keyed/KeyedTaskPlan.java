@@ -14,6 +14,8 @@ import java.util.Map;
  *
  * @param clocks the stage's clocks as of {@code restoreCheckpointId}
  * @param barrierHistory the barriers that a fallback replays; empty if unknown
+ * @param maxOrderedKeyCount how many keys a fallback may defer to order their events; 0 if that
+ *     order decides no timer or expiry
  */
 public record KeyedTaskPlan(
     TaskEpoch epoch,
@@ -22,6 +24,7 @@ public record KeyedTaskPlan(
     BitSet keyGroups,
     StageWatermark clocks,
     BarrierHistory barrierHistory,
+    int maxOrderedKeyCount,
     ChannelReader input,
     Map<Integer, ChannelWriter> channelsByStage) {
   KeyedTaskPlan withClocks(StageWatermark newClocks) {
@@ -32,6 +35,7 @@ public record KeyedTaskPlan(
         keyGroups,
         newClocks,
         barrierHistory,
+        maxOrderedKeyCount,
         input,
         channelsByStage);
   }
