@@ -1,0 +1,7 @@
+# Bug new: a fallback with very many deferred keys exceeds 5 s
+
+**Found by** a developer (a model), as the cost of [an earlier fix](bug-new-fallback-revives-expired-key.md). It is open, and has no test.
+
+**Cause.** A deferred event is stored, sorted and deleted like a held one.
+
+**Attempt.** In a profile, over a quarter of the keyed tasks' samples parsed the events' schemas or matched their inputs. Both are now skipped for events of the running job. With 200,000 keys that had expired and returned, the loss of two of three workers then took 6.2 s under the profiler, against 6.9 s before without it (one run each, 4 cores of a loaded machine). No method has over 3% of the remaining samples.
