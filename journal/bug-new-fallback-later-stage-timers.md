@@ -14,7 +14,7 @@ The TTL check accepts an absent key, and no run was made without a fault.
 
 **Cause:** A key's output must not go back in time, so `ReplayClock.getOutputRange` gives it the greatest barrier of that key so far. Once the replay has read one split ahead, the output of the other splits' events is dated too late.
 
-**Fix:** A stage before one with a TTL or processing time defers every key, and applies its events in the order of their barriers. So does a stage with short timers: there, an event with a long timer had overtaken the others. Such keys are released at half of the size limit, and are then deferred again only for the earlier reasons, so that a job that is partitioned by key stays exact beyond it.
+**Fix:** A stage before one with a TTL or processing time defers every key, and applies its events in the order of their barriers. So does a stage with short timers: there, an event with a long timer had overtaken the others. Such keys are released at half of the size limit, and are then deferred again only for the earlier reasons, so that a job that is partitioned by key stays exact beyond it. The review found that one step of large events could pass both half of the limit and the limit, which ended all deferring (9 of 30 seeds at 256 KiB). The limit now counts only once the released keys have been applied.
 
 | Option | Result |
 |---|---|

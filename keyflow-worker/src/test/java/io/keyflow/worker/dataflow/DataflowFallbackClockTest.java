@@ -170,7 +170,7 @@ class DataflowFallbackClockTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 7, 8, 9, 10, 11})
+  @ValueSource(longs = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
   void waitsForNoTimerAfterARecoveryDuringTheReplay(long seed) {
     List<List<Long>> lostCounts = runPeriodicTimers(seed);
 
@@ -178,12 +178,6 @@ class DataflowFallbackClockTest {
 
     assertCountsAbove(0, lostCounts.getFirst(), 3);
     assertCountsAbove(1, lostCounts.getLast(), 3);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "fallback-unknown-times", message = "excess over the lost count")
-  void waitsForNoTimerIfASecondRecoveryLosesTheTimesOfKeys() {
-    waitsForNoTimerAfterARecoveryDuringTheReplay(6);
   }
 
   /** Returns the fired timer counts of both stages at the last replicated checkpoint. */

@@ -87,7 +87,7 @@ class DataflowFallbackOrderTest {
           countTimeouts("timeouts", events);
           countEvents("expiries", events, Event::key).withTimeToLive(TIME_TO_LIVE);
         },
-        Map.of("worker.held-events-size", "512KiB"));
+        Map.of("worker.held-events-size", "256KiB"));
     appendRandomEvents(index -> index % PARTITION_COUNT, 50_000);
 
     assertFallbackKeepsCounts(3);

@@ -195,7 +195,11 @@ final class KeyedEpoch<O> {
           || epoch.memoryQuota().isExhausted(false)) {
         regainTracker.getReplayClock().setOrderingEnabled(false);
       }
-      heldEvents.releaseDeferredKeys(task.isAtHeldLimit(heldEvents.getSizeBytes()));
+      heldEvents.releaseDeferredKeys(false);
+      // Released keys precede further input, and may free enough.
+      if (task.isAtHeldLimit(heldEvents.getSizeBytes()) && !heldEvents.hasReleasedDeferredKeys()) {
+        heldEvents.releaseDeferredKeys(true);
+      }
     }
     boolean areTablesCurrent = definition.tables().areCurrent();
     boolean areRetriesPaused = pauseRequest.includesRequest(PauseRequest.RETRIES);
