@@ -13,9 +13,14 @@
 
 Between two discoveries, both leave the same names, bytes, inodes and times. So a rule that waits in the first case refuses the second, which is an ordinary rotation. The same holds for each edit that keeps only what rotated files share too: no line, a header or a footer, lines that recur within a file, or scattered lines, as in two daily snapshots. `FileRotationTest` performs the same operations twice: `readsARotatedFileWhoseEventsDifferFromTheOldOnesInOneDigit` passes, and the test after it is the expected failure.
 
-**What is not detected by choice.** That proof does not cover these. A run counts only in the backup's first MiB or last 128 KiB and the file's first or last MiB, because a discovery must not read whole files. So a wait ends if an edit removes over 1 MiB of first lines, keeps another and the file grows by a third; or if the file is rotated to a name without a number. A backup with an unrelated name is still compared by its first 8 KiB only.
+**The search of whole files.** A run counted only near the ends of both files, so a wait ended if an edit removed over 1 MiB of first lines and the file then grew by as much. Each file is now searched for the other's first and last MiB. `LineSequence.hasRunAtProbe` reads a line every 512 KiB, so it cannot miss a run of 1 MiB. `waitsForAnEditedFileWhoseKeptLinesAreFarFromItsEnds` fails in all four cases without it. On real processes, such an edit of 200,000 lines gave a count of 340,000 before, and 200,000 after.
 
-**Cost.** While a rotated name is unread, each discovery reads up to 2 MiB of it, and 1.1 MiB of each predecessor. A rotation waits if its new file repeats such a run, as with a footer of 18 lines.
+**What is still not detected.** The proof does not cover these:
+
+- A run of under 1 MiB that is far from both ends of one file, or any run that is far from the ends of both. Finding it takes every byte of every predecessor, in each discovery of an ordinary rotation, while the active file is not read.
+- A backup with an unrelated name, which is compared by its first 8 KiB only, and an edited file that is rotated to a name without a number. Every pair of files would be a candidate.
+
+**Cost.** While a rotated name is unread, each discovery reads up to 2 MiB of it, and 1.1 MiB of each predecessor. If both exceed 512 KiB, it reads 2 MiB more, and about 3% of both files. A rotation waits if its new file repeats such a run, as with a footer of 18 lines.
 
 **Tests.** `FileRotationTest`: 100 random edits must wait (61 fail without the fix), and 100 random series of rotations with headers, footers and recurring events must not. `doesNotReadTheTemporaryFileOfAnEditInProgress`.
 

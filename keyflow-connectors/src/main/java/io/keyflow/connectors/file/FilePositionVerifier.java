@@ -213,7 +213,20 @@ final class FilePositionVerifier implements PositionVerifier {
       sequencesBySplit.clear();
       sequencesBySplit.put(editedId, edited);
     }
-    return backup.hasEventsIn(edited);
+    return backup.hasEventsIn(edited) || haveRunBeyondSamples(editedId, edited, backupId);
+  }
+
+  /** Searches each file for the first and the last lines of the other. */
+  private boolean haveRunBeyondSamples(String editedId, LineSequence edited, String backupId)
+      throws IOException {
+    try (JsonLinesFile editedFile = JsonLinesFile.openSplit(sourcePath, editedId);
+        JsonLinesFile backupFile = JsonLinesFile.openSplit(sourcePath, backupId)) {
+      return Math.min(editedFile.getSize(), backupFile.getSize())
+              > LineSequence.PROBE_INTERVAL_BYTES
+          && (LineSequence.readLines(backupFile, SAMPLE_BYTES, SAMPLE_BYTES)
+                  .hasRunAtProbe(editedFile)
+              || edited.hasRunAtProbe(backupFile));
+    }
   }
 
   private LineSequence readLines(String splitId, int headBytes, int tailBytes) throws IOException {

@@ -24,6 +24,9 @@ record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
   /** The lines of two files' headers can differ in index by this many. */
   private static final int MAX_HEADER_SHIFT = 4;
 
+  /** A run of twice this size contains a probe and the lines that confirm it. */
+  static final int PROBE_INTERVAL_BYTES = 512 << 10;
+
   private static final Pattern FIELD_NAME = Pattern.compile("\"[^\"]*+\"(?=\\s*+:)");
 
   /**
@@ -77,6 +80,46 @@ record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
       }
     }
     return comparedLineCount > 0 && haveSameFields(edited.lines.stream().limit(comparedLineCount));
+  }
+
+  /**
+   * Returns whether a run of these lines that is longer than a header starts at a multiple of
+   * {@link #PROBE_INTERVAL_BYTES} in {@code file}. Most probes read one line.
+   */
+  boolean hasRunAtProbe(JsonLinesFile file) throws IOException {
+    for (long offset = PROBE_INTERVAL_BYTES;
+        offset < file.getSize();
+        offset += PROBE_INTERVAL_BYTES) {
+      long lineEnd = file.findLineEnd(offset);
+      if (hasRunAfter(file, lineEnd)) {
+        return true;
+      }
+      offset += (lineEnd - offset) / PROBE_INTERVAL_BYTES * PROBE_INTERVAL_BYTES;
+    }
+    return false;
+  }
+
+  private boolean hasRunAfter(JsonLinesFile file, long previousLineEnd) throws IOException {
+    long lineEnd = previousLineEnd;
+    int previousIndex = -1;
+    for (int runLength = 0; runLength <= MAX_HEADER_LINE_COUNT; ) {
+      long lineStart = lineEnd + 1;
+      lineEnd = file.findLineEnd(lineStart);
+      if (lineEnd == file.getSize() || lineEnd - lineStart > PROBE_INTERVAL_BYTES) {
+        return false;
+      }
+      String line =
+          new String(file.readRange(lineStart, lineEnd), ISO_8859_1).lines().findFirst().orElse("");
+      if (!line.isBlank()) {
+        int index = uniqueLines.getOrDefault(line, -1);
+        if (index < 0 || (runLength > 0 && index != previousIndex + 1)) {
+          return false;
+        }
+        previousIndex = index;
+        runLength++;
+      }
+    }
+    return true;
   }
 
   /**

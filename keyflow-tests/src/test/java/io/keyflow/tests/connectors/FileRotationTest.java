@@ -449,6 +449,50 @@ class FileRotationTest implements RecordHandler {
     assertThat(waitCauses).anyMatch(cause -> cause.contains("edited copy"));
   }
 
+  /** A MiB has about 52,000 lines. */
+  @ParameterizedTest
+  @CsvSource({
+    "0, 70000, 200000, 70000",
+    "0, 70000, 130000, 0",
+    "70000, 0, 200000, 70000",
+    "70000, 70000, 130000, 0"
+  })
+  void waitsForAnEditedFileWhoseKeptLinesAreFarFromItsEnds(
+      int insertedCount, int firstKeptIndex, int keptEndIndex, int appendedCount)
+      throws IOException {
+    int eventCount = 200_000;
+    writeFile("log", "", eventCount);
+    while (readEvents.size() < eventCount) {
+      readDirectory();
+    }
+    renameFile("log", "log.1");
+    writeFile("log", "", insertedCount);
+    Files.write(
+        directory.resolve("log"),
+        writtenEvents.subList(firstKeptIndex, keptEndIndex),
+        StandardOpenOption.APPEND);
+    appendEvents("log", appendedCount);
+    readDirectory();
+
+    assertThat(readEvents.size()).as("events after the edit").isEqualTo(eventCount);
+    assertThat(waitCauses).anyMatch(cause -> cause.contains("edited copy of split log.1"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 100_000, Integer.MAX_VALUE})
+  void readsLargeRotatedFilesWithRecurringEvents(int valueCount) throws IOException {
+    var random = new SplittableRandom(valueCount);
+    for (int rotation = 1; rotation <= 2; rotation++) {
+      Files.write(
+          directory.resolve("log"),
+          random.ints(200_000, 0, valueCount).mapToObj(id -> "{\"id\":" + id + "}").toList());
+      readDirectory();
+      assertThat(waitCauses).isEmpty();
+      renameFile("log", "log." + rotation);
+    }
+    assertThat(input.getSplitsCount()).isEqualTo(2);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "log.bak, log.1, '.*10[03]0\\d.*\\n', false",
