@@ -9,3 +9,5 @@
 **Fix.** A watermark also carries its time without idle advance, and first jumps follow only that. **Cost.** 8 bytes in a progress element.
 
 **Test.** `DataflowLatenessTest.trustsNoFirstJumpByTheIdleAdvanceOfAnotherTask`.
+
+**Behind a stage.** Another tester (a model) found the same loss where the idle source first passes a keyed stage, which forwarded its advanced watermark as that of events. A stage now forwards its input's time without idle advance, also once it is active again. `trustsNoFirstJumpByTheIdleAdvanceOfAnEarlierStage` shows both.

@@ -121,16 +121,19 @@ public record Watermark(
    * is associative, so the result does not depend on how splits are grouped into tasks and relays.
    */
   public Watermark mergeWith(Watermark other) {
-    boolean selectsOther = isIdle == other.isIdle ? (millis < other.millis) == isIdle : isIdle;
-    long selectedMillis = selectsOther ? other.millis : millis;
     return new Watermark(
-        selectedMillis,
+        mergeTimes(millis, other, other.millis),
         isIdle && other.isIdle,
         Math.min(idleReadUpToNanos, other.idleReadUpToNanos),
         Math.min(timerLimitMillis, other.timerLimitMillis),
         Math.min(heldLimitMillis, other.heldLimitMillis),
         Math.min(firstJumpMillis, other.firstJumpMillis),
-        isIdle && other.isIdle ? Math.max(eventMillis, other.eventMillis) : selectedMillis);
+        mergeTimes(eventMillis, other, other.eventMillis));
+  }
+
+  private long mergeTimes(long ownMillis, Watermark other, long otherMillis) {
+    boolean selectsOther = isIdle == other.isIdle ? (ownMillis < otherMillis) == isIdle : isIdle;
+    return selectsOther ? otherMillis : ownMillis;
   }
 
   /** Returns this watermark for a monotonic clock that is {@code offsetNanos} ahead. */

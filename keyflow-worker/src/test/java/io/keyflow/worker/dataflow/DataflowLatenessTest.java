@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A watermark makes no punctual event late, and waits for no idle input (K7). */
 class DataflowLatenessTest {
@@ -85,6 +87,36 @@ class DataflowLatenessTest {
     cluster.advanceMillis(1000);
 
     assertThat(cluster.readCount(0, KEY)).isEqualTo(25);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void trustsNoFirstJumpByTheIdleAdvanceOfAnEarlierStage(boolean becomesActiveAgain) {
+    EventTime<Event> eventTime = EVENT_TIME.withIdleAdvance();
+    cluster.addSecondSource();
+    cluster.startJob(
+        job ->
+            countPunctualEvents(
+                countEvents("first", readEvents(job).withEventTime(eventTime), Event::key)
+                    .mergeWith(job.readJson("table", Event.class).withEventTime(eventTime))),
+        2,
+        Map.of());
+    for (int second = 0; second < 23; second++) {
+      cluster.source.appendRecord(0, formatEvent(1000L * second));
+      cluster.advanceMillis(1000);
+    }
+    cluster.advanceMillis(7000);
+    cluster.table.appendRecord(0, formatEvent(Duration.ofHours(8).toMillis()));
+    cluster.advanceMillis(6000);
+    if (becomesActiveAgain) {
+      cluster.source.appendRecord(0, new Event(TestCluster.KEYS.getLast(), "", 22_000).toJson());
+      cluster.advanceMillis(2000);
+    }
+
+    cluster.table.appendRecord(0, formatEvent(23_000));
+    cluster.advanceMillis(1000);
+
+    assertThat(cluster.readCount(1, KEY)).isEqualTo(25);
   }
 
   private void assertAdvanceWithNewPartitions(int workerCount, boolean staysActive) {

@@ -516,19 +516,14 @@ final class KeyedEpoch<O> {
     operator.setOutputIdle(isIdle);
     output.writeProgress(
         new Progress(
-            isIdle
-                ? new Watermark(
-                    watermarkMillis,
-                    true,
-                    inputWatermark.idleReadUpToNanos(),
-                    timerLimitMillis,
-                    heldLimitMillis)
-                : new Watermark(
-                    watermarkMillis,
-                    !definition.eventTime().isDeclared(),
-                    Watermark.NO_IDLE_SPLIT,
-                    timerLimitMillis,
-                    heldLimitMillis),
+            new Watermark(
+                watermarkMillis,
+                isIdle || !definition.eventTime().isDeclared(),
+                isIdle ? inputWatermark.idleReadUpToNanos() : Watermark.NO_IDLE_SPLIT,
+                timerLimitMillis,
+                heldLimitMillis,
+                Watermark.NO_FIRST_JUMP,
+                Math.min(watermarkMillis, inputWatermark.eventMillis())),
             hasRegained,
             heldEventDriver.limitReadUpToNanos(readUpToNanos),
             hasPostponedOutput));
