@@ -58,6 +58,23 @@ public interface PositionVerifier extends Closeable {
     return false;
   }
 
+  /**
+   * Returns whether records from {@code start} on can have been removed although the split's first
+   * offset precedes them. A restore then calls {@link #findCompactedOffsets}.
+   */
+  default boolean mayBeCompacted(ResumePosition start) throws IOException {
+    return false;
+  }
+
+  /**
+   * Returns those {@code offsets} whose records compaction has removed from the split of {@code
+   * start}. A restore keeps their held and rejected records. Both arrays are sorted, and can repeat
+   * an offset.
+   */
+  default long[] findCompactedOffsets(ResumePosition start, long[] offsets) throws IOException {
+    return new long[0];
+  }
+
   @Override
   default void close() throws IOException {}
 }

@@ -13,9 +13,12 @@ import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides whether a partition has lost input, and which. The reader's report and the operator's
@@ -27,10 +30,18 @@ final class KafkaPositionVerifier implements PositionVerifier {
   /** {@code leaderEpoch} is that of the broker whose log was compared, or -1. */
   record Verdict(Optional<Repair> repair, int leaderEpoch, long startOffset) {}
 
+  @FunctionalInterface
+  private interface Inspection<T> {
+    T inspectPartition(PartitionInspector inspector) throws IOException;
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(KafkaPositionVerifier.class);
+
   private final String topicName;
   private final ConsumerConfig config;
   private final RecordSampler sampler = new RecordSampler();
   private @Nullable PartitionInspector openInspector;
+  private @Nullable Boolean mayHaveCompactPolicy;
 
   KafkaPositionVerifier(String topicName, ConsumerConfig config) {
     this.topicName = topicName;
@@ -44,11 +55,56 @@ final class KafkaPositionVerifier implements PositionVerifier {
 
   /** Looks for a leader with at least {@code minLeaderEpoch} before it accepts an earlier one. */
   Verdict diagnosePosition(ResumePosition stored, int minLeaderEpoch) throws IOException {
+    return inspectPartition(stored, inspector -> verifyPosition(inspector, stored, minLeaderEpoch));
+  }
+
+  /** A topic whose policy has changed can still have the gaps of an earlier compaction. */
+  @Override
+  public boolean mayBeCompacted(ResumePosition start) throws IOException {
+    if (mayHaveCompactPolicy == null) {
+      mayHaveCompactPolicy =
+          fetchCleanupPolicy()
+              .map(policy -> policy.contains(TopicConfig.CLEANUP_POLICY_COMPACT))
+              .orElse(true);
+    }
+    return mayHaveCompactPolicy
+        || inspectPartition(
+            start,
+            inspector -> createScanner(inspector, start).hasOffsetGap(start.position().offset()));
+  }
+
+  @Override
+  public long[] findCompactedOffsets(ResumePosition start, long[] offsets) throws IOException {
+    return inspectPartition(
+        start, inspector -> createScanner(inspector, start).findMissingOffsets(offsets));
+  }
+
+  /** Returns empty if the brokers do not tell it, as without the permission DescribeConfigs. */
+  private Optional<String> fetchCleanupPolicy() {
+    try (var topic = new TopicClient(topicName, config.originals())) {
+      return Optional.of(topic.fetchTopicSetting(TopicConfig.CLEANUP_POLICY_CONFIG));
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("Assuming that topic '{}' is compacted: {}", topicName, e.toString());
+      return Optional.empty();
+    }
+  }
+
+  private CompactionScanner createScanner(PartitionInspector inspector, ResumePosition start)
+      throws IOException {
+    return new CompactionScanner(
+        inspector,
+        inspector.findLeader(
+            TopicClient.parseSplitId(topicName, start.position().splitId()),
+            LogFingerprint.parseFingerprint(start).getLastEpoch().orElse(-1)));
+  }
+
+  private <T> T inspectPartition(ResumePosition stored, Inspection<T> inspection)
+      throws IOException {
     try {
       if (openInspector == null) {
         openInspector = new PartitionInspector(topicName, config);
       }
-      return verifyPosition(openInspector, stored, minLeaderEpoch);
+      return inspection.inspectPartition(openInspector);
     } catch (KafkaException e) {
       close(); // The next call starts with new metadata.
       throw KafkaFailures.convertFailure(

@@ -20,6 +20,7 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.DisconnectException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.LeaderNotAvailableException;
+import org.apache.kafka.common.errors.ThrottlingQuotaExceededException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -193,7 +194,7 @@ final class PartitionInspector implements AutoCloseable {
   }
 
   /** The batches include uncommitted ones. */
-  private <T> T inspectBatches(
+  <T> T inspectBatches(
       Leader leader, long offset, int maxBytes, Function<List<FetchedBatch>, T> inspection) {
     var fetch =
         new FetchRequest.PartitionData(
@@ -212,6 +213,10 @@ final class PartitionInspector implements AutoCloseable {
         response -> {
           var body = (FetchResponse) response;
           body.error().maybeThrow();
+          if (body.data().responses().isEmpty()) {
+            throw new ThrottlingQuotaExceededException(
+                body.throttleTimeMs(), "the client's fetch quota is exceeded");
+          }
           FetchResponseData.PartitionData data =
               body.data().responses().getFirst().partitions().getFirst();
           Errors.forCode(data.errorCode()).maybeThrow();

@@ -1,6 +1,7 @@
 package io.keyflow.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SourceReader;
@@ -124,6 +125,25 @@ class BrokerFaultTest {
       }
       handler.pollUntil(reader, 1, () -> reader.getPosition(0) == 3);
       assertThat(reader.getLastCompactedOffset(0)).isGreaterThanOrEqualTo(1);
+    }
+  }
+
+  @Test
+  void findsCompactedOffsetsBetweenAndWithinBatches() throws IOException {
+    partition.appendValues("a", "b", "c");
+    partition.compactRecord(1);
+    partition.appendCompactedBatch(5, 4, 6);
+    partition.appendValues("d");
+    var start = ResumePosition.of(new SplitPosition("scans-0", cluster.getTopicId().toString(), 0));
+    try (var verifier = cluster.createSource().createPositionVerifier()) {
+      assertThat(verifier.mayBeCompacted(start)).as("with an unreadable cleanup.policy").isTrue();
+      assertThat(
+              verifier.findCompactedOffsets(start, new long[] {0, 1, 1, 2, 3, 4, 4, 5, 6, 7, 8, 9}))
+          .containsExactly(1, 1, 3, 5, 7);
+
+      partition.compactRecord(8);
+      assertThatThrownBy(() -> verifier.findCompactedOffsets(start, new long[] {8}))
+          .hasMessageContaining("no batch at or after offset 8");
     }
   }
 

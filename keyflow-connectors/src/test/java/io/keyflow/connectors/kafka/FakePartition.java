@@ -12,6 +12,7 @@ import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -81,6 +82,25 @@ final class FakePartition {
 
   synchronized void compactRecord(long offset) {
     batchesByOffset.remove(offset);
+  }
+
+  /**
+   * Appends a batch of {@code offsetCount} offsets, of which compaction has kept {@code
+   * keptOffsets}.
+   */
+  synchronized void appendCompactedBatch(int offsetCount, long... keptOffsets) {
+    var builder =
+        MemoryRecords.builder(
+            ByteBuffer.allocate(1024),
+            Compression.gzip().build(),
+            TimestampType.CREATE_TIME,
+            endOffset);
+    for (long offset : keptOffsets) {
+      builder.appendWithOffset(offset, new SimpleRecord(0, new byte[1]));
+    }
+    endOffset += offsetCount;
+    builder.overrideLastOffset(endOffset - 1);
+    batchesByOffset.put(endOffset - 1, builder.build());
   }
 
   /** Forgets an epoch without records, as a replica does that copies a compacted log. */

@@ -271,12 +271,16 @@ public final class KeptRecords {
             && !repetitions.isSuperseded(record.getCheckpointId());
     // The checkpoint of an empty restore has no position, but has the records of skipped input.
     boolean lacksPositions = isOwn && !skipped.hasReflectedPositions();
-    // Any other state can precede a dropped split, or have all of its records.
+    // Any other state can precede a dropped split, or have all of its records. A restore can
+    // also have given it a compacted record that follows its position.
     boolean mayBeInState =
         mayDeriveFromTimer
             || skipped.mayBeOfDroppedSplit(record)
             || (areReplaysUnknown && !json.has("id"))
-            || (!followsState && (lacksPositions || skipped.isSplitDropped(record)));
+            || (!followsState
+                && (lacksPositions
+                    || skipped.isSplitDropped(record)
+                    || skipped.isOriginCompacted(record)));
     if (skipped.isOriginAmbiguous(record)
         || repetitions.mayBeRepetition(record, digest)
         || (mayBeInState && !isStateEmpty)) {

@@ -7,8 +7,10 @@ import io.keyflow.coordinator.savepoint.SkippedInput;
 import io.keyflow.protocol.manifest.HeldRecord;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.rejected.ReplayPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
 import java.io.IOException;
+import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -21,6 +23,24 @@ public record ReplacedState(
     InputPosition input, HeldEventReader heldEvents, HeldEventReader restoredEvents) {
   /** No split has it, so every restore takes such a record's input for skipped. */
   private static final String UNKNOWN_IDENTITY = "$unknown";
+
+  /**
+   * Passes the split name and the offset of each held record to {@code visitor}, and those of the
+   * {@code stored} records that were rejected after checkpoint {@code restoredId}. Blocks.
+   */
+  public void visitOrigins(StoredRecords stored, long restoredId, ObjLongConsumer<String> visitor)
+      throws IOException {
+    StoredRecords.Visitor adapter =
+        (_, record) -> visitor.accept(record.getPartition(), record.getOffset());
+    stored.visitFiles(id -> id > restoredId, adapter);
+    stored.visitReplays(ReplayPosition.getDefaultInstance(), id -> id > restoredId, adapter);
+    heldEvents.visitEvents(event -> visitLine(finishLine(event), 0, adapter));
+    for (SplitPosition split : input.getSplitsList()) {
+      split
+          .getHeldRecordsList()
+          .forEach(record -> visitor.accept(split.getId().getSplit(), record.getOffset()));
+    }
+  }
 
   /** Visits them as if checkpoint {@code checkpointId} had rejected them. Blocks. */
   void visitHeldRecords(long checkpointId, SkippedInput skipped, StoredRecords.Visitor visitor)

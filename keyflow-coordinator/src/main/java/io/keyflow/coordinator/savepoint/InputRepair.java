@@ -85,6 +85,12 @@ record InputRepair(
         .collect(toSet());
   }
 
+  static ResumePosition convertPosition(io.keyflow.protocol.manifest.SplitPosition stored) {
+    return new ResumePosition(
+        new SplitPosition(stored.getId().getSplit(), stored.getIdentity(), stored.getNextOffset()),
+        stored.getFingerprint());
+  }
+
   /** Returns an entry for each split of {@code input} that {@code source} still has. */
   private static Map<SplitId, Optional<Repair>> verifySplits(
       InputPosition input, String sourceName, Source source) throws IOException {
@@ -100,10 +106,7 @@ record InputRepair(
       for (var stored : input.getSplitsList()) {
         SplitId id = stored.getId();
         if (id.getSource().equals(sourceName) && existingSplitIds.contains(id.getSplit())) {
-          var position =
-              new SplitPosition(id.getSplit(), stored.getIdentity(), stored.getNextOffset());
-          repairs.put(
-              id, verifier.verifyPosition(new ResumePosition(position, stored.getFingerprint())));
+          repairs.put(id, verifier.verifyPosition(convertPosition(stored)));
         }
       }
     }

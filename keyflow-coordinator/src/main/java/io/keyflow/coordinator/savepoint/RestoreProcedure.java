@@ -845,13 +845,10 @@ public final class RestoreProcedure {
       Manifest restored = repair.manifest();
       long durableId = MetadataQueries.getDurableCheckpointId(operations.getMetadata()).value();
 
-      if (!start.request().discardUnpublishedOutput()
-          && !MetadataWaiter.waitUntilPublished(operations, OutputRecords.REJECTED_SINK, durableId)
-          && !repair.skippedInput().isEmpty()) {
-        throw new IOException(
-            "the rejected records up to checkpoint %d are not stored yet. `keyflow status` shows the cause, and --discard-unpublished-output drops them"
-                .formatted(durableId));
-      }
+      boolean hasUnstoredRecords =
+          !start.request().discardUnpublishedOutput()
+              && !MetadataWaiter.waitUntilPublished(
+                  operations, OutputRecords.REJECTED_SINK, durableId);
       ClusterMetadata metadata = operations.getMetadata();
       if (isCatalogDropped) {
         metadata =
@@ -880,6 +877,20 @@ public final class RestoreProcedure {
       List<SplitPosition> starts = new ArrayList<>(restored.getInput().getSplitsList());
       starts.removeIf(split -> !deployment.sources().containsKey(split.getId().getSource()));
       starts.addAll(InputMigration.discoverSplits(deployment.sources()));
+      CompactedInput compacted =
+          metadata.getCheckpointsCount() == 0 && start.findLostCluster().isEmpty()
+              ? CompactedInput.NONE
+              : CompactedInput.inspectSources(
+                  deployment.sources(),
+                  starts,
+                  visitor ->
+                      replaced.visitOrigins(
+                          stored, isOwn ? restored.getCheckpointId() : 0, visitor));
+      if (hasUnstoredRecords && (!repair.skippedInput().isEmpty() || compacted.mayLackInput())) {
+        throw new IOException(
+            "the rejected records up to checkpoint %d are not stored yet. `keyflow status` shows the cause, and --discard-unpublished-output drops them"
+                .formatted(durableId));
+      }
       // Another cluster's savepoint of release 0.2.0 does not tell which records its state lacks.
       boolean areRecordsKnown = isOwn || restored.hasRejectedRecords() || start.request().empty();
       boolean isAnySkipped = !areRecordsKnown || dropsSplit || !repair.skippedInput().isEmpty();
@@ -897,7 +908,8 @@ public final class RestoreProcedure {
               isAnySkipped,
               areDropsUnknown && droppingId == 0 ? Long.MAX_VALUE : droppingId,
               lastDropId > 0,
-              earlierDrops.identities());
+              earlierDrops.identities(),
+              compacted);
       if (skipped.mayLackInput()) {
         checkDamage(checkpoint);
       }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -65,6 +66,7 @@ public final class SkippedInput {
   private final long lastDropCheckpointId;
   private final boolean wasAnySplitDropped;
   private final Set<String> droppedIdentities;
+  private final CompactedInput compacted;
 
   /**
    * Compares three sets of positions.
@@ -85,7 +87,9 @@ public final class SkippedInput {
       boolean isAnySkipped,
       long lastDropCheckpointId,
       boolean wasAnySplitDropped,
-      Set<String> droppedIdentities) {
+      Set<String> droppedIdentities,
+      CompactedInput compacted) {
+    this.compacted = compacted;
     this.droppedIdentities = droppedIdentities;
     this.wasAnySplitDropped = wasAnySplitDropped;
     this.sources = sources;
@@ -112,7 +116,7 @@ public final class SkippedInput {
 
   /** Returns whether this restore or an earlier one has skipped input that the state may lack. */
   public boolean mayLackInput() {
-    return isAnySkipped || mayLackDroppedSplit();
+    return isAnySkipped || mayLackDroppedSplit() || compacted.mayLackInput();
   }
 
   /** Empty state also lacks the splits that release 0.2.0 has dropped, which nothing reports. */
@@ -155,6 +159,28 @@ public final class SkippedInput {
         .findPosition(event)
         .filter(position -> event.getOffset() < position.getNextOffset())
         .isEmpty();
+  }
+
+  /** Returns whether compaction keeps the job from reading the origin of {@code record} again. */
+  public boolean isOriginCompacted(ReplayRecord record) {
+    if (!compacted.mayLackInput()) {
+      return false;
+    }
+    Predicate<SplitPosition> mayBeOwnSplit =
+        position ->
+            record.getSplitIdentity().isEmpty()
+                || position.getIdentity().isEmpty()
+                || position.getIdentity().equals(record.getSplitIdentity());
+    return starts
+            .findPosition(record)
+            .filter(mayBeOwnSplit)
+            .filter(start -> compacted.containsOffset(start.getId(), record.getOffset()))
+            .isPresent()
+        && reflected
+            .findPosition(record)
+            .filter(mayBeOwnSplit)
+            .filter(position -> record.getOffset() < position.getNextOffset())
+            .isEmpty();
   }
 
   /** Returns whether {@code record} is lost, or can be, unless the restore keeps it. */
@@ -240,6 +266,9 @@ public final class SkippedInput {
   boolean includesOrigin(ReplayRecord record) {
     if (record.getPartition().isEmpty()) {
       return mayLackInput() && !(record.getSink().isEmpty() && record.getStage().isEmpty());
+    }
+    if (isOriginCompacted(record)) {
+      return true;
     }
     if (hasUniqueIdentity(record)
         && (!isEmpty() || readIdentities.contains(record.getSplitIdentity()))) {

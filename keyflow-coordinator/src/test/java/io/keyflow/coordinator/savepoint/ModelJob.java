@@ -107,6 +107,9 @@ final class ModelJob {
     String name = position.getId().getSplit();
     List<Integer> eventIds = source.getSplit(name).eventIds;
     for (int offset = (int) position.getNextOffset(); offset < eventIds.size(); offset++) {
+      if (source.getSplit(name).compactedOffsets.contains((long) offset)) {
+        continue;
+      }
       if (random.nextBoolean()) {
         processEvent(new Event(eventIds.get(offset), name, offset, false, false));
       } else {

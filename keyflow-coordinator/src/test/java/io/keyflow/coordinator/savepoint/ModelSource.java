@@ -10,9 +10,12 @@ import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Files or a topic's partitions, which a test renames, deletes and recreates. */
@@ -21,6 +24,7 @@ final class ModelSource implements Source {
   static final class Split {
     final String identity;
     final List<Integer> eventIds = new ArrayList<>();
+    final Set<Long> compactedOffsets = new HashSet<>();
     int startOffset;
 
     Split(String identity) {
@@ -70,6 +74,18 @@ final class ModelSource implements Source {
         return matchesFilesByLength && read.position().offset() != getSplit(splitId).eventIds.size()
             ? Match.NONE
             : PositionVerifier.super.matchSplit(read, splitId);
+      }
+
+      @Override
+      public boolean mayBeCompacted(ResumePosition start) {
+        return !getSplit(start.position().splitId()).compactedOffsets.isEmpty();
+      }
+
+      @Override
+      public long[] findCompactedOffsets(ResumePosition start, long[] offsets) {
+        return Arrays.stream(offsets)
+            .filter(getSplit(start.position().splitId()).compactedOffsets::contains)
+            .toArray();
       }
 
       @Override

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.connector.PositionVerifier;
 import io.keyflow.api.connector.RecordsRefusedException;
+import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.SinkBatch;
 import io.keyflow.api.connector.SinkPublisher;
@@ -52,6 +54,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +63,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A coordinator without workers, whose checkpoints the test writes, and its procedures. */
 final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
@@ -139,6 +143,31 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
         @Override
         public SourceReader createReader() throws IOException {
           return view.createReader();
+        }
+
+        @Override
+        public @Nullable PositionVerifier createPositionVerifier() throws IOException {
+          int compactedEndOffset = source.getCompactedEndOffset(0);
+          if (compactedEndOffset == 0) {
+            return null;
+          }
+          var ranges = new OffsetRangeVerifier(this, createEnumerator().discoverSplits());
+          return new PositionVerifier() {
+            @Override
+            public Optional<Repair> verifyPosition(ResumePosition position) {
+              return ranges.verifyPosition(position);
+            }
+
+            @Override
+            public boolean mayBeCompacted(ResumePosition start) {
+              return start.position().splitId().equals("0");
+            }
+
+            @Override
+            public long[] findCompactedOffsets(ResumePosition start, long[] offsets) {
+              return Arrays.stream(offsets).filter(offset -> offset < compactedEndOffset).toArray();
+            }
+          };
         }
 
         @Override

@@ -47,6 +47,21 @@ class RestoredRecordsModelTest {
     }
   }
 
+  /** These seeds select a topic instead of files. */
+  static IntStream listTopicSeeds() {
+    return listSeeds().filter(seed -> seed % 3 == 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listTopicSeeds")
+  void keepsEachEventOfACompactedTopicOnce(int seed) throws Exception {
+    var run = new Run(seed);
+    for (int step = 0; step < STEP_COUNT; step++) {
+      run.performStep();
+      run.compactRecords();
+    }
+  }
+
   private static final class Run {
     private final RandomGenerator random;
     private final RestoreFixture.Services services = new RestoreFixture.Services();
@@ -106,6 +121,16 @@ class RestoredRecordsModelTest {
       job.processInput(cluster, sentIds);
       caughtUpCheckpointIds.add(cluster.getMetadata().getLastCheckpointId());
       checkEvents(requiredIds);
+    }
+
+    void compactRecords() {
+      String name = selectElement(source.splitsByName.keySet());
+      ModelSource.Split split = source.getSplit(name);
+      for (long offset = split.startOffset; offset < split.eventIds.size(); offset++) {
+        if (random.nextInt(4) == 0 && split.compactedOffsets.add(offset)) {
+          trace.append("compact offset %d of %s\n".formatted(offset, name));
+        }
+      }
     }
 
     private void checkEvents(Set<Integer> requiredIds) throws IOException {

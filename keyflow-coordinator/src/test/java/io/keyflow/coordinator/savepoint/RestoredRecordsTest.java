@@ -17,7 +17,6 @@ import io.keyflow.coordinator.rejected.RejectedFile;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.Removal;
 import io.keyflow.coordinator.store.OwnerCheck;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -725,7 +724,6 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  @ExpectedFailure(bug = "restore-drops-compacted-records", message = "kept records")
   void keepsTheRecordsAndHeldEventsThatCompactionHasRemoved() throws Exception {
     cluster.writeSavepoint("savepoint");
     cluster.heldEventOffsets = List.of(2);

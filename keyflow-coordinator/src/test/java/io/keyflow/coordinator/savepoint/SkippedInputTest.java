@@ -65,7 +65,8 @@ class SkippedInputTest {
             true,
             0,
             false,
-            Set.of());
+            Set.of(),
+            CompactedInput.NONE);
     ReplayRecord record =
         ReplayRecord.newBuilder()
             .setSource("input")
@@ -92,7 +93,8 @@ class SkippedInputTest {
             true,
             2,
             true,
-            Set.of(droppedIdentity));
+            Set.of(droppedIdentity),
+            CompactedInput.NONE);
     ReplayRecord record =
         ReplayRecord.newBuilder()
             .setSource("input")
@@ -127,7 +129,8 @@ class SkippedInputTest {
             true,
             2,
             true,
-            Set.of())
+            Set.of(),
+            CompactedInput.NONE)
         .includesOrigin(
             ReplayRecord.newBuilder()
                 .setCheckpointId(1)

@@ -118,6 +118,10 @@ public final class SimulatedSource {
     compactedEndOffsets.put(split, getEndOffset(split));
   }
 
+  public int getCompactedEndOffset(int split) {
+    return compactedEndOffsets.getOrDefault(split, 0);
+  }
+
   public void appendRecord(int split, byte[] content) {
     // One producer writes its timestamps in microseconds.
     long timestamp = events.getWallMillis() * (splits.get(split).size() % 10 == 3 ? 1000 : 1);
