@@ -42,6 +42,7 @@ final class DeferredKeys {
     /** Whether a restored event has no known end, and so must not be overtaken by later ones. */
     private boolean keepsArrivalOrder;
 
+    private final SystemClockProbe probe = new SystemClockProbe();
     private boolean isOnlyForOrdering;
     private boolean isSorted;
 
@@ -221,6 +222,11 @@ final class DeferredKeys {
     while (!waitingKeys.isEmpty()) {
       receiver.accept(waitingKeys.removeFirst());
     }
+  }
+
+  @Nullable SystemClockProbe findProbe(GroupedKey key) {
+    DeferredKey deferred = findKey(key);
+    return deferred == null ? null : deferred.probe;
   }
 
   boolean isUnsorted(GroupedKey key) {

@@ -221,6 +221,11 @@ final class HeldKeys<O> implements HeldEvents {
       return Outcome.PROGRESS;
     }
     GroupedKey key = requireNonNull(schedule.pollDueKey(nowNanos));
+    SystemClockProbe probe = deferredKeys.findProbe(key);
+    if (probe != null && !probe.startCall(nowNanos)) {
+      schedule.markReady(key); // A scheduled retry could be deferred by other keys' failures.
+      return Outcome.PROGRESS;
+    }
     // A timer that the previous item registered in the past must join its key's held timers first.
     operator.holdDueTimers(key);
     HeldKey header = readHeader(key);
@@ -448,6 +453,7 @@ final class HeldKeys<O> implements HeldEvents {
     long replayedSourceTime = Long.MIN_VALUE;
     if (replayed != null) {
       ReplayClock replayClock = requireNonNull(operator.getReplayClock());
+      replayed.probe = deferredKeys.findProbe(started.key());
       replayed.isDeferrable = deferredKeys.isOnlyForOrdering(started.key());
       if (replayed.isDeferrable
           && replayClock.areTimersSuspended()

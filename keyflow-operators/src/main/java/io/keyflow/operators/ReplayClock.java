@@ -233,7 +233,7 @@ public final class ReplayClock {
       isTimerStep |= call.hasReadTime && call.processingMillis < wallMillis;
       maxTimerDelayMillis = Math.max(maxTimerDelayMillis, delayMillis);
     }
-    if (mayUseSystemClock(call)) {
+    if (mayUseSystemClock(call) && (call.probe == null || call.probe.followsSystemClock())) {
       maxPostponedTimerMillis = Math.max(maxPostponedTimerMillis, call.futureTimerMillis);
       maxEventDelayMillis =
           Math.max(maxEventDelayMillis, call.delayMillis + wallMillis - call.processingMillis);
@@ -280,7 +280,9 @@ public final class ReplayClock {
   }
 
   private void advanceKeyToPresent(long keyHash) {
-    setKeyTimes(keyHash, new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), true, true));
+    boolean hasReadTime = getKeyTimes(keyHash).hasReadTime();
+    setKeyTimes(
+        keyHash, new KeyTimes(Long.MAX_VALUE, timeline.getBarrierCount(), hasReadTime, true));
   }
 
   /** A call that fails now may have had output, unless it stayed held until the lost checkpoint. */
@@ -320,7 +322,7 @@ public final class ReplayClock {
   }
 
   /** A timer is absolute if an undone call has registered the same one at an earlier time. */
-  private boolean mayUseSystemClock(ReplayedCall call) {
+  boolean mayUseSystemClock(ReplayedCall call) {
     return call.futureTimerMillis != NO_TIME
         && !isNewInput(call.range)
         && wallMillisByUndoneTimer.getOrDefault(call.futureTimerMillis, wallMillis)

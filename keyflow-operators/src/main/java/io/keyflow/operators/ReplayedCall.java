@@ -40,6 +40,9 @@ final class ReplayedCall {
   /** Whether the call is undone in any case. It runs only to show the timers that it registers. */
   boolean needsOrdering;
 
+  /** Null unless the call's key was deferred. */
+  @Nullable SystemClockProbe probe;
+
   private final ReplayClock clock;
 
   ReplayedCall(
@@ -83,7 +86,11 @@ final class ReplayedCall {
       clock.recordUndoneTimer(futureTimerMillis);
       return true;
     }
-    return needsOrdering || (isDeferrable && maxRegisteredMillis != Long.MIN_VALUE);
+    return needsOrdering
+        || (isDeferrable && maxRegisteredMillis != Long.MIN_VALUE)
+        || (probe != null
+            && probe.recordCall(
+                clock.mayUseSystemClock(this) ? futureTimerMillis : SystemClockProbe.NO_TIMER));
   }
 
   /** Returns whether the call has registered a timer that may have fired in a lost checkpoint. */
