@@ -11,9 +11,8 @@
 
 **Cost.** Other clients see that `null` too. Sinks and records without these annotations are unchanged. Not timed.
 
-**Test.** `AnnotatedRecordTest`. Its `keepsAnEmptyComponentThatACreatorOmits` was an expected failure.
+**Test.** `AnnotatedRecordTest`. Its `keepsAnEmptyComponentThatACreatorOmits` was an expected failure. With the fix reverted, 11 of its 24 cases fail.
 
 **Rerun.** On real processes, three empty components stay empty. Of the tester's 36 valid records, 34 are equal, and 17 were before. So are all 673 generated ones, of which 671 were.
 
-**Still open: `creator-changes-value`.** The other two have a creator that takes every component and changes one. An application's own record with such a creator gets the same JSON, and 0.2.0 promised to apply its annotations, so no rule in the client suits both.
-The worker would have to name the job's classes, which was not tried. `keepsAValueThatACreatorWouldChange` is an expected failure.
+The other two have a creator that takes every component and changes one, which is [fixed separately](bug-new-creator-changes-value.md).

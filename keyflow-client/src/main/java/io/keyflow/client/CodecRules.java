@@ -47,7 +47,7 @@ import tools.jackson.databind.type.LogicalType;
 final class CodecRules {
   private CodecRules() {}
 
-  static JsonMapper createMapper() {
+  static JsonMapper createMapper(Set<String> jobRecords) {
     // A value is already in memory, and its size is limited by the server.
     StreamReadConstraints constraints =
         StreamReadConstraints.builder()
@@ -58,7 +58,7 @@ final class CodecRules {
         new SimpleModule()
             .addDeserializer(JsonNumber.class, new ScalarDeserializer.OfJsonNumber())
             .addDeserializer(Omittable.class, new OmittableDeserializer(null))
-            .setDeserializerModifier(new Modifier());
+            .setDeserializerModifier(new Modifier(jobRecords));
     // Jackson passes these types to no modifier.
     addScalar(module, OptionalInt.class, new OptionalIntDeserializer());
     addScalar(module, OptionalLong.class, new OptionalLongDeserializer());
@@ -135,6 +135,12 @@ final class CodecRules {
   }
 
   private static final class Modifier extends ValueDeserializerModifier {
+    private final Set<String> jobRecords;
+
+    Modifier(Set<String> jobRecords) {
+      this.jobRecords = jobRecords;
+    }
+
     @Override
     public ValueDeserializer<?> modifyDeserializer(
         DeserializationConfig config,
@@ -150,7 +156,7 @@ final class CodecRules {
       return ScalarDeserializer.wrapIfScalar(
           description.getBeanClass(),
           HiddenComponentDeserializer.wrapIfHiding(
-              description.getType(), config.getTypeFactory(), deserializer));
+              description.getType(), config.getTypeFactory(), jobRecords, deserializer));
     }
 
     @Override

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonAnySetter;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import io.keyflow.api.codec.ConvertWith;
 import io.keyflow.codec.CreatorParameters;
+import io.keyflow.codec.JobRecords;
 import io.keyflow.codec.JsonNames;
 import java.lang.reflect.RecordComponent;
 import java.util.HashSet;
@@ -25,8 +26,9 @@ import tools.jackson.databind.type.TypeFactory;
 import tools.jackson.databind.util.TokenBuffer;
 
 /**
- * Reads an object with a record's component that Jackson's annotations would discard. It uses the
- * canonical constructor if the object has the job's form of the record, and otherwise refuses it.
+ * Reads an object with a record's component that Jackson's annotations would discard, or a job's
+ * own record that has a creator. It uses the canonical constructor if the object has the job's form
+ * of the record, and otherwise refuses it.
  */
 final class HiddenComponentDeserializer extends DelegatingDeserializer {
   private final Set<String> hiddenNames;
@@ -53,7 +55,10 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
   }
 
   static ValueDeserializer<?> wrapIfHiding(
-      JavaType genericType, TypeFactory types, ValueDeserializer<?> delegate) {
+      JavaType genericType,
+      TypeFactory types,
+      Set<String> jobRecords,
+      ValueDeserializer<?> delegate) {
     Class<?> type = genericType.getRawClass();
     if (!type.isRecord()) {
       return delegate;
@@ -62,12 +67,15 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
         Stream.of(requireNonNull(type.getRecordComponents()))
             .filter(CreatorParameters::isHidden)
             .toList();
-    return hiddenComponents.isEmpty() && !needsCanonicalConstructor(type)
+    boolean isJobRecord = jobRecords.contains(JobRecords.formatSignature(type));
+    return !isJobRecord && hiddenComponents.isEmpty() && !needsCanonicalConstructor(type)
         ? delegate
         : new HiddenComponentDeserializer(
             delegate,
             hiddenComponents.stream().map(JsonNames::getName).collect(toSet()),
-            hiddenComponents.stream().allMatch(CanonicalRecordReader::distinguishesNullFromAbsent),
+            isJobRecord
+                || hiddenComponents.stream()
+                    .allMatch(CanonicalRecordReader::distinguishesNullFromAbsent),
             new CanonicalRecordReader(genericType, types),
             createBoundNameFilter(type));
   }

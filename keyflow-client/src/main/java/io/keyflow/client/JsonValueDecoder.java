@@ -2,6 +2,9 @@ package io.keyflow.client;
 
 import io.keyflow.client.router.Envelope;
 import java.lang.reflect.Type;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.ObjectReader;
@@ -9,7 +12,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Binds an envelope's value to a Java type. Thread-safe. */
 final class JsonValueDecoder<T> implements Function<Envelope, T> {
-  private static final JsonMapper MAPPER = CodecRules.createMapper();
+  private static final Map<Set<String>, JsonMapper> MAPPERS_BY_JOB_RECORDS =
+      new ConcurrentHashMap<>();
 
   private final ObjectReader reader;
 
@@ -18,7 +22,14 @@ final class JsonValueDecoder<T> implements Function<Envelope, T> {
   }
 
   static ObjectReader createReader(Type valueType) {
-    return MAPPER.readerFor(MAPPER.constructType(valueType));
+    return createReader(valueType, Set.of());
+  }
+
+  /** Returns a reader that ignores the creators of {@code jobRecords}, as their job does. */
+  static ObjectReader createReader(Type valueType, Set<String> jobRecords) {
+    JsonMapper mapper =
+        MAPPERS_BY_JOB_RECORDS.computeIfAbsent(jobRecords, CodecRules::createMapper);
+    return mapper.readerFor(mapper.constructType(valueType));
   }
 
   @Override

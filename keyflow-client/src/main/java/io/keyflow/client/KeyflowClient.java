@@ -63,12 +63,12 @@ public final class KeyflowClient implements AutoCloseable {
    * job's own record is read as an equal one. Unknown properties are ignored.
    */
   public <T> StateView<T> getView(String name, Class<T> valueType) {
-    return getView(name, JsonValueDecoder.createReader(valueType));
+    return new StateView<>(this, name, new JobValueDecoder<T>(valueType));
   }
 
   /** Like {@link #getView(String, Class)}, for a generic type such as {@code List<Scan>}. */
   public <T> StateView<T> getView(String name, TypeReference<T> valueType) {
-    return getView(name, JsonValueDecoder.createReader(valueType.getType()));
+    return new StateView<>(this, name, new JobValueDecoder<T>(valueType.getType()));
   }
 
   /**

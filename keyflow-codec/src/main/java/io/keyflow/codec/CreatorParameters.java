@@ -65,11 +65,24 @@ public final class CreatorParameters {
                 readAttribute(constructor, "JsonCreator", "mode").matches("DELEGATING|DISABLED"));
   }
 
+  /** Returns whether Jackson may create the record other than by its canonical constructor. */
+  public static boolean hasCreator(Class<?> type) {
+    return listExecutables(type)
+        .anyMatch(
+            creator ->
+                bindsProperties(creator)
+                    || (!isCanonical(creator)
+                        && findAnnotation(creator, "JsonCreator").isPresent()));
+  }
+
   /** Returns the constructors and methods for which {@link #bindsProperties} holds. */
   public static Stream<Executable> listCreators(Class<?> type) {
-    return Stream.<Executable>concat(
-            Stream.of(type.getDeclaredMethods()), Stream.of(type.getDeclaredConstructors()))
-        .filter(CreatorParameters::bindsProperties);
+    return listExecutables(type).filter(CreatorParameters::bindsProperties);
+  }
+
+  private static Stream<Executable> listExecutables(Class<?> type) {
+    return Stream.concat(
+        Stream.of(type.getDeclaredMethods()), Stream.of(type.getDeclaredConstructors()));
   }
 
   public static Stream<String> listJsonNames(Executable creator) {

@@ -67,6 +67,7 @@ final class EventLoopServices implements AutoCloseable {
             shared.locations(),
             subscriptions,
             shared.security()::authenticate,
+            shared.backend()::listJobRecords,
             eventLoop);
     this.bufferBudget =
         new BufferBudget(

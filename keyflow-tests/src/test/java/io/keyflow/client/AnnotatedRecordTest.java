@@ -24,7 +24,7 @@ import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Omittable;
-import io.keyflow.testsupport.ExpectedFailure;
+import io.keyflow.codec.JobRecords;
 import java.beans.ConstructorProperties;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -319,16 +320,62 @@ class AnnotatedRecordTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "creator-changes-value", message = "weight=5000")
   void keepsAValueThatACreatorWouldChange() {
-    assertRoundTrip(Weighed.class, new Weighed(5));
+    assertRoundTripWithJobRecords(Weighed.class, new Weighed(5));
+  }
+
+  record DelegatedWeight(long weight) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static DelegatedWeight fromProperties(Map<String, Long> properties) {
+      return new DelegatedWeight(properties.get("weight") * 1000);
+    }
+  }
+
+  sealed interface Load {}
+
+  record Pallet(List<Weighed> parts, Optional<DelegatedWeight> tare, @Nullable String label)
+      implements Load {
+    @JsonCreator
+    static Pallet create(
+        @JsonProperty("parts") List<Weighed> parts,
+        @JsonProperty("tare") Optional<DelegatedWeight> tare,
+        @JsonProperty("label") @Nullable String label) {
+      return new Pallet(parts.reversed(), tare, label == null ? "none" : label);
+    }
+  }
+
+  @Test
+  void ignoresTheCreatorsOfNestedRecordsAndSubtypes() {
+    assertRoundTripWithJobRecords(
+        Load.class,
+        new Pallet(
+            List.of(new Weighed(1), new Weighed(2)), Optional.of(new DelegatedWeight(3)), null));
+  }
+
+  @Test
+  void appliesTheCreatorOfAnotherVersionOfTheJobsRecord() {
+    var reader =
+        JsonValueDecoder.createReader(
+            Weighed.class, Set.of(Weighed.class.getName() + "(weight,unit)"));
+
+    assertThat(reader.<Weighed>readValue("{\"weight\":5}")).isEqualTo(new Weighed(5000));
   }
 
   private static <T> void assertRoundTrip(Class<T> type, T expected) {
-    var output = new ByteWriter();
-    Codecs.of(type).writeJson(expected, JsonWriter.createForView(output));
-    var decoder = new JsonValueDecoder<>(JsonValueDecoder.createReader(type));
+    assertThat(encodeAndDecode(type, expected, Set.of())).isEqualTo(expected);
+    assertRoundTripWithJobRecords(type, expected);
+  }
 
-    assertThat(decoder.decodeValue(output.getArray(), 0, output.getPosition())).isEqualTo(expected);
+  private static <T> void assertRoundTripWithJobRecords(Class<T> type, T expected) {
+    var _ = Codecs.of(type);
+    assertThat(encodeAndDecode(type, expected, Set.copyOf(JobRecords.listSignatures())))
+        .isEqualTo(expected);
+  }
+
+  private static <T> T encodeAndDecode(Class<T> type, T value, Set<String> jobRecords) {
+    var output = new ByteWriter();
+    Codecs.of(type).writeJson(value, JsonWriter.createForView(output));
+    return new JsonValueDecoder<T>(JsonValueDecoder.createReader(type, jobRecords))
+        .decodeValue(output.getArray(), 0, output.getPosition());
   }
 }

@@ -3,6 +3,7 @@ package io.keyflow.client.router;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
+import java.util.Set;
 
 /** A worker's JSON answer, parsed up to its value. Workers write the fields in a fixed order. */
 public final class Envelope {
@@ -13,12 +14,14 @@ public final class Envelope {
   private static final byte[] VALUE_FIELD = ",\"value\":".getBytes(US_ASCII);
 
   private final byte[] bytes;
+  private final Set<String> jobRecords;
   private final long attempt;
   private final long version;
   private final long lagMillis;
   private final int valueOffset;
 
-  private Envelope(byte[] bytes) {
+  private Envelope(byte[] bytes, Set<String> jobRecords) {
+    this.jobRecords = jobRecords;
     var parser = new Parser(bytes);
     parser.skipKey();
     this.bytes = bytes;
@@ -34,7 +37,17 @@ public final class Envelope {
    * @throws IllegalArgumentException if they are not an envelope
    */
   public static Envelope parse(byte[] bytes) {
-    return new Envelope(bytes);
+    return parse(bytes, Set.of());
+  }
+
+  /** Like {@link #parse(byte[])}, with the worker's reply to {@code KF.RECORDS}. */
+  public static Envelope parse(byte[] bytes, Set<String> jobRecords) {
+    return new Envelope(bytes, jobRecords);
+  }
+
+  /** Returns the signatures of the job's records that have a Jackson creator. */
+  public Set<String> getJobRecords() {
+    return jobRecords;
   }
 
   public byte[] getBytes() {

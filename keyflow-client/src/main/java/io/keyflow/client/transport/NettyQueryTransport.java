@@ -3,7 +3,6 @@ package io.keyflow.client.transport;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.client.router.Cancellable;
-import io.keyflow.client.router.Envelope;
 import io.keyflow.client.router.QueryTransport;
 import io.keyflow.client.router.Timers;
 import io.keyflow.routing.Endpoint;
@@ -56,8 +55,9 @@ public final class NettyQueryTransport implements QueryTransport, Timers {
   @Override
   public void readKey(
       Endpoint node, String clusterId, byte[] viewName, byte[] key, ReadListener listener) {
-    var handler = new ReplyHandler(reply -> deliverReadReply(reply, listener), listener);
     NodeConnection connection = getConnection(node);
+    var handler =
+        new ReplyHandler(reply -> deliverReadReply(connection, reply, listener), listener);
     byte[] encodedClusterId = clusterId.getBytes(UTF_8);
     if (connection.isWitness()) {
       byte[] reading = CommandEncoder.encodeLong(System.nanoTime());
@@ -87,9 +87,10 @@ public final class NettyQueryTransport implements QueryTransport, Timers {
     getConnection(node).sendCommand(handler, LOCATIONS);
   }
 
-  private static void deliverReadReply(Reply reply, ReadListener listener) {
+  private static void deliverReadReply(
+      NodeConnection connection, Reply reply, ReadListener listener) {
     if (reply.getType() == Reply.BULK_STRING) {
-      listener.onAnswer(Envelope.parse(reply.getPayload()));
+      listener.onAnswer(connection.parseEnvelope(reply.getPayload()));
     } else {
       listener.onRefusal(NodeStatus.parse(reply.getText()));
     }

@@ -2,6 +2,7 @@ package io.keyflow.client.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.keyflow.client.router.Envelope;
 import io.keyflow.routing.BootId;
 import io.keyflow.routing.Endpoint;
 import io.netty.buffer.ByteBuf;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
 @ChannelHandler.Sharable // Each address of the host gets a new channel.
 final class NodeConnection extends ChannelInboundHandlerAdapter {
   private static final byte[] WITNESS = "KF.WITNESS".getBytes(US_ASCII);
+  private static final byte[] RECORDS = "KF.RECORDS".getBytes(US_ASCII);
   private static final long FIRST_REPLY_TIMEOUT_SECONDS = 3;
 
   private final EventLoop eventLoop;
@@ -47,6 +50,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   private final SilenceMonitor silence;
   private @Nullable Channel channel;
   private @Nullable ByteBuf unsentCommands;
+  private Set<String> jobRecords = Set.of();
   private long replyCount;
   private boolean isWitness;
   private boolean closed;
@@ -64,6 +68,7 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   void open(Endpoint node, Connector connector) {
     sendCommand(new ReplyHandler(reply -> {}, this::close), connector.getHelloCommand());
     offerClock();
+    requestJobRecords();
     prepareConnection(node, HostResolver.resolveHost(node.host()), connector);
   }
 
@@ -78,6 +83,10 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
   /** Returns whether the node confirms its lease by the clock readings in this client's reads. */
   boolean isWitness() {
     return isWitness;
+  }
+
+  Envelope parseEnvelope(byte[] payload) {
+    return Envelope.parse(payload, jobRecords);
   }
 
   void sendCommand(ReplyHandler handler, byte[]... arguments) {
@@ -152,6 +161,19 @@ final class NodeConnection extends ChannelInboundHandlerAdapter {
         WITNESS,
         CommandEncoder.encodeLong(BootId.LOCAL),
         CommandEncoder.encodeLong(System.nanoTime()));
+  }
+
+  /** The reply precedes every answer. A node that does not know the command lists no record. */
+  private void requestJobRecords() {
+    sendCommand(
+        new ReplyHandler(
+            reply -> {
+              if (reply.getPayload().length > 0) {
+                jobRecords = Set.copyOf(List.of(reply.getText().split(" ", -1)));
+              }
+            },
+            (cause, retryable) -> {}),
+        RECORDS);
   }
 
   private void prepareConnection(

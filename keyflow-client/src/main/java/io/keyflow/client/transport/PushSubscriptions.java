@@ -3,7 +3,6 @@ package io.keyflow.client.transport;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.keyflow.client.router.Cancellable;
-import io.keyflow.client.router.Envelope;
 import io.keyflow.client.router.QueryTransport.PushListener;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -54,7 +53,7 @@ final class PushSubscriptions {
     } else if (Arrays.mismatch(payload, ERROR_PREFIX) == ERROR_PREFIX.length) {
       listener.onViewFailure(JsonMapper.shared().readTree(payload).path("error").asString());
     } else {
-      listener.onAnswer(Envelope.parse(payload));
+      listener.onAnswer(connection.parseEnvelope(payload));
     }
   }
 

@@ -3,6 +3,7 @@ package io.keyflow.api.codec;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.codec.ConvertedField;
+import io.keyflow.codec.JobRecords;
 import io.keyflow.codec.JsonNames;
 import io.keyflow.codec.NullableTypes;
 import io.keyflow.codec.SealedType;
@@ -99,6 +100,7 @@ final class CodecResolver {
     }
     enclosingRecords.remove(type);
     JsonNames.checkNames(type);
+    JobRecords.registerRecord(type);
     return RecordCodecFactory.load().createCodec(type, fields);
   }
 

@@ -68,6 +68,11 @@ public interface QueryBackend {
   /** Returns the job's view names, the default view first. Never changes. */
   List<String> getViewNames();
 
+  /** Returns the signatures, without spaces, of the job's records that have a Jackson creator. */
+  default List<String> listJobRecords() {
+    return List.of();
+  }
+
   /** Returns the lease that a witness must confirm, or null if none must. Never changes. */
   default @Nullable WitnessedLease getWitnessedLease() {
     return null;

@@ -7,8 +7,10 @@ import io.keyflow.query.subscription.SubscriptionRegistry;
 import io.keyflow.runtime.security.Permission;
 import io.netty.channel.Channel;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Dispatches the RESP commands of one event loop's connections.
@@ -25,12 +27,14 @@ public final class RespService {
   private final MigrationNotifier migrations;
   private final SubscriptionRegistry subscriptionRegistry;
   private final Function<String, Permission> authenticator;
+  private final Supplier<List<String>> jobRecords;
 
   public RespService(
       ConnectionScheduler scheduler,
       LocationService locations,
       SubscriptionRegistry subscriptionRegistry,
       Function<String, Permission> authenticator,
+      Supplier<List<String>> jobRecords,
       ScheduledExecutorService eventLoop) {
     this.scheduler = scheduler;
     this.readCommands = new ReadCommands(scheduler.getExecutor(), locations);
@@ -39,6 +43,7 @@ public final class RespService {
     this.migrations = new MigrationNotifier(locations);
     this.subscriptionRegistry = subscriptionRegistry;
     this.authenticator = authenticator;
+    this.jobRecords = jobRecords;
   }
 
   /** Returns the reply for a connection that is refused because of {@code reason}. */
@@ -105,6 +110,7 @@ public final class RespService {
         case KF_JOINING -> clusterCommands.executeJoining(writer);
         case KF_WITNESS -> executeWitness(connection, request, writer);
         case KF_LOCATIONS -> clusterCommands.executeLocations(writer);
+        case KF_RECORDS -> writer.writeBulkString(String.join(" ", jobRecords.get()));
         case CLUSTER -> clusterCommands.executeCluster(request, writer);
         case PING -> session.executePing(request, connection.isInResp2SubscriberMode());
         case ECHO -> writer.writeArgument(request, 1);

@@ -77,7 +77,13 @@ class RespFuzzTest {
             scheduler,
             new SubscriptionBudget(1 << 20, new SimpleMeterRegistry()),
             channel.eventLoop());
-    new RespService(scheduler, locations, subscriptions, _ -> Permission.READ, channel.eventLoop())
+    new RespService(
+            scheduler,
+            locations,
+            subscriptions,
+            _ -> Permission.READ,
+            backend::listJobRecords,
+            channel.eventLoop())
         .addConnection(channel, Duration.ofDays(1));
     for (int offset = 0; offset < input.length && channel.isOpen(); offset += packetSize) {
       channel.writeInbound(Unpooled.buffer().writeBytes(input, offset, packetSize));

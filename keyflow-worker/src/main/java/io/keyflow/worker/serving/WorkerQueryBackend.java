@@ -1,6 +1,7 @@
 package io.keyflow.worker.serving;
 
 import io.keyflow.api.graph.JobGraph;
+import io.keyflow.codec.JobRecords;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.BackendReader;
@@ -88,6 +89,11 @@ public final class WorkerQueryBackend implements QueryBackend {
   @Override
   public List<String> getViewNames() {
     return graph.getViewNames();
+  }
+
+  @Override
+  public List<String> listJobRecords() {
+    return JobRecords.listSignatures();
   }
 
   @Override
