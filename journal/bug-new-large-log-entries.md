@@ -10,6 +10,6 @@
 
 **Cost.** With such entries, a leader whose disk stalls is replaced that much later: after 3 s at 5 MiB. A lagging follower needs a snapshot sooner.
 
-**Test.** `LargeCommandTest`.
+**Test.** `LargeCommandTest`. With the fix reverted, both of its tests fail: the log is not purged, and the slow write does not commit.
 
 **Rerun.** In one run of 125 s, there was no election, the counts were exact, and the log and its snapshots had at most 48 MiB.
