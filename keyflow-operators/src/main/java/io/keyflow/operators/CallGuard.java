@@ -2,6 +2,8 @@ package io.keyflow.operators;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,19 @@ public final class CallGuard {
   /** Names the current thread as the one that makes the calls. */
   public void bindThread() {
     thread = Thread.currentThread();
+  }
+
+  /**
+   * Returns whether the bound thread waits or is suspended. A thread that computes or lacks a
+   * processor is not blocked. Any thread may call this.
+   */
+  public boolean isThreadBlocked() {
+    Thread caller = thread;
+    ThreadInfo info =
+        caller == null
+            ? null
+            : ManagementFactory.getThreadMXBean().getThreadInfo(caller.threadId());
+    return info != null && (info.isSuspended() || info.getThreadState() != Thread.State.RUNNABLE);
   }
 
   /** Declares that the next call repeats one that has failed, so a hang is due to its input. */

@@ -87,6 +87,16 @@ final class StageViewReader implements ViewReader, StateReader {
   }
 
   @Override
+  public boolean isWaitingForWriter() {
+    return reader.isWaitingForWriter();
+  }
+
+  @Override
+  public boolean hasOpenWriteSection() {
+    return reader.hasOpenWriteSection();
+  }
+
+  @Override
   public void setSizeLimit(int maxBytes) {
     reader.setSizeLimit(maxBytes);
     json = new ByteWriter(WRITE_SLACK_BYTES, maxBytes + WRITE_SLACK_BYTES);

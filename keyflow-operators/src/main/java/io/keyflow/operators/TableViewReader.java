@@ -56,6 +56,16 @@ public record TableViewReader(
   }
 
   @Override
+  public boolean isWaitingForWriter() {
+    return delegate.isWaitingForWriter();
+  }
+
+  @Override
+  public boolean hasOpenWriteSection() {
+    return delegate.hasOpenWriteSection();
+  }
+
+  @Override
   public void setSizeLimit(int maxBytes) {
     delegate.setSizeLimit(maxBytes);
   }

@@ -40,6 +40,12 @@ public interface ViewReader {
     return () -> {};
   }
 
+  /** See {@link io.keyflow.state.store.KeyReader#isWaitingForWriter}. */
+  boolean isWaitingForWriter();
+
+  /** See {@link io.keyflow.state.store.KeyReader#hasOpenWriteSection}. */
+  boolean hasOpenWriteSection();
+
   /** Bounds the state that each later read decodes, and the JSON that it renders. */
   default void setSizeLimit(int maxBytes) {}
 

@@ -58,6 +58,7 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
   private volatile boolean areKeyGroupsArriving;
   private volatile boolean isDefaultViewLarge;
   private volatile boolean isJobSuspended;
+  private volatile boolean isWaitingForWriter;
   private volatile boolean hasTableLookup;
   private volatile int handoffCount;
   private volatile boolean ready = true;
@@ -242,6 +243,11 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
       }
 
       @Override
+      public boolean isWaitingForWriter() {
+        return isWaitingForWriter;
+      }
+
+      @Override
       public boolean isArriving(int keyGroup) {
         boolean isArriving = areKeyGroupsArriving;
         if (isArriving) {
@@ -264,6 +270,10 @@ public final class FakeNode implements QueryBackend, AutoCloseable {
     return ready && served.getOwner(keyGroup).respAddress().port() == address.port()
         ? served.getEpoch()
         : NOT_SERVED;
+  }
+
+  public void setWaitingForWriter(boolean isWaitingForWriter) {
+    this.isWaitingForWriter = isWaitingForWriter;
   }
 
   /** Increments the version of every key, which starts at 42. */

@@ -99,6 +99,22 @@ class StalledViewTest {
   }
 
   @Test
+  void doesNotAttributeAWaitForTheWriterToTheView() throws IOException {
+    startNode("epoll", "300ms", 1, "3s");
+    node.setWaitingForWriter(true);
+    try (var first = openRespConnection();
+        var second = openRespConnection()) {
+      first.sendBytes("GET block\n");
+      await().atMost(TIMEOUT).until(() -> stalledReadCount.get() == 1);
+
+      assertThat(second.executeCommand("GET", "block")).startsWith("-TRYAGAIN").contains("a write");
+      assertThat(node.getViewProblems()).isEmpty();
+      releaseReads();
+      assertThat(first.readReply()).startsWith("{\"key\":\"block\"");
+    }
+  }
+
+  @Test
   void closesServerWhileViewBlocks() throws IOException {
     startNode("epoll", "1m");
     try (var connection = openRespConnection()) {
@@ -141,6 +157,11 @@ class StalledViewTest {
   }
 
   private void startNode(String socketApi, String viewTimeout, int threadCount) {
+    startNode(socketApi, viewTimeout, threadCount, "1m");
+  }
+
+  private void startNode(
+      String socketApi, String viewTimeout, int threadCount, String maxQueueDelay) {
     node =
         new FakeNode(
             Map.of(
@@ -149,7 +170,7 @@ class StalledViewTest {
                 "socket-api",
                 socketApi,
                 "max-queue-delay",
-                "1m",
+                maxQueueDelay,
                 "view-timeout",
                 viewTimeout),
             NodeSecurity.DISABLED);

@@ -371,11 +371,23 @@ public final class HealthMonitor implements LeaderComponent {
 
   /** A task's stall includes the time for which its whole process was paused. */
   private boolean isHung(WorkerSession member) {
-    return member.getStatistics().getTaskStallMillis() >= config.unhealthyTimeout().toMillis()
+    return hasStalled(
+            member, member.getStatistics().getTaskStallMillis(), config.unhealthyTimeout())
+        || isBlockedInWrite(member);
+  }
+
+  /** A key group is refused from the start of this stall, so the recovery must fit the timeout. */
+  private boolean isBlockedInWrite(WorkerSession member) {
+    return hasStalled(
+        member,
+        member.getStatistics().getWriteStallMillis(),
+        config.unhealthyTimeout().dividedBy(2));
+  }
+
+  private boolean hasStalled(WorkerSession member, long stallMillis, Duration timeout) {
+    return stallMillis >= timeout.toMillis()
         && !member.isSuspected()
-        && context
-            .getLoop()
-            .hasElapsed(member.getResponsiveSinceNanos(), config.unhealthyTimeout());
+        && context.getLoop().hasElapsed(member.getResponsiveSinceNanos(), timeout);
   }
 
   /** If most members are hung, the cause is shared and removing one cannot help. */
@@ -391,7 +403,9 @@ public final class HealthMonitor implements LeaderComponent {
         new WorkerFault(
             hungMembers.getFirst(),
             WorkerFault.Kind.HUNG,
-            "has a task that has been hung for %d ms".formatted(stallMillis),
+            "has a task that has been hung for %d ms%s"
+                .formatted(
+                    stallMillis, isBlockedInWrite(hungMembers.getFirst()) ? " inside a write" : ""),
             context.getNowNanos() - TimeUnit.MILLISECONDS.toNanos(stallMillis)));
   }
 

@@ -51,6 +51,11 @@ public interface BackendReader extends AutoCloseable {
   /** Loads the state of the added keys into the processor's cache, with overlapping misses. */
   default void prefetchKeys() {}
 
+  /** Returns whether the read in progress waits for a write to end. Any thread may call this. */
+  default boolean isWaitingForWriter() {
+    return false;
+  }
+
   /** Counts a query that the server refused without a read. */
   default void countRefusal() {}
 

@@ -17,6 +17,9 @@ final class PooledRead {
   boolean isStalled;
   boolean isTimedOut;
 
+  /** Whether most of the read's cost so far was a wait for the key's writer. */
+  boolean isDelayedByWriter;
+
   /** The size of the reply, while it counts against the lane's limit. */
   int unsentReplyBytes;
 

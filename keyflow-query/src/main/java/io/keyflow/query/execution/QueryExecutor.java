@@ -61,7 +61,7 @@ public final class QueryExecutor implements QueryResult, AutoCloseable {
     this.reader = backend.createReader();
     reader.setSizeLimit(maxReadBytes);
     this.maxReadBytes = maxReadBytes;
-    this.monitor = new ReadMonitor(slowViewDetector);
+    this.monitor = new ReadMonitor(slowViewDetector, reader::isWaitingForWriter);
     this.viewNames = backend.getViewNames();
     this.encodedViewNames =
         viewNames.stream()

@@ -5,6 +5,7 @@ import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,7 @@ final class ReadMonitor {
 
   private final Thread thread = Thread.currentThread();
   private final SlowViewDetector detector;
+  private final BooleanSupplier isWaitingForWriter;
 
   /** Odd during a read. The reader and the watchdog race to end an odd value; one of them wins. */
   private final AtomicLong sequence = new AtomicLong();
@@ -53,8 +55,10 @@ final class ReadMonitor {
   private long sampledSequence;
   private long sampledCpuNanos;
   private long sampledCostNanos;
+  private long sampledWriterWaitNanos;
 
-  ReadMonitor(SlowViewDetector detector) {
+  ReadMonitor(SlowViewDetector detector, BooleanSupplier isWaitingForWriter) {
+    this.isWaitingForWriter = isWaitingForWriter;
     this.detector = detector;
     suspicionNanosByView = new long[detector.getViewCount()];
     Arrays.fill(suspicionNanosByView, MIN_SUSPICION_NANOS);
@@ -120,24 +124,33 @@ final class ReadMonitor {
     }
     int viewIndex = query.getViewIndex();
     boolean isBlocked = isThreadBlocked();
+    boolean isWriterWait = isWaitingForWriter.getAsBoolean();
     long cpuNanos = THREADS.getThreadCpuTime(thread.threadId());
     if (sequence.get() != currentSequence) {
       return 0;
     }
     if (currentSequence == sampledSequence) {
-      sampledCostNanos +=
+      long costNanos =
           isBlocked
               ? SAMPLE_INTERVAL_NANOS
               : Math.max(cpuNanos - sampledCpuNanos, MIN_COST_PER_SAMPLE_NANOS);
+      sampledCostNanos += costNanos;
+      sampledWriterWaitNanos += isWriterWait ? costNanos : 0;
     } else {
       sampledSequence = currentSequence;
       sampledCostNanos = 0;
+      sampledWriterWaitNanos = 0;
       if (isBlocked) {
         detector.addCost(viewIndex, SAMPLE_INTERVAL_NANOS);
       }
     }
     sampledCpuNanos = cpuNanos;
     return sampledCostNanos;
+  }
+
+  /** Returns the part of the last sampled cost that was spent in waits for the key's writer. */
+  long getWriterWaitNanos() {
+    return sampledWriterWaitNanos;
   }
 
   /** Makes {@link #endRead} of the last sampled read fail. Returns false if that read has ended. */

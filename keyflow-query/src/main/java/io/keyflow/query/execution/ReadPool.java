@@ -339,8 +339,11 @@ public final class ReadPool implements AutoCloseable {
       // Keeps the view off the event loops, where its reads would start regardless of the limit.
       detector.addCost(read.query.getViewIndex(), SlowViewDetector.MAX_COST_PER_READ_NANOS);
     }
+    // A wait for the writer occupies a thread too, but is no fault of the view.
+    long viewCostNanos = costNanos - monitor.getWriterWaitNanos();
+    read.isDelayedByWriter = monitor.getWriterWaitNanos() > viewCostNanos;
     long timeoutNanos = read.lane.limits.timeoutNanos();
-    if (costNanos >= timeoutNanos && !read.isTimedOut) {
+    if (viewCostNanos >= timeoutNanos && !read.isTimedOut) {
       read.isTimedOut = true;
       markStalled(read);
       failRead(
@@ -356,7 +359,7 @@ public final class ReadPool implements AutoCloseable {
           Severity.TIMED_OUT,
           "has exceeded query.view-timeout. It holds a thread until it returns or the worker"
               + " restarts. Fix the view function.");
-    } else if (costNanos >= MIN_REPORTED_COST_NANOS) {
+    } else if (viewCostNanos >= MIN_REPORTED_COST_NANOS) {
       problems.recordProblem(
           read.query,
           Severity.DELAYED,
@@ -401,6 +404,14 @@ public final class ReadPool implements AutoCloseable {
   private boolean refuseIfExpired(PooledRead read, long nowNanos) {
     if (nowNanos - read.waitStartNanos <= limits.maxQueueDelay().toNanos()) {
       return false;
+    }
+    if (runningReads.stream()
+        .anyMatch(other -> other.isDelayedByWriter && other.hasSameView(read))) {
+      String cause = "waited longer than query.max-queue-delay for a write. Retry with backoff.";
+      completeRead(
+          read,
+          DeferredResult.ofError(Outcome.OVERLOADED, problems.describeProblem(read.query, cause)));
+      return true;
     }
     failRead(
         read,

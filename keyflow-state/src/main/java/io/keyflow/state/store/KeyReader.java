@@ -5,6 +5,7 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.state.memory.Memory;
 import io.keyflow.state.table.Entry;
 import io.keyflow.state.table.EntryKey;
+import io.keyflow.state.table.KeyGroup;
 import io.keyflow.state.table.KeyGroupLookup;
 import io.keyflow.state.table.ReadPrefetcher;
 import io.keyflow.state.table.TableSchema;
@@ -12,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +154,21 @@ public final class KeyReader implements KeyState {
   /** Adds a key that is about to be read to {@code prefetcher}. */
   public void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int length) {
     prefetcher.addKey(groups, keyGroup, EntryKey.computeHash(schema, key, 0, length));
+  }
+
+  /** Returns whether the read in progress waits for a write to end. Any thread may call this. */
+  public boolean isWaitingForWriter() {
+    return section.isWaitingForWriter();
+  }
+
+  /** Returns whether a write now excludes the readers of any key group. It examines them all. */
+  public boolean hasOpenWriteSection() {
+    return IntStream.range(0, StoreFactory.KEY_GROUP_LIMIT)
+        .anyMatch(
+            id -> {
+              KeyGroup group = groups.findGroup(id);
+              return group != null && group.getLock().isWriteOpen();
+            });
   }
 
   /** Returns the header of the key that the last read found held. */

@@ -59,6 +59,7 @@ final class ReadSection {
   private long heldHeaderEntry;
   private long version;
   private boolean isPausingWriter;
+  private volatile boolean isWaitingForWriter;
 
   // The progress of the current attempt.
   private long copiedBytes;
@@ -84,6 +85,21 @@ final class ReadSection {
    * must pass each length through {@link #validateLength}.
    */
   Outcome runCopy(Runnable copy) {
+    try {
+      return runAttempts(copy);
+    } finally {
+      if (isWaitingForWriter) {
+        isWaitingForWriter = false;
+      }
+    }
+  }
+
+  /** Returns whether {@link #runCopy} has stopped spinning and yields. Any thread may call this. */
+  boolean isWaitingForWriter() {
+    return isWaitingForWriter;
+  }
+
+  private Outcome runAttempts(Runnable copy) {
     int largeAttemptCount = 0;
     long deadlineNanos = 0;
     long awaitedStamp = 0;
@@ -211,10 +227,11 @@ final class ReadSection {
 
   /** A section that stays open suggests that the writer is waiting for this processor. */
   @SuppressWarnings("ThreadPriorityCheck")
-  private static void backOff(int attempt) {
+  private void backOff(int attempt) {
     if (attempt < SPINNING_ATTEMPTS) {
       Thread.onSpinWait();
     } else {
+      isWaitingForWriter = true;
       Thread.yield();
     }
   }

@@ -54,6 +54,11 @@ public final class SequenceLock {
     }
   }
 
+  /** Returns whether a write section is open. Any thread may call this. */
+  public boolean isWriteOpen() {
+    return ((long) SEQUENCE.getAcquire(this) & 1) != 0;
+  }
+
   int getWriteDepth() {
     return writeDepth;
   }

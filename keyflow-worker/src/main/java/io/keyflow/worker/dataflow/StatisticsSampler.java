@@ -8,6 +8,7 @@ import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.keyed.KeyedTaskStatistics;
 import io.keyflow.worker.task.source.SourceStatus;
 import io.keyflow.worker.task.source.SourceTask;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -21,11 +22,15 @@ import org.jspecify.annotations.Nullable;
 final class StatisticsSampler {
   private static final long MAX_SOURCE_LAG_AGE_NANOS = 3_000_000_000L;
 
+  /** A task with a shorter stall is not searched for an open write section. */
+  private static final long MIN_WRITE_STALL_NANOS = 500_000_000;
+
   private final List<SourceTask<?>> sourceTasks;
   private final List<KeyedTask<?>> keyedTasks;
   private final HotKeyEstimator hotKeys;
   private final LoadSampler load;
   private final double[] undoTurnovers;
+  private final BitSet tasksBlockedInWrite = new BitSet();
   private long previousSampleNanos;
 
   StatisticsSampler(Tasks tasks) {
@@ -70,7 +75,23 @@ final class StatisticsSampler {
         .setStateChanged(sumOverStages(task -> task.getStateStatistics().dirtyBytes()) > 0)
         .setUndoTurnoverPerSecond(sampleUndoTurnoverPerSecond(nowNanos))
         .setTaskStallMillis(NANOSECONDS.toMillis(stallNanos))
+        .setWriteStallMillis(NANOSECONDS.toMillis(sampleWriteStallNanos(nowNanos)))
         .addAllHotKeys(hotKeys.estimateHotKeys());
+  }
+
+  /** One sample could coincide with a short wait for the allocator's lock, so this needs two. */
+  private long sampleWriteStallNanos(long nowNanos) {
+    long maxStallNanos = 0;
+    for (int index = 0; index < keyedTasks.size(); index++) {
+      KeyedTask<?> task = keyedTasks.get(index);
+      long stallNanos = task.getStallNanos(nowNanos);
+      boolean isBlocked = stallNanos >= MIN_WRITE_STALL_NANOS && task.isBlockedInWrite();
+      if (isBlocked && tasksBlockedInWrite.get(index)) {
+        maxStallNanos = Math.max(maxStallNanos, stallNanos);
+      }
+      tasksBlockedInWrite.set(index, isBlocked);
+    }
+    return maxStallNanos;
   }
 
   private float sampleUndoTurnoverPerSecond(long nowNanos) {

@@ -77,6 +77,13 @@ final class LeasedStateReader implements BackendReader {
   }
 
   @Override
+  public boolean isWaitingForWriter() {
+    return routesByView.stream()
+        .flatMap(route -> route.readersByTask.stream())
+        .anyMatch(ViewReader::isWaitingForWriter);
+  }
+
+  @Override
   public void setSizeLimit(int maxBytes) {
     routesByView.forEach(
         route -> route.readersByTask.forEach(reader -> reader.setSizeLimit(maxBytes)));

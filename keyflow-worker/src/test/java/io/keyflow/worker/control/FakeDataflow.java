@@ -99,6 +99,16 @@ final class FakeDataflow implements Dataflow {
   public ViewReader createViewReader(int stageIndex, int taskIndex) {
     return new ViewReader() {
       @Override
+      public boolean isWaitingForWriter() {
+        return false;
+      }
+
+      @Override
+      public boolean hasOpenWriteSection() {
+        return false;
+      }
+
+      @Override
       public Result readView(
           int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength) {
         duringRead.run();

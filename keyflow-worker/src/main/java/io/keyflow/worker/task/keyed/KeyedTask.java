@@ -118,6 +118,11 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
     return operator.createViewReader();
   }
 
+  /** Returns whether the task's thread is blocked while it excludes the readers of a key group. */
+  public boolean isBlockedInWrite() {
+    return createViewReader().hasOpenWriteSection() && getCallGuard().isThreadBlocked();
+  }
+
   /** Abandons the current attempt and rolls back. */
   public void startAttempt(KeyedTaskPlan newPlan) {
     postCommand(() -> rollBack(newPlan));
