@@ -30,6 +30,7 @@ final class FileCursor {
   private final SplitPosition split;
   private final int splitIndex;
   private final EditDetector editDetector;
+  private final FileFingerprint regainFingerprint;
   private long position;
   private FileFingerprint fingerprint;
   private @Nullable ResumePosition resumePosition;
@@ -45,6 +46,9 @@ final class FileCursor {
     this.sourcePath = sourcePath;
     this.split = start.position();
     this.fingerprint = FileFingerprint.parseFingerprint(start);
+    this.regainFingerprint =
+        FileFingerprint.parseFingerprint(
+            new ResumePosition(split.withOffset(Long.MAX_VALUE), start.regainFingerprint()));
     this.editDetector = new EditDetector(budget);
     this.splitIndex = splitIndex;
     this.position = split.offset();
@@ -135,6 +139,11 @@ final class FileCursor {
       throw createUnavailableError(
           "the lines at offsets 0 to %d were edited after they were read"
               .formatted(fingerprint.endOffset() - 1));
+    }
+    if (position < regainFingerprint.endOffset() && !regainFingerprint.matchesTail(file)) {
+      throw createUnavailableError(
+          "it no longer has the lines up to offset %d, which were read before a recovery"
+              .formatted(regainFingerprint.endOffset() - 1));
     }
     FileFingerprint verified = editDetector.getVerifiedFingerprint();
     if (verified != null && fingerprint.isFormatV1()) {

@@ -16,6 +16,9 @@ import java.util.TreeMap;
 
 /** Combines positions of the job's input. All functions are pure. */
 public final class InputPositions {
+  /** Half of what a checkpoint's log entry has left beside the greatest number of positions. */
+  private static final int MAX_REGAIN_FINGERPRINT_BYTES = 2 << 20;
+
   private InputPositions() {}
 
   /** Returns {@code previous} as updated by the positions that all workers had at one barrier. */
@@ -65,7 +68,11 @@ public final class InputPositions {
    */
   public static InputPosition addDiscoveredSplits(InputPosition durable, InputPosition logged) {
     InputPosition.Builder input = durable.toBuilder().clearSplits();
-    logged.getSplitsList().forEach(split -> input.addSplits(split.toBuilder().clearRegainOffset()));
+    logged
+        .getSplitsList()
+        .forEach(
+            split ->
+                input.addSplits(split.toBuilder().clearRegainOffset().clearRegainFingerprint()));
     return input.build();
   }
 
@@ -86,6 +93,32 @@ public final class InputPositions {
   }
 
   /**
+   * Like {@link #addRegainOffsets}, and keeps the fingerprints of the {@code lost} positions. A
+   * restore has none, because its purpose can be to read edited input.
+   */
+  static InputPosition applyFallback(InputPosition durable, InputPosition lost) {
+    Map<SplitId, SplitPosition> lostById = MetadataQueries.indexBySplit(lost);
+    InputPosition.Builder input = addRegainOffsets(durable, lost).toBuilder();
+    long totalBytes = 0;
+    for (SplitPosition.Builder position : input.getSplitsBuilderList()) {
+      SplitPosition later = lostById.get(position.getId());
+      if (later != null
+          && later.getIdentity().equals(position.getIdentity())
+          && later.getNextOffset() > position.getNextOffset()) {
+        position.setRegainFingerprint(
+            later.getRegainFingerprint().isEmpty()
+                ? later.getFingerprint()
+                : later.getRegainFingerprint());
+      }
+      totalBytes += position.getRegainFingerprintBytes().size();
+      if (totalBytes > MAX_REGAIN_FINGERPRINT_BYTES) {
+        position.clearRegainFingerprint();
+      }
+    }
+    return input.build();
+  }
+
+  /**
    * Returns the positions after an operator's restore. One of older state must regain the {@code
    * replaced} positions. Any other accepts the loss of all that was not saved (R2).
    */
@@ -97,7 +130,9 @@ public final class InputPositions {
 
   private static InputPosition clearRegainOffsets(InputPosition positions) {
     InputPosition.Builder input = positions.toBuilder();
-    input.getSplitsBuilderList().forEach(SplitPosition.Builder::clearRegainOffset);
+    input
+        .getSplitsBuilderList()
+        .forEach(split -> split.clearRegainOffset().clearRegainFingerprint());
     return clearRegainTimes(input.build());
   }
 

@@ -76,7 +76,7 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
     } else if (current.hasReplicatedCheckpoint()) {
       next.clearReplicatedCheckpoint()
           .setInput(
-              InputPositions.addRegainOffsets(
+              InputPositions.applyFallback(
                   current.getInput(), current.getReplicatedCheckpoint().getInput()));
       ReplicatedCheckpoint lost = current.getReplicatedCheckpoint();
       next.setInput(

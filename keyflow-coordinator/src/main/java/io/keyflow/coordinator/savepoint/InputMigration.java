@@ -33,17 +33,8 @@ final class InputMigration {
       Manifest manifest, InputPosition previous, Map<String, Source> sources) throws IOException {
     List<SplitPosition> stored = manifest.getInput().getSplitsList();
     List<SplitPosition> discovered = discoverSplits(sources);
-    List<ContentMatch> contentMatches = new ArrayList<>();
-    for (String sourceName : sources.keySet()) {
-      contentMatches.add(
-          ContentMatch.compareSplits(
-              sources, sourceName, stored, selectSource(discovered, sourceName)));
-    }
-    List<SplitPosition> identified =
-        contentMatches.stream()
-            .flatMap(content -> content.listRestorableSplits().stream())
-            .toList();
-    var match = new SplitMatch(stored, sources, identified, contentMatches);
+    List<ContentMatch> contentMatches = compareSources(stored, discovered, sources);
+    SplitMatch match = matchSplits(stored, contentMatches, sources);
     Set<SplitId> conflictingIds = match.getConflictingIds();
     List<SplitPosition> kept =
         stored.stream().filter(position -> !conflictingIds.contains(position.getId())).toList();
@@ -97,6 +88,37 @@ final class InputMigration {
     }
     return new InputRepair(
         replaceSplits(repair.manifest(), positions), descriptions, droppedSplits);
+  }
+
+  /** Gives the positions of {@code input} the present names of their splits. Blocks. */
+  static InputPosition movePositions(InputPosition input, Map<String, Source> sources)
+      throws IOException {
+    List<SplitPosition> stored = input.getSplitsList();
+    SplitMatch match =
+        matchSplits(stored, compareSources(stored, discoverSplits(sources), sources), sources);
+    return MetadataQueries.applySplitChanges(
+        input, match.getChanges().toBuilder().clearAdded().build());
+  }
+
+  private static List<ContentMatch> compareSources(
+      List<SplitPosition> stored, List<SplitPosition> discovered, Map<String, Source> sources)
+      throws IOException {
+    List<ContentMatch> contentMatches = new ArrayList<>();
+    for (String sourceName : sources.keySet()) {
+      contentMatches.add(
+          ContentMatch.compareSplits(
+              sources, sourceName, stored, selectSource(discovered, sourceName)));
+    }
+    return contentMatches;
+  }
+
+  private static SplitMatch matchSplits(
+      List<SplitPosition> stored, List<ContentMatch> contentMatches, Map<String, Source> sources) {
+    List<SplitPosition> identified =
+        contentMatches.stream()
+            .flatMap(content -> content.listRestorableSplits().stream())
+            .toList();
+    return new SplitMatch(stored, sources, identified, contentMatches);
   }
 
   /** Returns the splits of all sources, with their start offsets. Blocks. */

@@ -33,7 +33,7 @@ final class ReplacedPositions {
     Manifest.Builder repaired = repair.manifest().toBuilder();
     for (SplitPosition.Builder position : repaired.getInputBuilder().getSplitsBuilderList()) {
       if (!originals.contains(reduceToOffset(position.build()))) {
-        position.clearRegainOffset();
+        position.clearRegainOffset().clearRegainFingerprint();
       }
     }
     return new InputRepair(repaired.build(), repair.skippedInput(), repair.droppedSplits());
@@ -97,15 +97,17 @@ final class ReplacedPositions {
   /** Describes the input that a fallback has to read again, and that its source no longer has. */
   static List<String> describeUnsavedInput(InputPosition replaced, Map<String, Source> sources)
       throws IOException {
+    if (replaced.getSplitsList().stream().noneMatch(SplitPosition::hasRegainOffset)) {
+      return List.of();
+    }
     InputPosition.Builder awaited = InputPosition.newBuilder();
-    for (SplitPosition split : replaced.getSplitsList()) {
+    for (SplitPosition split : InputMigration.movePositions(replaced, sources).getSplitsList()) {
       if (split.getRegainOffset() > split.getNextOffset()) {
         awaited.addSplits(
-            split.toBuilder().setNextOffset(split.getRegainOffset()).clearFingerprint());
+            split.toBuilder()
+                .setNextOffset(split.getRegainOffset())
+                .setFingerprint(split.getRegainFingerprint()));
       }
-    }
-    if (awaited.getSplitsCount() == 0) {
-      return List.of();
     }
     return InputRepair.planRepair(Manifest.newBuilder().setInput(awaited).build(), sources)
         .manifest()

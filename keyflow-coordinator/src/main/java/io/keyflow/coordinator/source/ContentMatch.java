@@ -170,15 +170,19 @@ public final class ContentMatch {
   }
 
   private void compareGroup(
-      PositionVerifier verifier, List<SplitPosition> positions, List<SplitPosition> splits)
+      PositionVerifier verifier, List<SplitPosition> stored, List<SplitPosition> splits)
       throws IOException {
     List<SplitId> splitIds = splits.stream().map(SplitPosition::getId).toList();
+    List<SplitPosition> positions = new ArrayList<>();
+    for (SplitPosition position : stored) {
+      positions.add(clearUnmatchedRegainFingerprint(verifier, position, splitIds));
+    }
     comparedSplitIds.addAll(splitIds);
     Set<SplitId> unclaimedIds = new LinkedHashSet<>(splitIds);
     // A position within a common prefix matches several splits, so greater offsets choose first.
     NavigableMap<Long, List<SplitPosition>> positionsByOffset =
         positions.stream()
-            .collect(groupingBy(SplitPosition::getNextOffset, TreeMap::new, toList()));
+            .collect(groupingBy(ContentMatch::getComparedOffset, TreeMap::new, toList()));
     List<SplitPosition> unmatched = new ArrayList<>();
     for (List<SplitPosition> peers : positionsByOffset.descendingMap().values()) {
       List<SplitPosition> renamed =
@@ -424,11 +428,36 @@ public final class ContentMatch {
     return position.getId().toBuilder().setSource(sourceName).build();
   }
 
+  /** If no split has the records that a fallback must replay, the earlier ones decide alone. */
+  private static SplitPosition clearUnmatchedRegainFingerprint(
+      PositionVerifier verifier, SplitPosition position, List<SplitId> splitIds)
+      throws IOException {
+    if (position.getRegainFingerprint().isEmpty()) {
+      return position;
+    }
+    for (SplitId split : splitIds) {
+      if (matchSplit(verifier, position, split.getSplit()) == Match.COMPLETE) {
+        return position;
+      }
+    }
+    return position.toBuilder().clearRegainFingerprint().build();
+  }
+
+  private static long getComparedOffset(SplitPosition read) {
+    return read.getRegainFingerprint().isEmpty() ? read.getNextOffset() : read.getRegainOffset();
+  }
+
   private static Match matchSplit(PositionVerifier verifier, SplitPosition read, String splitName)
       throws IOException {
-    return verifier.matchSplit(
-        new ResumePosition(SourceEnumerator.toConnectorPosition(read), read.getFingerprint()),
-        splitName);
+    var position = SourceEnumerator.toConnectorPosition(read);
+    Match match =
+        verifier.matchSplit(new ResumePosition(position, read.getFingerprint()), splitName);
+    return match != Match.COMPLETE || read.getRegainFingerprint().isEmpty()
+        ? match
+        : verifier.matchSplit(
+            new ResumePosition(
+                position.withOffset(read.getRegainOffset()), read.getRegainFingerprint()),
+            splitName);
   }
 
   private static boolean haveOneName(List<SplitPosition> positions, List<SplitPosition> splits) {

@@ -99,6 +99,23 @@ class ReplicationTransitionsTest {
   }
 
   @Test
+  void keepsTheFurthestFingerprintUntilARestore() {
+    long checkpointId = allocateId(true);
+    ReplicatedCheckpoint.Builder lost = createCheckpoint(checkpointId).toBuilder();
+    lost.getInputBuilder().getSplitsBuilder(0).setFingerprint("furthest");
+    assertThat(completeReplication(lost.build())).isTrue();
+    startAttempt(assignKeyGroups(3, 2, 3));
+
+    InputPosition.Builder replaying = metadata.getInput().toBuilder();
+    replaying.getSplitsBuilder(0).setNextOffset(1).setFingerprint("nearer");
+    InputPosition input = InputPositions.applyFallback(metadata.getInput(), replaying.build());
+
+    assertThat(input.getSplits(0).getRegainFingerprint()).isEqualTo("furthest");
+    assertThat(InputPositions.applyRestore(input, input).getSplits(0).getRegainFingerprint())
+        .isEmpty();
+  }
+
+  @Test
   void refusesOnlyAFallbackThatWasPlannedBeforeTheLatestReplicatedCheckpoint() {
     long plannedId = replicate();
     long latestId = replicate();

@@ -86,6 +86,25 @@ class ReplacedPositionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"20,0", "21,1"})
+  void looksForUnsavedInputUnderTheNewNameOfARotatedFile(long regainOffset, int expectedCount)
+      throws Exception {
+    var source = new ModelSource(/* hasFiles= */ true);
+    addSplit(source, "log");
+    RestoreFixture cluster = startCluster(source);
+    cluster.completeCheckpoint(5, "alerts");
+    cluster.process.killProcess();
+    var log = cluster.getMetadata().toBuilder();
+    log.getInputBuilder().getSplitsBuilder(0).setRegainOffset(regainOffset);
+    source.splitsByName.put("log.1", source.getSplit("log"));
+    source.splitsByName.put("log", new ModelSource.Split("other identity"));
+
+    assertThat(ReplacedPositions.describeUnsavedInput(log.getInput(), Map.of("input", source)))
+        .hasSize(expectedCount)
+        .allMatch(description -> description.contains("split log.1:"));
+  }
+
+  @ParameterizedTest
   @CsvSource({"false", "true"})
   void reportsTruncatedInputAndKeepsItsRecords(boolean isAcceptedFirst) throws Exception {
     var source = new ModelSource(/* hasFiles= */ false);

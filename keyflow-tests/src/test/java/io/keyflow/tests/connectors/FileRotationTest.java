@@ -555,6 +555,36 @@ class FileRotationTest implements RecordHandler {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 1000})
+  void replaysTheRotatedFileAfterAFallbackToItsHeader(int newEventCount) throws IOException {
+    fallBackToHeader("log", 500);
+    renameFile("log", "log.1");
+    writeFile("log", HEADER, newEventCount);
+
+    try (SourceReader reader = new JsonLinesSource(directory).createReader()) {
+      reader.resumeSplits(List.of(convertPosition(input.getSplits(0))));
+      assertThatThrownBy(() -> reader.poll(Duration.ZERO, this))
+          .hasMessageContaining("read before a recovery");
+    }
+    assertEventsAreReadOnce();
+    assertThat(input.getSplitsList())
+        .filteredOn(SplitPosition::hasRegainOffset)
+        .extracting(split -> split.getId().getSplit())
+        .containsExactly("log.1");
+  }
+
+  @Test
+  void doesNotReplayAnotherFileIfTheRotatedOneIsDeleted() throws IOException {
+    fallBackToHeader("log", 500);
+    writeFile("log", HEADER, 1000);
+    writeFile("other", HEADER, 0);
+    readDirectory();
+
+    assertThat(readEvents).isEmpty();
+    assertThat(waitCauses).anyMatch(cause -> cause.contains("read before a recovery"));
+  }
+
   @Test
   void doesNotReadTheTemporaryFileOfAnEditInProgress() throws IOException {
     writeFile("sediments", "", 20);
@@ -646,11 +676,26 @@ class FileRotationTest implements RecordHandler {
     input = next.build();
   }
 
+  private void fallBackToHeader(String name, int lostEventCount) throws IOException {
+    writeFile(name, HEADER, 0);
+    readDirectory();
+    InputPosition.Builder durable = input.toBuilder();
+    appendEvents(name, lostEventCount);
+    readDirectory();
+    durable
+        .getSplitsBuilder(0)
+        .setRegainOffset(input.getSplits(0).getNextOffset())
+        .setRegainFingerprint(input.getSplits(0).getFingerprint());
+    input = durable.build();
+    readEvents.clear();
+  }
+
   private static ResumePosition convertPosition(SplitPosition split) {
     return new ResumePosition(
         new io.keyflow.api.connector.SplitPosition(
             split.getId().getSplit(), split.getIdentity(), split.getNextOffset()),
-        split.getFingerprint());
+        split.getFingerprint(),
+        split.getRegainFingerprint());
   }
 
   private void writeFile(String name, String header, int eventCount) throws IOException {

@@ -1,5 +1,6 @@
 package io.keyflow.tests.operations;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -10,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;
@@ -17,7 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A rotation and a crash together destroy every copy of events that were already served (R2). */
+/** A rotation and a crash together move or destroy events that were already served (R2). */
 @Tag("long")
 class IncompleteRotationIT {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -71,6 +73,48 @@ class IncompleteRotationIT {
       waitForCount(client, 21);
       appendEvent(log);
       waitForCount(client, 22);
+    }
+  }
+
+  @Test
+  void answersOnlyAfterTheReplayOfARotatedFileThatStartsLikeTheNewOne() throws Exception {
+    Path input = Files.createDirectory(directory.resolve("input"));
+    List<String> header = List.of(CounterTraffic.formatEvent(1));
+    Path log = Files.write(input.resolve("log"), header);
+    var settings = Map.of("sources.events", input.toUri().toString(), "checkpoint.interval", "10m");
+    try (var cluster = new CounterCluster(directory.resolve("cluster"), 1, 2, settings);
+        KeyflowClient client = cluster.createClient()) {
+      for (int index = 0; index < 20; index++) {
+        appendEvent(log);
+      }
+      waitForCount(client, 20);
+      long checkpointId = fetchReplicatedId(cluster) + 2;
+      await()
+          .atMost(CounterCluster.TIMEOUT)
+          .until(
+              () -> {
+                Files.write(log, header, StandardOpenOption.APPEND);
+                return fetchReplicatedId(cluster) > checkpointId;
+              });
+
+      cluster.killNodes(NodeRole.WORKER);
+      Files.move(log, input.resolve("log.1"));
+      Files.write(log, header);
+      Files.write(
+          log, Collections.nCopies(5000, CounterTraffic.formatEvent(2)), StandardOpenOption.APPEND);
+      cluster.restartNodes(NodeRole.WORKER);
+
+      long firstCount =
+          await()
+              .atMost(CounterCluster.TIMEOUT)
+              .ignoreExceptionsInstanceOf(KeyflowException.class)
+              .until(() -> CounterTraffic.fetchCount(client, "0"), _ -> true);
+      assertThat(firstCount).isEqualTo(20);
+      await()
+          .atMost(CounterCluster.TIMEOUT)
+          .ignoreExceptionsInstanceOf(KeyflowException.class)
+          .until(() -> CounterTraffic.fetchCount(client, "2") == 5000);
+      assertThat(CounterTraffic.fetchCount(client, "0")).isEqualTo(20);
     }
   }
 

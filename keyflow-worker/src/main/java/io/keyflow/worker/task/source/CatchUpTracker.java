@@ -179,7 +179,7 @@ final class CatchUpTracker {
         position.setUnreadSinceMillis(boundMillis);
       }
       if (split.hasRegainedPosition()) {
-        position.clearRegainOffset();
+        position.clearRegainOffset().clearRegainFingerprint();
       }
       positions.add(position.build());
     }

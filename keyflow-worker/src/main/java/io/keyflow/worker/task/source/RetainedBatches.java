@@ -234,7 +234,10 @@ final class RetainedBatches {
   /** A rollback to the durable checkpoint adds regain offsets to the positions that it restores. */
   private static Set<SplitPosition> toComparableSet(List<SplitPosition> positions) {
     Set<SplitPosition> comparable = new HashSet<>();
-    positions.forEach(position -> comparable.add(position.toBuilder().clearRegainOffset().build()));
+    positions.forEach(
+        position ->
+            comparable.add(
+                position.toBuilder().clearRegainOffset().clearRegainFingerprint().build()));
     return comparable;
   }
 

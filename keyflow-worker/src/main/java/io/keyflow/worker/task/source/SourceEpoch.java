@@ -389,7 +389,11 @@ final class SourceEpoch<T> {
   private List<ResumePosition> listReaderPositions() {
     Map<SplitId, SplitPosition> replayEnds = retainedBatches.getReplayEndPositions();
     return splits.stream()
-        .map(split -> replayEnds.getOrDefault(split.getId(), split.prepareSeek()))
+        .map(
+            split ->
+                replayEnds.getOrDefault(split.getId(), split.prepareSeek()).toBuilder()
+                    .setRegainFingerprint(split.getStartPosition().getRegainFingerprint())
+                    .build())
         .map(SplitState::toResumePosition)
         .toList();
   }

@@ -68,7 +68,8 @@ final class SplitState {
     return new ResumePosition(
         new io.keyflow.api.connector.SplitPosition(
             position.getId().getSplit(), position.getIdentity(), position.getNextOffset()),
-        position.getFingerprint());
+        position.getFingerprint(),
+        position.getRegainFingerprint());
   }
 
   /** Keeps the identity and the fingerprint that the reader had at {@link #getNextOffset}. */
