@@ -1,6 +1,11 @@
-# `restore-exposes-deferred-keys` (open)
+# Bug new: a restore in a stalled fallback gave healthy keys a non-retryable error
 
-- **Found by:** a tester (a model), on real processes, in two of two runs.
-- **Symptom:** `keyflow restore` in a stalled fallback gives healthy keys the non-retryable error of a held key for up to 1 s.
-- **Cause, read in the code:** Without regain times, `HeldKeys.rebuildIndexes` treats deferred keys as held, and the job serves before they are applied.
-- **Fix and test:** none was attempted, for lack of time.
+**Found by** a tester (a model), on real processes, in two of two runs. It was a regression of the replay under recorded clocks.
+
+**Symptom.** For up to 1 s after `keyflow restore`, keys answered with the error of a held key, and an empty cause.
+
+**Cause.** Without regain times, `HeldKeys.rebuildIndexes` treated deferred keys as held, and the job served before they were applied.
+
+**Fix.** They stay deferred, and are released at once. Their task forwards its catch-up marker only after them. A worker can still serve earlier, after its timeout of 1 s, so a read of a deferred key is refused as retryable.
+
+**Test.** `DataflowDeferredEventTest.appliesThemBeforeItServes` and `refusesTheKeyAsBusy`.

@@ -1,6 +1,14 @@
-# `upgrade-holds-deferred-events` (open)
+# Bug new: an upgrade during a stalled fallback held events that never failed
 
-- **Found by:** a tester (a model), on real processes, in two of two runs.
-- **Symptom:** An upgrade that changes an event type during a stalled fallback holds events that never failed.
-- **Cause, read in the code:** Deferred events are stored as held events, but status, listings and the upgrade's check omit them.
-- **Fix and test:** none was attempted, for lack of time.
+**Found by** a tester (a model), on real processes, in two of two runs. It was a regression of the replay under recorded clocks.
+
+**Symptom.** After a change of an event's field from `long` to `int`, `resume` exited with 0, but all 208 keys were refused or lacked events.
+
+**Cause.** A checkpoint stores deferred events like held ones, but status, listings and the upgrade's check omitted them.
+
+**Fix.** Such a checkpoint has the origins and schemas of the stage's inputs. An upgrade or a restore with a job that cannot convert them is refused before anything changes (`DeferredInputs`).
+Applying the events at `savepoint --stop` was discarded, because a resumed job would get wrong timers and expiries. Converting them through JSON covers only some changes.
+
+**Cost.** Such an upgrade needs the fallback to end first, which `keyflow restore` can force. The check covers all inputs of the stage, also one without deferred events.
+
+**Test.** `UpgradeCheckTest.refusesAnEventTypeToWhichDeferredEventsCannotBeConverted` and `DataflowDeferredEventTest.recordsTheInputsOnlyWhileEventsAreDeferred`.

@@ -138,6 +138,11 @@ final class DeferredKeys {
     keysWaitingForAllInput.add(key);
   }
 
+  /** Adds a restored key whose fallback a restore or an upgrade has ended. It waits for nothing. */
+  void restoreReleasedKey(GroupedKey key) {
+    keys.put(key, new DeferredKey());
+  }
+
   /** Creates the call of the first held event or a held timer of a deferred or failed key. */
   ReplayedCall createCall(GroupedKey key, HeldItem item, ReplayClock clock) {
     return switch (item) {

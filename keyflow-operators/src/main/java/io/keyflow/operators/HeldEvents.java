@@ -1,5 +1,6 @@
 package io.keyflow.operators;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 
@@ -50,6 +51,22 @@ public interface HeldEvents {
    * otherwise hold later stages below the watermark of a lost checkpoint (R2).
    */
   void raiseWatermarkLimits();
+
+  /**
+   * Returns the {@link #getWatermarkLimit} of the keys for which later stages wait in a fallback.
+   * {@link #raiseWatermarkLimits} selects them. Any other key's output was missing, or late, when
+   * those stages reached their lost watermarks.
+   */
+  long getAwaitedWatermarkLimit();
+
+  /**
+   * Returns and forgets the hashes of items that the stage's policy has rejected after retries.
+   * Their number is limited.
+   */
+  List<Integer> takeRejectedItemHashes();
+
+  /** Starts an epoch, in which the items that lost checkpoints had rejected skip their retries. */
+  void setLostRejections(Collection<Integer> itemHashes);
 
   /** Returns whether a fallback holds keys that have not failed, to restore their events' order. */
   default boolean hasDeferredKeys() {
@@ -108,4 +125,10 @@ public interface HeldEvents {
    * @param rejectsLaterFailures whether the key's other held items are rejected too if they fail
    */
   boolean rejectItem(String id, boolean rejectsLaterFailures);
+
+  /**
+   * Counts the events that are still rejected if they fail, and one more for each key, which stands
+   * for its timers.
+   */
+  long countUnresolvedItems();
 }

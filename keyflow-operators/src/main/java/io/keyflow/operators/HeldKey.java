@@ -77,6 +77,9 @@ final class HeldKey {
   /** The job time at which the failed item is retried, by whichever worker owns the key (S2). */
   long retryJobMillis = UNSCHEDULED;
 
+  /** See {@link HeldEvents#getAwaitedWatermarkLimit}. */
+  boolean isAwaited;
+
   long getEventCount() {
     return nextSequence - firstSequence;
   }
@@ -108,6 +111,7 @@ final class HeldKey {
     output.writeLong(readUpToMillis);
     output.writeLong(sourceTime);
     output.writeLong(retryJobMillis);
+    output.writeBoolean(isAwaited);
     return output.toByteArray();
   }
 
@@ -134,6 +138,7 @@ final class HeldKey {
     header.readUpToMillis = input.readLong();
     header.sourceTime = input.readLong();
     header.retryJobMillis = version == 1 ? UNSCHEDULED : input.readLong();
+    header.isAwaited = input.hasRemaining() && input.readBoolean();
     return header;
   }
 

@@ -14,11 +14,14 @@ import io.keyflow.state.store.HeldEntries;
 import io.keyflow.state.store.KeyedStore;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -39,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeldKeys<O> implements HeldEvents {
   private static final int MAX_ABANDONED_ITEM_COUNT = 16;
+  private static final int MAX_REJECTED_HASH_COUNT = 256;
 
   /** A held item whose call is in progress. */
   private record Call(
@@ -57,6 +61,13 @@ final class HeldKeys<O> implements HeldEvents {
   private final RetrySchedule schedule = new RetrySchedule();
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
   private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
+  private final NavigableMap<Long, Integer> awaitedKeyCountsByWatermarkLimit = new TreeMap<>();
+
+  /** The keys of a fallback that were not held before the catch-up marker. */
+  private final Set<GroupedKey> keysWithOnlyNewEvents = new HashSet<>();
+
+  private final List<Integer> rejectedItemHashes = new ArrayList<>();
+  private Set<Integer> lostRejectedItemHashes = new HashSet<>();
   private final FailureBurst burst = new FailureBurst();
   private final HeldInputTimes inputTimes = new HeldInputTimes();
   private final DeferredKeys deferredKeys;
@@ -169,9 +180,13 @@ final class HeldKeys<O> implements HeldEvents {
   void holdKey(GroupedKey key, HeldItem item, Throwable failure) {
     HeldKey header = createHeader();
     recordFailure(key, header, item, failure);
-    if (stage.failurePolicy().rejectsAfter(header.failureCount)) {
+    if (applyFailurePolicy(header)) {
       writeRejection(key, header, item);
       return;
+    }
+    ReplayClock replayClock = operator.getReplayClock();
+    if (replayClock != null && replayClock.isInputComplete()) {
+      keysWithOnlyNewEvents.add(key);
     }
     storeItem(key, header, item);
     if (header.failureKind == HeldKey.FailureKind.EXCEPTION && burst.recordFailure(nowNanos)) {
@@ -183,6 +198,35 @@ final class HeldKeys<O> implements HeldEvents {
       indexKey(key, header);
     }
     inputTimes.retainPresentTime();
+  }
+
+  /**
+   * Returns whether the stage's policy rejects the failed item. A fallback does not repeat its
+   * retries, during which a later stage could not regain its watermark (R2).
+   */
+  private boolean applyFailurePolicy(HeldKey header) {
+    int hash = header.id.hashCode();
+    boolean wasRejected = lostRejectedItemHashes.remove(hash);
+    boolean isRejected = wasRejected || stage.failurePolicy().rejectsAfter(header.failureCount);
+    if (isRejected
+        && !stage.failurePolicy().rejectsAfter(1)
+        && rejectedItemHashes.size() < MAX_REJECTED_HASH_COUNT) {
+      rejectedItemHashes.add(hash);
+    }
+    return isRejected;
+  }
+
+  @Override
+  public List<Integer> takeRejectedItemHashes() {
+    List<Integer> hashes = List.copyOf(rejectedItemHashes);
+    rejectedItemHashes.clear();
+    return hashes;
+  }
+
+  @Override
+  public void setLostRejections(Collection<Integer> itemHashes) {
+    lostRejectedItemHashes = new HashSet<>(itemHashes);
+    rejectedItemHashes.clear();
   }
 
   /** Indexes and schedules up to {@code maxCount} keys of a {@link FailureBurst}. */
@@ -283,7 +327,53 @@ final class HeldKeys<O> implements HeldEvents {
 
   @Override
   public void raiseWatermarkLimits() {
-    getEntries().scanKeys().forEach(this::raiseWatermarkLimit);
+    ReplayTimeline timeline = requireNonNull(operator.getReplayClock()).getTimeline();
+    rebuildIndexesIfInvalid();
+    awaitedKeyCountsByWatermarkLimit.clear();
+    for (GroupedKey key : getEntries().scanKeys()) {
+      raiseWatermarkLimit(key);
+      HeldKey header = readHeader(key);
+      boolean isAwaited =
+          timeline.getMaxOutputWatermarkMillis(findFirstBarrierIndex(key, header, timeline))
+              > header.watermarkLimit;
+      if (isAwaited != header.isAwaited) {
+        header.isAwaited = isAwaited;
+        getEntries().writeHeader(key, header.toBytes());
+      }
+      countAwaitedKey(header);
+    }
+    keysWithOnlyNewEvents.clear();
+  }
+
+  /** Returns the first barrier that can have followed a call of one of the key's held items. */
+  private int findFirstBarrierIndex(GroupedKey key, HeldKey header, ReplayTimeline timeline) {
+    HeldItem.Event event = readFirstEvent(key, header);
+    int index =
+        event == null || keysWithOnlyNewEvents.contains(key)
+            ? timeline.getBarrierCount()
+            : timeline.decodeRange(event.sourceTimestamp()).startIndex() + 1;
+    for (TimeDomain domain : TimeDomain.values()) {
+      NavigableSet<Long> timers = getEntries().getTimers(key, FunctionContext.getDomainId(domain));
+      if (!timers.isEmpty()) {
+        index =
+            Math.min(
+                index,
+                timeline.findBarrierIndex(
+                    domain == TimeDomain.EVENT_TIME
+                        ? ReplayTimeline.Barrier::watermarkMillis
+                        : ReplayTimeline.Barrier::minProcessingMillis,
+                    timers.first()));
+      }
+    }
+    return index;
+  }
+
+  @Override
+  public long getAwaitedWatermarkLimit() {
+    rebuildIndexesIfInvalid();
+    return awaitedKeyCountsByWatermarkLimit.isEmpty()
+        ? Long.MAX_VALUE
+        : awaitedKeyCountsByWatermarkLimit.firstKey();
   }
 
   private void raiseWatermarkLimit(GroupedKey key) {
@@ -428,6 +518,16 @@ final class HeldKeys<O> implements HeldEvents {
         });
   }
 
+  @Override
+  public long countUnresolvedItems() {
+    rebuildIndexesIfInvalid();
+    return schedule
+        .listReadyKeys()
+        .map(this::readHeader)
+        .mapToLong(header -> Math.max(0, header.rejectionEndSequence - header.firstSequence + 1))
+        .sum();
+  }
+
   /** Stores an operator's request. The item is listed until the request has had its effect. */
   private boolean markItemReady(String id, Consumer<HeldKey> request) {
     rebuildIndexesIfInvalid();
@@ -522,8 +622,7 @@ final class HeldKeys<O> implements HeldEvents {
     }
     recordFailure(key, header, item, failure);
     long rejectionEnd = header.rejectionEndSequence + (item instanceof HeldItem.Timer ? 1 : 0);
-    if (header.firstSequence < rejectionEnd
-        || stage.failurePolicy().rejectsAfter(header.failureCount)) {
+    if (header.firstSequence < rejectionEnd || applyFailurePolicy(header)) {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
@@ -578,6 +677,10 @@ final class HeldKeys<O> implements HeldEvents {
     deferredKeys.removeKey(key);
     keyCount--;
     decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);
+    if (header.isAwaited) {
+      decrementCount(awaitedKeyCountsByWatermarkLimit, header.watermarkLimit);
+    }
+    keysWithOnlyNewEvents.remove(key);
     inputTimes.removeKey(header.readUpToMillis);
     return Outcome.PROGRESS;
   }
@@ -785,6 +888,8 @@ final class HeldKeys<O> implements HeldEvents {
     deferredKeys.clearKeys();
     keysByFailedItemId.clear();
     keyCountsByWatermarkLimit.clear();
+    awaitedKeyCountsByWatermarkLimit.clear();
+    keysWithOnlyNewEvents.clear();
     inputTimes.clearKeys();
     keyCount = 0;
     for (GroupedKey key : store.getHeldEntries().scanKeys()) {
@@ -793,6 +898,9 @@ final class HeldKeys<O> implements HeldEvents {
       ReplayClock replayClock = operator.getReplayClock();
       if (replayClock != null && header.id.isEmpty()) {
         deferredKeys.restoreKey(key, readEvents(key, header), replayClock.getTimeline());
+      } else if (header.id.isEmpty()) {
+        deferredKeys.restoreReleasedKey(key);
+        schedule.markReady(key);
       } else if (header.failureCount == 0
           || header.isFailedItemRejected
           || header.retryJobMillis == HeldKey.RETRY_NOW) {
@@ -811,6 +919,13 @@ final class HeldKeys<O> implements HeldEvents {
     keyCount++;
     inputTimes.addKey(header.readUpToMillis);
     keyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
+    countAwaitedKey(header);
+  }
+
+  private void countAwaitedKey(HeldKey header) {
+    if (header.isAwaited) {
+      awaitedKeyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
+    }
   }
 
   private void indexKey(GroupedKey key, HeldKey header) {

@@ -24,6 +24,8 @@ public final class ReplayTimeline {
    *
    * @param hasDelayedCalls whether a held event or a due timer had not been applied
    * @param delayedCallJobMillis rises whenever such a call has been applied
+   * @param outputWatermarkMillis beyond which the stage kept later ones from advancing, or {@code
+   *     Long.MAX_VALUE} if it was idle or that is unknown. This time can decrease
    */
   public record Barrier(
       long checkpointId,
@@ -34,13 +36,15 @@ public final class ReplayTimeline {
       long watermarkMillis,
       long minWatermarkMillis,
       boolean hasDelayedCalls,
-      long delayedCallJobMillis) {}
+      long delayedCallJobMillis,
+      long outputWatermarkMillis) {}
 
   private final List<Barrier> barriers;
   private final Map<Integer, NavigableMap<Long, BarrierRange>> rangesBySplit;
   private final BarrierRange unknownRange;
   private final BarrierRange newInputRange;
   private final int[] completionIndexes;
+  private final long[] maxOutputWatermarks;
   private final boolean isRecorded;
 
   /**
@@ -66,8 +70,12 @@ public final class ReplayTimeline {
     newInputRange = new BarrierRange(count - 1, count);
     completionIndexes = new int[count + 1];
     completionIndexes[count] = count;
+    maxOutputWatermarks = new long[count + 1];
+    maxOutputWatermarks[count] = isRecorded ? Long.MIN_VALUE : Long.MAX_VALUE;
     for (int index = count - 1; index >= 0; index--) {
       int nextIndex = index + 1;
+      maxOutputWatermarks[index] =
+          Math.max(maxOutputWatermarks[nextIndex], barriers.get(index).outputWatermarkMillis());
       boolean mayHaveRunLater =
           barriers.get(index).hasDelayedCalls()
               && nextIndex < count
@@ -81,7 +89,8 @@ public final class ReplayTimeline {
     long unknown = Long.MIN_VALUE;
     return new ReplayTimeline(
         List.of(
-            new Barrier(0, startMillis, startMillis, 0, unknown, unknown, unknown, true, 0),
+            new Barrier(
+                0, startMillis, startMillis, 0, unknown, unknown, unknown, true, 0, Long.MAX_VALUE),
             new Barrier(
                 1,
                 endMillis,
@@ -91,7 +100,8 @@ public final class ReplayTimeline {
                 Long.MAX_VALUE,
                 unknown,
                 true,
-                0)),
+                0,
+                Long.MAX_VALUE)),
         Map.of(),
         false);
   }
@@ -181,6 +191,14 @@ public final class ReplayTimeline {
   /** Returns the greatest watermark of the lost checkpoints that a call in {@code range} had. */
   long getMaxWatermarkMillis(BarrierRange range) {
     return barriers.get(Math.min(range.endIndex(), barriers.size() - 1)).watermarkMillis();
+  }
+
+  /**
+   * Returns the greatest watermark to which this stage has let a later one advance from barrier
+   * {@code index} on. A later stage that had a greater one had reached it before.
+   */
+  long getMaxOutputWatermarkMillis(int index) {
+    return maxOutputWatermarks[index];
   }
 
   /** Returns whether delayed calls ran between barrier {@code index} and its predecessor. */

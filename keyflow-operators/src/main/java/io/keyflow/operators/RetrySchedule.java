@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,10 @@ final class RetrySchedule {
   void markReady(GroupedKey key) {
     cancelRetry(key);
     readyKeys.add(key);
+  }
+
+  Stream<GroupedKey> listReadyKeys() {
+    return readyKeys.stream();
   }
 
   void scheduleRetry(GroupedKey key, long nowNanos, long delayNanos) {

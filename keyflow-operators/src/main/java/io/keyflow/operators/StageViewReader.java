@@ -79,8 +79,13 @@ final class StageViewReader implements ViewReader, StateReader {
       case FOUND -> json.getPosition() > 0 ? Result.FOUND : Result.ABSENT;
       case ABSENT -> Result.ABSENT;
       case NOT_OWNED -> Result.NOT_OWNED;
-      case HELD ->
-          throw new KeyHeldException(stageName, HeldKey.fromBytes(reader.getHeldHeader()).cause);
+      case HELD -> {
+        HeldKey header = HeldKey.fromBytes(reader.getHeldHeader());
+        if (header.id.isEmpty()) {
+          yield Result.BUSY;
+        }
+        throw new KeyHeldException(stageName, header.cause);
+      }
       case TOO_LARGE -> Result.TOO_LARGE;
       case BUSY -> Result.BUSY;
     };

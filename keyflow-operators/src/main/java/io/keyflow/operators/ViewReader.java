@@ -19,7 +19,10 @@ public interface ViewReader {
     NOT_OWNED,
     /** The state that the view reads, or its JSON, exceeds the size limit. */
     TOO_LARGE,
-    /** The writer was stalled in the middle of an update. The query can be retried. */
+    /**
+     * The writer was stalled in the middle of an update, or a fallback has deferred the key. The
+     * query can be retried.
+     */
     BUSY
   }
 

@@ -105,6 +105,25 @@ class HeldKeysTest {
   }
 
   @Test
+  void countsTheItemsBehindARejectedEventUntilTheyAreResolved() {
+    try (TestOperator test = createOperator(FailurePolicy.HOLD)) {
+      HeldEvents held = test.operator.getHeldEvents();
+      test.sendEvents("key", 0, "bad-1", "good", "bad-2", "bad-3");
+      held.rejectItem(test.listFailedItems().getFirst().id(), true);
+      test.sendEvents("key", 0, "bad-4");
+
+      while (test.outputs.size() < 3) {
+        assertThat(held.countUnresolvedItems()).isPositive();
+        assertThat(held.applyNextItem()).isEqualTo(HeldEvents.Outcome.PROGRESS);
+      }
+      test.applyDueItems();
+
+      assertThat(held.countUnresolvedItems()).isZero();
+      assertThat(test.listFailedItems()).hasSize(1);
+    }
+  }
+
+  @Test
   void newOwnerRetriesAnAbandonedCallOnlyOnceItHasReturnedOnTheOldOwner() {
     try (TestOperator oldOwner = createOperator(FailurePolicy.HOLD);
         TestOperator newOwner = createOperator(FailurePolicy.HOLD)) {

@@ -51,7 +51,8 @@ final class UpgradeCheck {
   }
 
   Result checkUpgrade(JobDescriptor previousJob) {
-    Optional<String> incompatibility = deployment.findIncompatibility(previousJob);
+    Optional<String> incompatibility =
+        deployment.findIncompatibility(previousJob, context.getMetadata().getInput());
     if (incompatibility.isPresent()) {
       return new Refused(incompatibility.get());
     }

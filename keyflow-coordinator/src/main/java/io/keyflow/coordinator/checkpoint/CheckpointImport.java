@@ -119,7 +119,8 @@ public final class CheckpointImport {
     Manifest imported =
         importer.importObjects(
             header.getClusterId(), header.getAttempt(), header.getCheckpointId());
-    Optional<String> incompatibility = deployment.findIncompatibility(imported.getJob());
+    Optional<String> incompatibility =
+        deployment.findIncompatibility(imported.getJob(), imported.getInput());
     if (incompatibility.isPresent()) {
       throw new IOException(incompatibility.get());
     }

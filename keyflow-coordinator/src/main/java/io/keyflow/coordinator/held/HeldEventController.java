@@ -84,7 +84,9 @@ public final class HeldEventController implements LeaderComponent {
   public void recordResponse(WorkerSession worker, HeldEventsResponse response) {
     PendingRequest pending = requestsById.get(response.getRequestId());
     if (pending != null && pending.answeredIncarnations.add(worker.getIncarnation())) {
-      response.getEventsList().forEach(event -> pending.eventsById.put(event.getId(), event));
+      for (HeldEvent event : response.getEventsList()) {
+        pending.eventsById.merge(event.getId(), event, HeldEventController::mergeEvents);
+      }
       while (pending.eventsById.size() > pending.request.getLimit()) {
         pending.eventsById.pollLastEntry();
       }
@@ -209,6 +211,13 @@ public final class HeldEventController implements LeaderComponent {
               member.sendMessage(
                   CoordinatorMessage.newBuilder().setHeldEventsRequest(pending.request)));
     }
+  }
+
+  /** Adds the counts of {@code ACTION_COUNT_UNRESOLVED}, which have no ID. */
+  private static HeldEvent mergeEvents(HeldEvent previous, HeldEvent event) {
+    return event.getId().isEmpty()
+        ? event.toBuilder().setHeldCount(previous.getHeldCount() + event.getHeldCount()).build()
+        : event;
   }
 
   private static void failRequest(PendingRequest pending, String cause) {

@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -127,6 +129,12 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
           operations.submitHeldEventsRequest(request.toBuilder().addAllIds(page).build()).join();
     }
     Outcome outcome = awaitOutcome(request.getAction(), failureCountsById);
+    if (request.getAction() == Action.ACTION_REJECT
+        && request.getRejectsLaterFailures()
+        && outcome.pendingCount() == 0
+        && waitUntilZero(this::countUnresolvedItems) > 0) {
+      outcome = new Outcome(ids.size(), 0, ids.size());
+    }
     try (PinnedCheckpoint _ = operations.takeCheckpoint().join()) {
       if (operations.getMetadata().getAttempt().getNumber() != attempt) {
         throw new CompletionException(
@@ -144,21 +152,44 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
   /** Waits until every event is gone or has failed again, for as long as further ones do. */
   private Outcome awaitOutcome(Action action, Map<String, Long> failureCountsById)
       throws IOException {
-    var latest =
-        new AtomicReference<>(new Outcome(failureCountsById.size(), 0, failureCountsById.size()));
+    var latest = new AtomicReference<>(Outcome.NONE);
+    var _ =
+        waitUntilZero(
+            () -> {
+              latest.set(observeOutcome(action, failureCountsById));
+              return latest.get().pendingCount();
+            });
+    return latest.get();
+  }
+
+  /** Polls {@code counter} until it is 0 or has stopped falling, and returns its last value. */
+  private long waitUntilZero(LongSupplier counter) throws IOException {
+    var latestCount = new AtomicLong(counter.getAsLong());
     boolean hasProgress = true;
-    while (hasProgress && latest.get().pendingCount() > 0) {
-      long pendingCount = latest.get().pendingCount();
+    while (hasProgress && latestCount.get() > 0) {
+      long previousCount = latestCount.get();
       hasProgress =
           MetadataWaiter.waitUntil(
               operations,
               PROGRESS_TIMEOUT,
               _ -> {
-                latest.set(observeOutcome(action, failureCountsById));
-                return latest.get().pendingCount() < pendingCount;
+                latestCount.set(counter.getAsLong());
+                return latestCount.get() < previousCount;
               });
     }
-    return latest.get();
+    return latestCount.get();
+  }
+
+  /** Counts what waited behind rejected events, and has been neither applied nor rejected. */
+  private long countUnresolvedItems() {
+    HeldEventsRequest request =
+        HeldEventsRequest.newBuilder()
+            .setAction(Action.ACTION_COUNT_UNRESOLVED)
+            .setLimit(Integer.MAX_VALUE)
+            .build();
+    return operations.submitHeldEventsRequest(request).join().stream()
+        .mapToLong(HeldEvent::getHeldCount)
+        .sum();
   }
 
   private Outcome observeOutcome(Action action, Map<String, Long> failureCountsById) {

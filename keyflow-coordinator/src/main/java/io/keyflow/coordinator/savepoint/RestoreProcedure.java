@@ -459,7 +459,8 @@ public final class RestoreProcedure {
 
   private void checkState(CheckpointStore source, Manifest manifest, OperationProgress progress)
       throws IOException {
-    Optional<String> incompatibility = deployment.findIncompatibility(manifest.getJob());
+    Optional<String> incompatibility =
+        deployment.findIncompatibility(manifest.getJob(), manifest.getInput());
     if (incompatibility.isPresent()) {
       throw new IOException(incompatibility.get());
     }

@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +59,31 @@ class HeldEventRecordsTest {
     }
   }
 
+  @Test
+  void takesItsCheckpointAfterTheEventsBehindTheSelectedOnes() {
+    var isRejected = new AtomicBoolean();
+    var unresolvedCount = new AtomicLong(5);
+    HeldEventRecords records =
+        createRecords(
+            request ->
+                switch (request.getAction()) {
+                  case ACTION_COUNT_UNRESOLVED ->
+                      CompletableFuture.completedFuture(
+                          List.of(
+                              HeldEvent.newBuilder()
+                                  .setHeldCount(unresolvedCount.decrementAndGet())
+                                  .build()));
+                  default ->
+                      isRejected.getAndSet(true)
+                          ? CompletableFuture.completedFuture(List.of())
+                          : BLOCKING_RECORD;
+                });
+
+    assertThatThrownBy(() -> records.rejectRecords(RecordSelection.ALL))
+        .hasMessageContaining("takeCheckpoint");
+    assertThat(unresolvedCount).hasValue(0);
+  }
+
   private static HeldEventRecords createRecords(
       Function<HeldEventsRequest, CompletableFuture<List<HeldEvent>>> workers) {
     ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
@@ -68,8 +95,11 @@ class HeldEventRecordsTest {
                 HeldEventRecordsTest.class.getClassLoader(),
                 new Class<?>[] {CoordinatorOperations.class},
                 (_, method, arguments) ->
-                    method.getName().equals("getMetadata")
-                        ? metadata.build()
-                        : workers.apply((HeldEventsRequest) arguments[0])));
+                    switch (method.getName()) {
+                      case "getMetadata" -> metadata.build();
+                      case "submitHeldEventsRequest" ->
+                          workers.apply((HeldEventsRequest) arguments[0]);
+                      default -> throw new UnsupportedOperationException(method.getName());
+                    }));
   }
 }

@@ -121,7 +121,11 @@ public final class BarrierHistories {
     var barrier = BarrierHistory.Barrier.newBuilder().setCheckpointId(checkpoint.id());
     for (StageWatermark stage : checkpoint.input().getWatermarksList()) {
       barrier.addStages(
-          stage.toBuilder().clearRegainTimes().clearJobTimeMillis().clearMaxExpiredTimeMillis());
+          stage.toBuilder()
+              .clearRegainTimes()
+              .clearJobTimeMillis()
+              .clearMaxExpiredTimeMillis()
+              .clearDeferredInputs());
     }
     return history.toBuilder()
         .addBarriers(barrier)

@@ -5,9 +5,13 @@ import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
+import java.util.List;
 
 /** Selects the job time, on which TTL runs (K6), at which an epoch starts. */
 public final class JobTime {
+  /** Limits the size of the barrier history. */
+  private static final int MAX_REJECTED_HASH_COUNT = 256;
+
   private JobTime() {}
 
   /**
@@ -53,6 +57,9 @@ public final class JobTime {
     if (left.hasRegainTimes()) {
       merged.setRegainTimes(mergeRegainTimes(left.getRegainTimes(), merged.getRegainTimes()));
     }
+    if (left.getDeferredInputsCount() > 0) {
+      merged.clearDeferredInputs().addAllDeferredInputs(left.getDeferredInputsList());
+    }
     if (left.hasSnapshotTimes()) {
       merged.setSnapshotTimes(
           mergeSnapshotTimes(left.getSnapshotTimes(), merged.getSnapshotTimes()));
@@ -62,6 +69,16 @@ public final class JobTime {
 
   private static SnapshotTimes mergeSnapshotTimes(SnapshotTimes left, SnapshotTimes right) {
     SnapshotTimes.Builder merged = left.toBuilder().mergeFrom(right);
+    if (left.hasOutputWatermarkMillis()) {
+      merged.setOutputWatermarkMillis(
+          Math.min(left.getOutputWatermarkMillis(), merged.getOutputWatermarkMillis()));
+    }
+    List<Integer> hashes =
+        merged.getRejectedItemHashesList().stream()
+            .distinct()
+            .limit(MAX_REJECTED_HASH_COUNT)
+            .toList();
+    merged.clearRejectedItemHashes().addAllRejectedItemHashes(hashes);
     if (left.hasMinTimerDelayMillis()) {
       merged.setMinTimerDelayMillis(
           Math.min(left.getMinTimerDelayMillis(), merged.getMinTimerDelayMillis()));

@@ -37,9 +37,17 @@ public final class HeldEventMessages {
       case ACTION_FIND_ORIGINS -> {
         return findOrigins(heldEvents, new HashSet<>(request.getIdsList()));
       }
+      case ACTION_COUNT_UNRESOLVED -> {
+        return createCountMessages(heldEvents.countUnresolvedItems());
+      }
       case UNRECOGNIZED -> {}
     }
     return List.of();
+  }
+
+  /** Returns a task's part of the response to {@code ACTION_COUNT_UNRESOLVED}. */
+  public static List<HeldEvent> createCountMessages(long count) {
+    return count > 0 ? List.of(HeldEvent.newBuilder().setHeldCount(count).build()) : List.of();
   }
 
   public static HeldEvent.Builder setValue(HeldEvent.Builder message, String value) {

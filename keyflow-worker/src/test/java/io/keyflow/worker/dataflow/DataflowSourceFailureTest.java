@@ -210,6 +210,35 @@ class DataflowSourceFailureTest {
   }
 
   @Test
+  void countsTheRecordsBehindARejectedOneUntilTheyAreResolved() {
+    startJobWithExactSettings(1, Map.of());
+    HeldEventsRequest.Builder count =
+        HeldEventsRequest.newBuilder().setAction(Action.ACTION_COUNT_UNRESOLVED).setLimit(10);
+    isFailing = _ -> true;
+    failure =
+        () -> {
+          cluster.events.skipTime(Duration.ofMillis(10));
+          return new IllegalStateException("injected");
+        };
+    appendEvents(0, 0, 100);
+    cluster.advanceMillis(1000);
+    String id = submitRequest(HeldEventsRequest.newBuilder().setLimit(1)).getFirst().getId();
+
+    var _ =
+        submitRequest(
+            HeldEventsRequest.newBuilder()
+                .setAction(Action.ACTION_REJECT)
+                .setRejectsLaterFailures(true)
+                .addIds(id));
+
+    assertThat(submitRequest(count)).hasSize(1);
+    cluster.advanceMillis(2000);
+    assertThat(submitRequest(count)).isEmpty();
+    cluster.takeCheckpoint();
+    assertThat(listRejectedRecords()).hasSize(100);
+  }
+
+  @Test
   void letsAnOperatorRejectAHeldAndABlockingRecord() {
     startJob(1, Map.of());
     isFailing = id -> id % 2 == 1;

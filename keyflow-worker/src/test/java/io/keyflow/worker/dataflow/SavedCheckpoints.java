@@ -97,6 +97,13 @@ final class SavedCheckpoints {
     }
   }
 
+  /** Gives up the lost checkpoint, as a restore does. */
+  void clearRegainTargets() {
+    positions.replaceAll((_, position) -> position.toBuilder().clearRegainOffset().build());
+    clocks.replaceAll((_, stage) -> stage.toBuilder().clearRegainTimes().build());
+    barrierHistory = BarrierHistory.getDefaultInstance();
+  }
+
   /** Moves every position, as the repair of a truncation does. */
   void setNextOffset(long offset) {
     positions.replaceAll((_, position) -> position.toBuilder().setNextOffset(offset).build());

@@ -2,6 +2,7 @@ package io.keyflow.worker.task.keyed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.keyflow.checkpoint.DeferredInputs;
 import io.keyflow.operators.HeldEvents;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.ProcessingTimeUsage;
@@ -26,6 +27,7 @@ import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;
 import io.keyflow.worker.task.source.SplitLag;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +82,10 @@ final class KeyedEpoch<O> {
   private boolean hasOverrunMemory;
   private boolean hadDueTimers;
   private boolean hasPostponedOutput;
+
+  /** Whether input after the catch-up marker can be output that a fallback waits for. */
+  private boolean hasAwaitedInput;
+
   private long forwardedWatermarkMillis = Long.MIN_VALUE;
   private long forwardedTimerLimitMillis = Watermark.NO_TIMER_LIMIT;
   private long forwardedHeldLimitMillis = Long.MAX_VALUE;
@@ -109,6 +115,8 @@ final class KeyedEpoch<O> {
     maxOrderedKeyCount = plan.maxOrderedKeyCount();
     regainTracker = plan.clocks().hasRegainTimes() ? new RegainTracker(operator, plan) : null;
     operator.setReplayClock(regainTracker == null ? null : regainTracker.getReplayClock());
+    heldEvents.setLostRejections(
+        regainTracker == null ? List.of() : ReplayTimelines.listRejectedItemHashes(plan));
     advanceMonotonicTimes();
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
@@ -340,6 +348,10 @@ final class KeyedEpoch<O> {
               - SplitLag.END_VALIDITY_NANOS / 1_000_000);
     }
     recordExpiredTime();
+    clocks.clearDeferredInputs();
+    if (heldEvents.hasDeferredKeys()) {
+      clocks.addAllDeferredInputs(DeferredInputs.describeInputs(definition.stage()));
+    }
     if (regainTracker != null) {
       clocks.setRegainTimes(regainTracker.createRemainingTimes());
     }
@@ -383,8 +395,14 @@ final class KeyedEpoch<O> {
         < (times.hasMinTimerDelayMillis() ? times.getMinTimerDelayMillis() : Long.MAX_VALUE)) {
       times.setMinTimerDelayMillis(usage.getMinTimerDelayMillis());
     }
+    times.clearOutputWatermarkMillis();
+    if (definition.eventTime().forwardsIdleness() && !isOutputIdle) {
+      times.setOutputWatermarkMillis(forwardedWatermarkMillis);
+    }
     clocks.setSnapshotTimes(
         times
+            .clearRejectedItemHashes()
+            .addAllRejectedItemHashes(heldEvents.takeRejectedItemHashes())
             .setMinProcessingTimeMillis(wallMillis)
             .setMaxProcessingTimeMillis(wallMillis)
             .setMaxJobTimeMillis(expiryRounding.addSnapshot(barrier, jobMillis))
@@ -425,6 +443,7 @@ final class KeyedEpoch<O> {
       regainTracker.getReplayClock().markInputAsPostponed();
     }
     isInputCaughtUp = progress.isCaughtUp();
+    hasAwaitedInput |= isInputCaughtUp && progress.eventTime().heldLimitMillis() != Long.MAX_VALUE;
     boolean hasLagDropped =
         readUpToNanos != Progress.NO_INPUT
             && progress.readUpToNanos() > readUpToNanos + MIN_REPORTED_LAG_DROP_NANOS;
@@ -479,7 +498,8 @@ final class KeyedEpoch<O> {
               && regainTracker.awaitsEventTimer()
               && operator.getNextEventTimerMillis() > clocks.getEventTimeMillis());
     }
-    return isInputCaughtUp && !clocks.hasRegainTimes();
+    // Deferred keys outlast a fallback that a restore or an upgrade has ended.
+    return isInputCaughtUp && !clocks.hasRegainTimes() && !heldEvents.hasDeferredKeys();
   }
 
   private void forwardProgress() {
@@ -498,10 +518,10 @@ final class KeyedEpoch<O> {
     long heldLimitMillis =
         definition.eventTime().isDeclared()
             ? Math.max(
-                watermarkMillis,
-                Math.min(inputWatermark.heldLimitMillis(), heldEvents.getWatermarkLimit()))
+                watermarkMillis, Math.min(inputWatermark.heldLimitMillis(), getHeldLimitMillis()))
             : Long.MAX_VALUE;
     if (!isProgressPending
+        && (isCaughtUp || !hasRegained)
         && heldLimitMillis == forwardedHeldLimitMillis
         && isIdle == isOutputIdle
         && timerLimitMillis == forwardedTimerLimitMillis
@@ -531,6 +551,13 @@ final class KeyedEpoch<O> {
       isCaughtUp = true;
       epoch.listener().onCaughtUp();
     }
+  }
+
+  /** A later stage can have passed this one while it was idle, before an event was held. */
+  private long getHeldLimitMillis() {
+    return definition.eventTime().forwardsIdleness() && !hasAwaitedInput
+        ? heldEvents.getAwaitedWatermarkLimit()
+        : heldEvents.getWatermarkLimit();
   }
 
   /**

@@ -42,12 +42,21 @@ final class ReplayTimelines {
     return new ReplayTimeline(barriers, rangesBySplit);
   }
 
+  /** Returns the hashes of the items that the lost checkpoints had rejected after retries. */
+  static List<Integer> listRejectedItemHashes(KeyedTaskPlan plan) {
+    return plan.barrierHistory().getBarriersList().stream()
+        .flatMap(barrier -> barrier.getStagesList().stream())
+        .filter(stage -> stage.getStage().equals(plan.clocks().getStage()))
+        .flatMap(stage -> stage.getSnapshotTimes().getRejectedItemHashesList().stream())
+        .toList();
+  }
+
   private static List<ReplayTimeline.Barrier> listBarriers(
       BarrierHistory history, String stageName) {
     List<ReplayTimeline.Barrier> barriers = new ArrayList<>();
     var latest =
         new ReplayTimeline.Barrier(
-            0, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, false, 0);
+            0, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, false, 0, Long.MAX_VALUE);
     for (BarrierHistory.Barrier barrier : history.getBarriersList()) {
       for (StageWatermark stage : barrier.getStagesList()) {
         if (stage.getStage().equals(stageName)) {
@@ -62,7 +71,10 @@ final class ReplayTimelines {
                   Math.max(latest.watermarkMillis(), stage.getEventTimeMillis()),
                   Math.max(latest.minWatermarkMillis(), times.getMinEventTimeMillis()),
                   times.getHasDelayedCalls(),
-                  Math.max(latest.delayedCallJobMillis(), times.getDelayedCallJobTimeMillis()));
+                  Math.max(latest.delayedCallJobMillis(), times.getDelayedCallJobTimeMillis()),
+                  times.hasOutputWatermarkMillis()
+                      ? times.getOutputWatermarkMillis()
+                      : Long.MAX_VALUE);
           barriers.add(latest);
         }
       }

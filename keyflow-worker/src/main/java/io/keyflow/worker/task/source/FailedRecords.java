@@ -94,6 +94,10 @@ final class FailedRecords<T> {
 
   /** Lists, retries or rejects held records and those that block a split. */
   List<HeldEvent> handleRequest(HeldEventsRequest request) {
+    if (request.getAction() == HeldEventsRequest.Action.ACTION_COUNT_UNRESOLVED) {
+      return HeldEventMessages.createCountMessages(
+          retriers.stream().mapToLong(SourceRetrier::countUnresolvedOffsets).sum());
+    }
     NavigableMap<String, FailedRecord> records = indexRecords();
     if (request.getAction() == HeldEventsRequest.Action.ACTION_LIST) {
       return records.tailMap(request.getAfterId(), false).entrySet().stream()

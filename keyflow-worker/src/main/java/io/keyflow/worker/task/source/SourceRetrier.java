@@ -134,6 +134,11 @@ final class SourceRetrier<T> {
     schedule.rejectionEndOffset = split.getReaderOffset();
   }
 
+  /** Returns how many offsets of {@link #rejectLaterFailures} have not been processed. */
+  long countUnresolvedOffsets() {
+    return Math.max(schedule.rejectionEndOffset, split.getNextOffset()) - split.getNextOffset();
+  }
+
   /** Moves a held or blocking record to the rejected records. */
   void rejectRecord(HeldRecord record) {
     caller.rejectRecord(split, record);
