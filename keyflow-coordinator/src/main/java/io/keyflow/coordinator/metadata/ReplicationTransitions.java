@@ -95,8 +95,12 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       // Another job may compute other watermarks from the same input.
       next.setInput(InputPositions.clearRegainTimes(next.getInput()));
     }
-    if (command.hasJob() || command.hasSplitChanges()) {
+    if (command.hasJob()) {
       next.clearBarrierHistory();
+    } else if (command.hasSplitChanges() && current.hasBarrierHistory()) {
+      next.setBarrierHistory(
+          BarrierHistories.moveSplits(
+              current.getBarrierHistory(), command.getSplitChanges().getMovesList()));
     }
     next.clearReservedCheckpointId();
     if (current.getPendingCheckpointId() > 0 && current.getPendingCheckpointId() <= restoredId) {

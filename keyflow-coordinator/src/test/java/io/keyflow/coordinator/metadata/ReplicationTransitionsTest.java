@@ -177,6 +177,27 @@ class ReplicationTransitionsTest {
   }
 
   @Test
+  void movesTheBarrierHistoryOfARenamedSplit() {
+    ReplicatedCheckpoint.Builder lost = createCheckpoint(allocateId(true)).toBuilder();
+    lost.getInputBuilder().addWatermarksBuilder().getSnapshotTimesBuilder().setMaxJobTimeMillis(1);
+    assertThat(completeReplication(lost.build())).isTrue();
+    SplitId newId = SplitId.newBuilder().setSplit("rotated").build();
+    StartAttempt.Builder start = createStart(Assignment.getDefaultInstance());
+    start
+        .getSplitChangesBuilder()
+        .addMovesBuilder()
+        .setFrom(lost.getInput().getSplits(0).getId())
+        .setTo(newId);
+
+    applyCommand(MetadataCommand.newBuilder().setStartAttempt(start));
+
+    assertThat(metadata.getBarrierHistory().getSplitsList())
+        .filteredOn(split -> split.getId().equals(newId))
+        .flatMap(split -> split.getOffsetsList())
+        .containsExactly(100L);
+  }
+
+  @Test
   void fallsBackAfterAMissingCopy() {
     replicate();
 

@@ -8,6 +8,7 @@ import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.protocol.metadata.SplitMove;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -56,6 +57,28 @@ public final class BarrierHistories {
       result = retainBarriers(result, selectSpacedBarriers(result.getBarriersList()));
     }
     return result;
+  }
+
+  /** Gives the offsets of each moved split to the name under which its data is now read (R3). */
+  public static BarrierHistory moveSplits(BarrierHistory history, List<SplitMove> moves) {
+    Map<SplitId, BarrierHistory.Split> splits = new LinkedHashMap<>();
+    history.getSplitsList().forEach(split -> splits.put(split.getId(), split));
+    List<BarrierHistory.Split> moved = new ArrayList<>();
+    for (SplitMove move : moves) {
+      BarrierHistory.Split split = splits.get(move.getFrom());
+      if (split != null) {
+        moved.add(split.toBuilder().setId(move.getTo()).build());
+      }
+    }
+    for (SplitMove move : moves) {
+      // An unordered split stays, because other data may already have been read under its name.
+      for (SplitId id : List.of(move.getFrom(), move.getTo())) {
+        splits.computeIfPresent(
+            id, (_, split) -> split.getUnorderedCheckpointId() > 0 ? split : null);
+      }
+    }
+    moved.forEach(split -> splits.put(split.getId(), split));
+    return history.toBuilder().clearSplits().addAllSplits(splits.values()).build();
   }
 
   private static BarrierHistory removeSavedBarriers(

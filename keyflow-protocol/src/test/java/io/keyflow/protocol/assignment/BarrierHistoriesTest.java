@@ -8,6 +8,7 @@ import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.metadata.SplitMove;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -87,6 +88,37 @@ class BarrierHistoriesTest {
 
       assertThat(history.getSplits(0).getUnorderedCheckpointId()).isEqualTo(2);
     }
+  }
+
+  @Test
+  void movesTheOffsetsOfRenamedSplits() {
+    addCheckpoints(2, 3);
+    BarrierHistory.Split busy = history.getSplits(0);
+
+    assertThat(moveSplits(createMove("idle", "oldest"), createMove("busy", "idle")))
+        .containsExactly(busy.toBuilder().setId(createId("idle")).build());
+    assertThat(moveSplits(createMove("idle", "busy"))).isEmpty();
+  }
+
+  @Test
+  void keepsAMovedSplitUnorderedUnderBothNames() {
+    addCheckpoint(createCheckpoint(2, input -> input.getSplitsBuilder(0).setIdentity("new")));
+
+    assertThat(moveSplits(createMove("busy", "rotated")))
+        .hasSize(2)
+        .allMatch(split -> split.getUnorderedCheckpointId() == 2);
+  }
+
+  private List<BarrierHistory.Split> moveSplits(SplitMove... moves) {
+    return BarrierHistories.moveSplits(history, List.of(moves)).getSplitsList();
+  }
+
+  private static SplitMove createMove(String fromName, String toName) {
+    return SplitMove.newBuilder().setFrom(createId(fromName)).setTo(createId(toName)).build();
+  }
+
+  private static SplitId createId(String splitName) {
+    return SplitId.newBuilder().setSplit(splitName).build();
   }
 
   private void addCheckpoints(long firstId, long lastId) {
