@@ -46,7 +46,14 @@ public final class ClockStops {
    */
   private record Stop(long affectedUntilNanos, long durationNanos) {}
 
+  /** The last reading before a coordinator's current process, and the first of that process. */
+  private record Restart(Reading previous, Reading first) {}
+
   private final Map<String, Reading> readingsByCoordinator = new HashMap<>();
+
+  /** The restarts that no other coordinator's uptime covers yet. */
+  private final Map<String, Restart> restartsByCoordinator = new HashMap<>();
+
   private final Map<String, List<Stop>> stopsByCoordinator = new ConcurrentHashMap<>();
   private volatile long lastAffectedNanos = Long.MIN_VALUE;
 
@@ -55,13 +62,41 @@ public final class ClockStops {
     if (reading.sequence() < previous.sequence()) {
       return;
     }
-    readingsByCoordinator.put(coordinator, reading);
+    boolean isFirstReading = readingsByCoordinator.put(coordinator, reading) == null;
+    if (isFirstReading || reading.processId() != previous.processId()) {
+      addRestart(coordinator, new Restart(previous, reading));
+      return;
+    }
 
+    detectStop(coordinator, previous, reading, reading.replyNanos());
+    if (!restartsByCoordinator.containsKey(coordinator)) {
+      restartsByCoordinator
+          .values()
+          .removeIf(restart -> restart.first().sequence() < reading.sequence());
+    }
+  }
+
+  /**
+   * A wall clock can jump during a restart, so it counts only if no uptime covers that period. A
+   * lease needs two of three coordinators, so one restart can wait for the next reply of another.
+   */
+  private void addRestart(String coordinator, Restart restart) {
+    restartsByCoordinator.merge(
+        coordinator, restart, (earlier, later) -> new Restart(earlier.previous(), later.first()));
+    if (restartsByCoordinator.size() > 1 || readingsByCoordinator.size() == 1) {
+      long nowNanos = restart.first().replyNanos();
+      restartsByCoordinator.forEach(
+          (name, uncovered) -> detectStop(name, uncovered.previous(), uncovered.first(), nowNanos));
+      restartsByCoordinator.clear();
+    }
+  }
+
+  private void detectStop(String coordinator, Reading previous, Reading reading, long nowNanos) {
     long elapsedNanos = reading.computeNanosSince(previous);
     long maxLocalNanos = reading.replyNanos() - previous.requestNanos();
     if (elapsedNanos > maxLocalNanos + maxLocalNanos / DRIFT_DIVISOR + MIN_STOP_NANOS) {
       long minLocalNanos = reading.requestNanos() - previous.replyNanos();
-      addStop(coordinator, reading.replyNanos(), elapsedNanos - minLocalNanos);
+      addStop(coordinator, nowNanos, elapsedNanos - minLocalNanos);
     }
   }
 

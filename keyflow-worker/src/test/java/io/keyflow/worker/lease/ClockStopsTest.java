@@ -3,8 +3,10 @@ package io.keyflow.worker.lease;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClockStopsTest {
   /** Q3. The local clock stops at 10 s for 3 s, which a running peer converts to 10 to 13 s. */
@@ -32,5 +34,71 @@ class ClockStopsTest {
         "a", new ClockStops.Reading(2, 0, processId, SECONDS.toNanos(uptimeSeconds), 8000, 0));
 
     assertThat(stops.sumStopsSince(0)).isEqualTo(SECONDS.toNanos(expectedSeconds));
+  }
+
+  /** Coordinator "c" keeps running. Each of the others returns with a wall clock 1 h ahead. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "a b"})
+  void ignoresTheWallClockOfARestartThatAnotherUptimeCovers(String restartedNames) {
+    ClockStops stops = createStopsOfThreeCoordinators();
+    long sequence = 2;
+    for (String name : restartedNames.split(" ", -1)) {
+      for (long uptimeSeconds = 0; uptimeSeconds < 2; uptimeSeconds++, sequence++) {
+        stops.addReading(name, createReading(sequence, 2, uptimeSeconds, 3600 + sequence));
+        assertThat(stops.sumStopsSince(0)).isZero();
+        stops.addReading("c", createReading(sequence, 1, sequence, sequence));
+      }
+    }
+
+    assertThat(stops.sumStopsSince(0)).isZero();
+  }
+
+  /**
+   * Q3. The local clock stops for 7 s, and "a" restarts with a wall clock 1 h behind. Any second
+   * reply, which a lease needs, shows the stop.
+   */
+  @ParameterizedTest
+  @CsvSource({"1, 9", "2, 0"})
+  void countsAStopDuringARestartOnceAMajorityHasReplied(long processId, long uptimeSeconds) {
+    ClockStops stops = createStopsOfThreeCoordinators();
+    stops.addReading("a", createReading(2, 2, 0, 9 - 3600));
+    stops.addReading("b", createReading(2, processId, uptimeSeconds, 9));
+
+    assertThat(stops.sumStopsSince(0)).isEqualTo(SECONDS.toNanos(7));
+  }
+
+  /** Q3. Coordinator "b" has a wall clock 1 h behind, and "d" has never replied before. */
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "d"})
+  void usesTheFirstRestartIfTheSecondShowsNoStop(String secondName) {
+    ClockStops stops = createStopsOfThreeCoordinators();
+    stops.addReading("a", createReading(2, 2, 0, 9));
+    stops.addReading("a", createReading(3, 2, 1, 10));
+    stops.addReading(secondName, createReading(3, 2, 0, 10 - 3600));
+
+    assertThat(stops.sumStopsSince(0)).isEqualTo(SECONDS.toNanos(7));
+  }
+
+  private static ClockStops createStopsOfThreeCoordinators() {
+    var stops = new ClockStops();
+    for (long sequence = 0; sequence < 2; sequence++) {
+      for (String name : List.of("a", "b", "c")) {
+        stops.addReading(name, createReading(sequence, 1, sequence, sequence));
+      }
+    }
+    return stops;
+  }
+
+  /** The heartbeat {@code sequence} is sent and answered at that second of the local clock. */
+  private static ClockStops.Reading createReading(
+      long sequence, long processId, long uptimeSeconds, long wallSeconds) {
+    long localNanos = SECONDS.toNanos(sequence);
+    return new ClockStops.Reading(
+        sequence,
+        localNanos,
+        processId,
+        SECONDS.toNanos(uptimeSeconds),
+        SECONDS.toMillis(wallSeconds),
+        localNanos);
   }
 }
