@@ -6,12 +6,14 @@
 
 **Cause.** A restore took every offset from a partition's start on as read again.
 
-**Fix.** If a partition can have been compacted, the restore fetches the offset of each held, rejected and replayed record, and keeps the records that are gone. One is ambiguous if an earlier restore can have given it to the restored state. An empty fetch response never counts as a removal.
+**Fix.** The restore fetches the offset of each held, rejected and replayed record, and keeps the records that are gone. One is ambiguous if an earlier restore can have given it to the restored state. An empty fetch response never counts as a removal.
 
-**Cost.** A restore asks for each topic's `cleanup.policy`, and makes one fetch from each partition of an uncompacted topic. With a compacted topic, or without DescribeConfigs, it also reads the replaced checkpoint while the job is stopped, lists records without an origin as ambiguous, and needs `--skip-missing-input` if that checkpoint is damaged. None of this was timed. `PositionVerifier` has two new default methods.
+The first version had two gaps. It looked only at topics that seemed compacted, and missed one whose policy had been changed to `delete`; now it looks at all. And compaction could remove a record between the restore and the job's reading of it; now the records that a compacted topic still has are listed as ambiguous.
 
-**Limits.** Compaction between the restore and the job's reading of the offset still drops the record. So does an earlier compaction of a topic whose policy is now `delete`, if the first fetch has no gap. Neither has a test.
+**Cost.** While the job is stopped, a restore asks for each topic's `cleanup.policy`, makes one fetch from each partition of an uncompacted topic and up to one for each record, and scans the replaced checkpoint if that can have held events. With a compacted topic, or without DescribeConfigs, it always scans it, lists each record that the job rejects, holds or applies again as ambiguous too, and needs `--skip-missing-input` if that checkpoint is damaged. None of this was timed. `PositionVerifier` has two new default methods.
 
-**Tests.** `RestoredRecordsTest.keepsTheRecordsAndHeldEventsThatCompactionHasRemoved` was the expected failure. `RestoredRecordsModelTest.keepsEachEventOfACompactedTopicOnce` checks random series for losses and repetitions, and `BrokerFaultTest.findsCompactedOffsetsBetweenAndWithinBatches` the lookup.
+**Limits.** Events that were applied without a failure are lost if compaction removes them before they are read again, as any unread input is. Set-aside output and timers' events have no origin to fetch. They are kept if the topic counts as compacted or a record is missing, and otherwise become unreplayable, together with the state that produced them.
 
-**Rerun.** On real processes, two restores of a savepoint listed each record once, and a replay gave exact counts. So did two empty restores after the policy was changed to `delete`.
+**Tests.** `RestoredRecordsTest.keepsTheRecordsAndHeldEventsThatCompactionHasRemoved` was the expected failure, and `listsRecordsAsAmbiguousIfCompactionCanPrecedeTheirReading` shows the second gap. `RestoredRecordsModelTest.keepsEachEventOfACompactedTopicOnce` checks random series for losses and repetitions, and `BrokerFaultTest.findsCompactedOffsetsBetweenAndWithinBatches` the lookup.
+
+**Rerun.** On real processes, two restores listed each removed record once, and a replay gave exact counts. So did they after the policy was changed to `delete`, with the first gap after 200 kB. Records that were compacted between the restore and their reading were listed as ambiguous. The first version lost the held event in both cases.

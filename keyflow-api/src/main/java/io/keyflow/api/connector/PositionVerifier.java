@@ -59,8 +59,8 @@ public interface PositionVerifier extends Closeable {
   }
 
   /**
-   * Returns whether records from {@code start} on can have been removed although the split's first
-   * offset precedes them. A restore then calls {@link #findCompactedOffsets}.
+   * Returns whether records from {@code start} on can be removed, now or later, although the
+   * split's first offset precedes them. A restore then does not rely on reading them again.
    */
   default boolean mayBeCompacted(ResumePosition start) throws IOException {
     return false;

@@ -34,7 +34,9 @@ public record ReplacedState(
         (_, record) -> visitor.accept(record.getPartition(), record.getOffset());
     stored.visitFiles(id -> id > restoredId, adapter);
     stored.visitReplays(ReplayPosition.getDefaultInstance(), id -> id > restoredId, adapter);
-    heldEvents.visitEvents(event -> visitLine(finishLine(event), 0, adapter));
+    if (mayHoldEvents()) {
+      heldEvents.visitEvents(event -> visitLine(finishLine(event), 0, adapter));
+    }
     for (SplitPosition split : input.getSplitsList()) {
       split
           .getHeldRecordsList()
@@ -78,6 +80,15 @@ public record ReplacedState(
         visitLine(identities.addIdentity(line), checkpointId, visitor);
       }
     }
+  }
+
+  /** Saves a scan of the whole state if the snapshots' metadata rules held events out. */
+  private boolean mayHoldEvents() {
+    return input.getWatermarksCount() == 0
+        || input.getWatermarksList().stream()
+            .anyMatch(
+                stage ->
+                    !stage.hasSnapshotTimes() || stage.getSnapshotTimes().getHasDelayedCalls());
   }
 
   private static void visitLine(byte[] line, long checkpointId, StoredRecords.Visitor visitor)

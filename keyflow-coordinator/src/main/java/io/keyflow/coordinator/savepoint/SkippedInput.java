@@ -163,6 +163,24 @@ public final class SkippedInput {
 
   /** Returns whether compaction keeps the job from reading the origin of {@code record} again. */
   public boolean isOriginCompacted(ReplayRecord record) {
+    return matchesUnreadOrigin(
+        record, start -> compacted.containsOffset(start.getId(), record.getOffset()));
+  }
+
+  /** Returns whether compaction can remove the origin of {@code record} before the job reads it. */
+  private boolean mayCompactOrigin(ReplayRecord record) {
+    return matchesUnreadOrigin(
+        record,
+        start ->
+            record.getOffset() >= start.getNextOffset()
+                && compacted.mayRemoveOffset(start.getId(), record.getOffset()));
+  }
+
+  /**
+   * Returns whether the restored state precedes {@code record}, and its split's start meets {@code
+   * condition}.
+   */
+  private boolean matchesUnreadOrigin(ReplayRecord record, Predicate<SplitPosition> condition) {
     if (!compacted.mayLackInput()) {
       return false;
     }
@@ -171,11 +189,7 @@ public final class SkippedInput {
             record.getSplitIdentity().isEmpty()
                 || position.getIdentity().isEmpty()
                 || position.getIdentity().equals(record.getSplitIdentity());
-    return starts
-            .findPosition(record)
-            .filter(mayBeOwnSplit)
-            .filter(start -> compacted.containsOffset(start.getId(), record.getOffset()))
-            .isPresent()
+    return starts.findPosition(record).filter(mayBeOwnSplit).filter(condition).isPresent()
         && reflected
             .findPosition(record)
             .filter(mayBeOwnSplit)
@@ -193,6 +207,9 @@ public final class SkippedInput {
     if (record.getPartition().isEmpty()) {
       return includesOrigin(record)
           && (record.getStage().isEmpty() ? !isAnySkipped : !isAllSkipped);
+    }
+    if (mayCompactOrigin(record)) {
+      return true;
     }
     // Directly after an empty restore, no position shows what was read of the present split.
     if (mayLackDroppedSplit()

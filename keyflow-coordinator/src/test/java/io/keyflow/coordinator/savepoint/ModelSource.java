@@ -38,6 +38,8 @@ final class ModelSource implements Source {
   /** Whether the length of a completely read file stands in for its fingerprint. */
   boolean matchesFilesByLength;
 
+  boolean hasCompactPolicy;
+
   ModelSource(boolean hasFiles) {
     this.hasFiles = hasFiles;
   }
@@ -78,7 +80,7 @@ final class ModelSource implements Source {
 
       @Override
       public boolean mayBeCompacted(ResumePosition start) {
-        return !getSplit(start.position().splitId()).compactedOffsets.isEmpty();
+        return hasCompactPolicy;
       }
 
       @Override

@@ -99,6 +99,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
 
     private final Map<String, SimulatedStore> storesByUri = new HashMap<>();
     final Map<String, Long> publishedIds = new HashMap<>();
+    boolean hasCompactPolicy;
 
     Services() {
       source.enableDataIdentity();
@@ -148,7 +149,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
         @Override
         public @Nullable PositionVerifier createPositionVerifier() throws IOException {
           int compactedEndOffset = source.getCompactedEndOffset(0);
-          if (compactedEndOffset == 0) {
+          if (compactedEndOffset == 0 && !hasCompactPolicy) {
             return null;
           }
           var ranges = new OffsetRangeVerifier(this, createEnumerator().discoverSplits());
@@ -160,7 +161,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
 
             @Override
             public boolean mayBeCompacted(ResumePosition start) {
-              return start.position().splitId().equals("0");
+              return hasCompactPolicy;
             }
 
             @Override

@@ -56,6 +56,8 @@ class RestoredRecordsModelTest {
   @MethodSource("listTopicSeeds")
   void keepsEachEventOfACompactedTopicOnce(int seed) throws Exception {
     var run = new Run(seed);
+    // Otherwise the policy is changed to delete before each restore.
+    run.source.hasCompactPolicy = seed % 2 == 0;
     for (int step = 0; step < STEP_COUNT; step++) {
       run.performStep();
       run.compactRecords();
@@ -117,6 +119,9 @@ class RestoredRecordsModelTest {
         requiredIds.addAll(replayedIds);
         requiredIds.removeAll(job.getDurableState(cluster).readIds());
         requiredIds.addAll(presentIdsByState.getOrDefault(job.getDurableState(cluster), Set.of()));
+        if (source.hasCompactPolicy) {
+          compactRecords();
+        }
       }
       job.processInput(cluster, sentIds);
       caughtUpCheckpointIds.add(cluster.getMetadata().getLastCheckpointId());

@@ -723,8 +723,11 @@ class RestoredRecordsTest extends RestoreScenario {
         .isEqualTo(line + "\n");
   }
 
-  @Test
-  void keepsTheRecordsAndHeldEventsThatCompactionHasRemoved() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsTheRecordsAndHeldEventsThatCompactionHasRemoved(boolean hasCompactPolicy)
+      throws Exception {
+    services.hasCompactPolicy = hasCompactPolicy;
     cluster.writeSavepoint("savepoint");
     cluster.heldEventOffsets = List.of(2);
     rejectOffsets(10, 1);
@@ -733,6 +736,20 @@ class RestoredRecordsTest extends RestoreScenario {
     assertThat(cluster.restoreState(requestSavepoint("savepoint", true)).keptRecordCount())
         .as("kept records")
         .isEqualTo(2);
+  }
+
+  @Test
+  void listsRecordsAsAmbiguousIfCompactionCanPrecedeTheirReading() throws Exception {
+    services.hasCompactPolicy = true;
+    cluster.writeSavepoint("savepoint");
+    cluster.heldEventOffsets = List.of(2);
+    rejectOffsets(10, 1);
+
+    var _ = cluster.restoreState(requestSavepoint("savepoint", false));
+
+    assertThat(cluster.records.listRecords(RecordSelection.ALL, null, 10, true).records())
+        .map(record -> record.path("kind").asString() + " " + record.path("offset").asLong())
+        .containsExactlyInAnyOrder("ambiguous 1", "ambiguous 2");
   }
 
   private void deleteObjects(String prefix, String suffix) throws IOException {
