@@ -8,8 +8,10 @@
 
 **Fix.** Such a key gets the time up to which the restored checkpoint had read its splits, including those that had never caught up. A handoff keeps a task's previous time.
 
-**Open** (`held-key-unknown-lag`). If an earlier stage had held keys or due timers in that checkpoint, or 0.2.0 wrote it, the event can be older than the checkpoint, which does not say by how much. The key then still stores 0, a true but useless bound. It takes three stages to show.
+An event that an earlier stage had held can be older than the checkpoint. So each stage's `snapshot_times` have the time of its oldest held key, which limits that of all later stages. That costs 8 bytes in each barrier of a stage with held keys.
 
-**Test.** `DataflowFallbackClockTest.reportsTheLagBehindAHeldKeyAfterAFallback` fails without the fix. `reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterARecovery` is the expected failure.
+**Open** (`held-key-unknown-lag`). A checkpoint of 0.2.0 has no such time, so a key that a middle stage holds just after the upgrade still stores 0, a true but useless bound. Using the checkpoint's time would understate the lag. The true time is in the state of other workers, and a task can get their events before it has heard from all of them.
+
+**Test.** `DataflowFallbackClockTest.reportsTheLagBehindAHeldKeyAfterAFallback` and `reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterARecovery` fail without the fix. `reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterAnUpgrade` is the expected failure.
 
 **Rerun.** After a restart of all nodes, `lag_ms` was 19,397 for an event of 18.1 s, and 1.8e12 without the fix.

@@ -79,6 +79,10 @@ public final class JobTime {
             .limit(MAX_REJECTED_HASH_COUNT)
             .toList();
     merged.clearRejectedItemHashes().addAllRejectedItemHashes(hashes);
+    if (left.hasHeldReadUpToMillis()) {
+      merged.setHeldReadUpToMillis(
+          Math.min(left.getHeldReadUpToMillis(), merged.getHeldReadUpToMillis()));
+    }
     if (left.hasMinTimerDelayMillis()) {
       merged.setMinTimerDelayMillis(
           Math.min(left.getMinTimerDelayMillis(), merged.getMinTimerDelayMillis()));

@@ -139,7 +139,8 @@ final class EpochFactory {
   }
 
   /**
-   * A stage also lacks what earlier stages may have held. The checkpoint does not say since when.
+   * A stage also lacks what earlier stages hold. A checkpoint of release 0.2.0 does not say since
+   * when.
    */
   private List<Long> computeReadUpToMillisByStage(DataflowPlan plan) {
     List<Long> millisByStage = new ArrayList<>();
@@ -152,8 +153,8 @@ final class EpochFactory {
       String stageName = stageTasks.getFirst().getDefinition().stage().name();
       for (StageWatermark clocks : plan.input().getWatermarksList()) {
         if (clocks.getStage().equals(stageName)
-            && (!clocks.hasSnapshotTimes() || clocks.getSnapshotTimes().getHasDelayedCalls())) {
-          millis = 0;
+            && (!clocks.hasSnapshotTimes() || clocks.getSnapshotTimes().hasHeldReadUpToMillis())) {
+          millis = Math.min(millis, clocks.getSnapshotTimes().getHeldReadUpToMillis());
         }
       }
     }

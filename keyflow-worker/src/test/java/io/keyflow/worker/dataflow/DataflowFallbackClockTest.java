@@ -643,13 +643,22 @@ class DataflowFallbackClockTest {
     assertThat(computeMaxLagMillis(1)).as("lag_ms after the fallback").isLessThan(60_000);
   }
 
+  @Test
+  void reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterARecovery() {
+    assertLagOfEventHeldAgain(() -> {});
+  }
+
+  @Test
+  @ExpectedFailure(bug = "held-key-unknown-lag", message = "lag_ms of the third stage")
+  void reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterAnUpgrade() {
+    assertLagOfEventHeldAgain(() -> cluster.saved.clearSnapshotTimes());
+  }
+
   /**
    * The event is older than the restored checkpoint, and reaches the second stage before any
    * progress.
    */
-  @Test
-  @ExpectedFailure(bug = "held-key-unknown-lag", message = "lag_ms of the third stage")
-  void reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterARecovery() {
+  private void assertLagOfEventHeldAgain(Runnable checkpointEditor) {
     var isFirstStageFailing = new AtomicBoolean(true);
     startJob(
         1,
@@ -667,6 +676,7 @@ class DataflowFallbackClockTest {
     cluster.source.appendRecord(1, new Event(KEYS.getFirst(), "", 0).toJson());
     checkpoints.replicateCheckpoints(80);
     checkpoints.saveCheckpoint();
+    checkpointEditor.run();
 
     isFirstStageFailing.set(false);
     cluster.startAttempt(cluster.members);

@@ -60,6 +60,11 @@ final class SavedCheckpoints {
             .build();
   }
 
+  /** Release 0.2.0 wrote none. */
+  void clearSnapshotTimes() {
+    clocks.replaceAll((_, stage) -> stage.toBuilder().clearSnapshotTimes().build());
+  }
+
   void setRegainOffset(long offset) {
     positions.replaceAll((_, position) -> position.toBuilder().setRegainOffset(offset).build());
   }

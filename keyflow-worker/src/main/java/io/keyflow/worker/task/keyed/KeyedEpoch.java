@@ -387,6 +387,10 @@ final class KeyedEpoch<O> {
     hadDueTimers = hasDueTimers;
     // The usage accumulates, because the history can omit any barrier.
     SnapshotTimes.Builder times = clocks.getSnapshotTimes().toBuilder();
+    times.clearHeldReadUpToMillis();
+    if (heldEvents.getReadUpToLimitMillis() != Long.MAX_VALUE) {
+      times.setHeldReadUpToMillis(heldEvents.getReadUpToLimitMillis());
+    }
     ProcessingTimeUsage usage = operator.getProcessingTimeUsage();
     if (usage.isUsed() || operator.getNextProcessingTimerMillis() != Long.MAX_VALUE) {
       times.setUsesProcessingTime(true);
