@@ -14,4 +14,4 @@ An event that an earlier stage had held can be older than the checkpoint. So eac
 
 **Test.** `DataflowFallbackClockTest.reportsTheLagBehindAHeldKeyAfterAFallback` and `reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterARecovery` fail without the fix. `reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterAnUpgrade` is the expected failure.
 
-**Rerun.** After a restart of all nodes, `lag_ms` was 19,397 for an event of 18.1 s, and 1.8e12 without the fix.
+**Rerun.** After a restart of all nodes, `lag_ms` was 19,397 for an event of 18.1 s, and 1.8e12 without the fix. With three stages it was 17,533 for events of 17.8 s, and 1.8e12 without the stored time.

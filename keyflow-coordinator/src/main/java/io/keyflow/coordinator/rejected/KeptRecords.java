@@ -122,6 +122,12 @@ public final class KeptRecords {
         };
     stored.visitFiles(isSuperseded, indexer);
     stored.visitReplays(firstReplay, isSuperseded, indexer);
+    if (isOwn && skipped.mayLackInput()) {
+      stored.visitReplays(
+          firstReplay,
+          id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint),
+          (_, record) -> repetitions.addContinuedRecord(record));
+    }
     if (!repetitions.isEmpty()) {
       StoredRecords.Visitor collector =
           (_, record) -> {

@@ -55,6 +55,11 @@ public final class RepeatedRejections {
    */
   private final Map<Long, Long> digestsByOffset = new HashMap<>();
 
+  /**
+   * The origins that follow the restored state's positions, although its past has their records.
+   */
+  private final Set<Long> keptOrigins = new HashSet<>();
+
   private long firstOriginLossCheckpointId = Long.MAX_VALUE;
 
   /** {@code position} is that of the state that the restore replaces. */
@@ -78,6 +83,18 @@ public final class RepeatedRejections {
         digestsByOffset.merge(identifyOffset(record), digest, RepeatedRejections::mergeDigests);
         firstOriginsByLine.putIfAbsent(identifyLine(record), identifyOrigin(record));
       }
+    }
+  }
+
+  /**
+   * Adds a replayed record of the restored state's past. A restore can have kept it ahead of the
+   * position of a compacted partition.
+   */
+  void addContinuedRecord(ReplayRecord record) {
+    if (!record.getPartition().isEmpty()
+        && !skipped.canBeRenamed(record)
+        && skipped.mayIncludeOrigin(record)) {
+      keptOrigins.add(identifyOrigin(record));
     }
   }
 
@@ -108,7 +125,8 @@ public final class RepeatedRejections {
    */
   boolean mayBeRepetition(ReplayRecord record, long digest) {
     if (!record.getPartition().isEmpty()) {
-      return !digestsByOffset.isEmpty() && mayHaveOtherName(record, digest);
+      return (record.getFromReplay() && keptOrigins.contains(identifyOrigin(record)))
+          || (!digestsByOffset.isEmpty() && mayHaveOtherName(record, digest));
     }
     long checkpointId = record.getCheckpointId();
     if (!record.getStage().isEmpty()

@@ -47,9 +47,9 @@ class RestoredRecordsModelTest {
     }
   }
 
-  /** These seeds select a topic instead of files. */
+  /** These seeds select a topic instead of files. The last one has found a bug. */
   static IntStream listTopicSeeds() {
-    return listSeeds().filter(seed -> seed % 3 == 0);
+    return IntStream.concat(listSeeds().filter(seed -> seed % 3 == 0), IntStream.of(2382));
   }
 
   @ParameterizedTest
