@@ -282,7 +282,9 @@ public final class Membership implements LeaderComponent {
       unansweredConnections.clear();
     }
     updateStandbys();
-    storeProofs.advance(standbys);
+    storeProofs.advance(
+        standbys,
+        worker -> findSession(worker.getIncarnation()).filter(worker::equals).isPresent());
     updateSuspects();
     needlessRollbacks.countReturns();
   }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -46,6 +47,10 @@ final class StoreProofs {
   private final BlockingCaller lookupCaller;
   private final BlockingCaller deletionCaller;
   private final Map<WorkerSession, Proof> proofs = new LinkedHashMap<>();
+
+  /** Includes suspected workers. One that returns would report a deleted probe as written. */
+  private final Set<WorkerSession> probeOwners = new HashSet<>();
+
   private boolean hasObsoleteProbes;
 
   StoreProofs(LeaderContext context) {
@@ -65,13 +70,16 @@ final class StoreProofs {
         .anyMatch(entry -> describeFailure(entry.getKey(), entry.getValue()).isEmpty());
   }
 
-  void advance(List<WorkerSession> standbys) {
+  void advance(List<WorkerSession> standbys, Predicate<WorkerSession> hasSession) {
     if (!context.isStoreOwner()) {
       proofs.clear(); // The cluster must not write to the store (C8).
       return;
     }
     List<WorkerSession> unproven = standbys.stream().filter(worker -> !isProven(worker)).toList();
-    hasObsoleteProbes |= proofs.keySet().retainAll(new HashSet<>(unproven));
+    proofs.keySet().retainAll(new HashSet<>(unproven));
+    hasObsoleteProbes |=
+        probeOwners.removeIf(worker -> isProven(worker) || !hasSession.test(worker));
+    probeOwners.addAll(unproven);
     Map<WorkerSession, Proof> written = new LinkedHashMap<>();
     for (WorkerSession worker : unproven) {
       Proof proof = proofs.computeIfAbsent(worker, _ -> new Proof(context.getNowNanos()));
@@ -140,7 +148,7 @@ final class StoreProofs {
     deletionCaller.startCall(
         createListing(),
         names -> {
-          proofs.keySet().forEach(worker -> names.remove(getProbeName(worker)));
+          probeOwners.forEach(worker -> names.remove(getProbeName(worker)));
           deletionCaller.startCall(
               () -> {
                 for (String name : names) {

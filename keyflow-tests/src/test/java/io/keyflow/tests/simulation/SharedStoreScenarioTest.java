@@ -6,6 +6,8 @@ import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.ObjectNames;
 import io.keyflow.coordinator.status.WaitReason;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 
 /** N2: one node writes to another store than the rest, without any error. */
@@ -28,6 +30,28 @@ class SharedStoreScenarioTest extends SimulationScenario {
     driver.verifyFinalState();
     assertThat(cluster.getStore().getObjectNames())
         .noneMatch(name -> name.startsWith(ObjectNames.PROBE_PREFIX));
+  }
+
+  @Test
+  void keepsTheProbeOfAJoiningWorkerThatIsSuspected() {
+    startCluster(3);
+    BooleanSupplier hasProbe =
+        () ->
+            cluster.getStore().getObjectNames().stream()
+                .anyMatch(name -> name.startsWith(ObjectNames.PROBE_PREFIX));
+    cluster.getLeader().getProcess().setHoldsBlockingCalls(true);
+    cluster.startWorker(3);
+    driver.waitUntil(() -> "the probe", hasProbe);
+
+    getWorker(3).getProcess().pauseFor(Duration.ofSeconds(3));
+    runForSeconds(1);
+    cluster.getLeader().getProcess().setHoldsBlockingCalls(false);
+    runForSeconds(1);
+
+    assertThat(hasProbe.getAsBoolean()).as("the probe exists").isTrue();
+    driver.waitUntilServing(2);
+    driver.verifyFinalState();
+    assertThat(hasProbe.getAsBoolean()).as("the probe exists after the join").isFalse();
   }
 
   @Test
