@@ -9,7 +9,7 @@
 **Cost.** `SSUBSCRIBE` no longer answers `-CROSSSLOT` or `-CLUSTERDOWN`.
 
 **`lettuce-refused-resubscription`.** Lettuce also only logged `-TRYAGAIN` if all channels had one slot and the worker's memory for subscriptions was full. If a connection's first `SSUBSCRIBE` gets that error, `sunsubscribe` now follows in RESP3, and a RESP2 connection closes a second later.
-`SubscriptionMemoryTest` and `RequestMemoryTest` cover both. With this fix reverted, two tests of the former and `refusesSubscriptionsBeyondEighthOfHeap` of the latter fail. On real processes, Lettuce got no further push with either protocol before this fix, and resumes with both after it.
+`SubscriptionMemoryTest` and `RequestMemoryTest` cover both. With this fix reverted, two tests of the former and `refusesSubscriptionsBeyondEighthOfHeap` of the latter fail. On real processes, Lettuce got no further push with either protocol before this fix, and resumes with both after it. The push in RESP3 [misled Jedis](bug-new-push-after-refused-subscription.md), and was replaced together with those two tests.
 
 **Test.** `SubscriptionTest.subscribesToKeysOfSeveralSlots`, `endsTheKeysOfSeveralSlotsThatAnotherNodeOwns` and `endsANewSubscriptionWithoutATable`. The first two were seen to fail without the fix.
 

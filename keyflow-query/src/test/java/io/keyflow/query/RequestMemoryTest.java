@@ -93,10 +93,13 @@ class RequestMemoryTest {
       assertThat(count).isBetween(1_000, 2_000);
       assertThat(connection.executeCommand("SSUBSCRIBE", "x".repeat(1_010)))
           .startsWith("-TRYAGAIN");
-      RawConnection reconnected = openConnection(new Endpoint("127.0.0.1", port));
-      assertThat(reconnected.executeCommand("SSUBSCRIBE", "x".repeat(1_010)))
-          .startsWith("-TRYAGAIN");
-      assertThat(reconnected.readUntilClosed()).isEmpty();
+      for (String protocol : new String[] {"2", "3"}) {
+        RawConnection reconnected = openConnection(new Endpoint("127.0.0.1", port));
+        reconnected.executeCommand("HELLO", protocol);
+        assertThat(reconnected.executeCommand("SSUBSCRIBE", "x".repeat(1_010)))
+            .startsWith("-TRYAGAIN");
+        assertThat(reconnected.readUntilClosed()).isEmpty();
+      }
       connection.executeCommand("SUNSUBSCRIBE", "k".repeat(1_000) + 0);
       assertThat(connection.executeCommand("SSUBSCRIBE", "x".repeat(1_000))).startsWith("*");
     } finally {

@@ -122,6 +122,22 @@ class SubscriptionTest {
                 .toList());
   }
 
+  /** Lettuce only logs the error of its resubscription, and repeats it on a new connection. */
+  @Test
+  void closesARedirectedConnectionOnlyWhenItsSlotArrives() throws IOException {
+    try (var other = new FakeNode();
+        var unaffected = new RawConnection(node.getAddress().getRespEndpoint())) {
+      node.setTable(FakeNode.createTable("cluster", 2, other));
+      assertThat(unaffected.executeCommand("SSUBSCRIBE", "b")).startsWith("-MOVED");
+      assertThat(connection.executeCommand("SSUBSCRIBE", "a")).startsWith("-MOVED");
+
+      node.setTable(FakeNode.createTable("cluster", 3, other, node));
+
+      assertThat(connection.readUntilClosed()).isEmpty();
+      assertThat(unaffected.executeCommand("PING")).isEqualTo("+PONG");
+    }
+  }
+
   @Test
   void endsTheKeysOfSeveralSlotsThatAnotherNodeOwns() throws IOException {
     try (var other = new FakeNode()) {

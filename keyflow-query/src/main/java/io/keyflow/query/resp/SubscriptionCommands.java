@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection's subscription commands and their pushes: Redis's sharded channels, each of which
@@ -39,6 +40,9 @@ final class SubscriptionCommands implements PushWriter {
   private boolean usesShardChannels;
   private boolean isCloseScheduled;
   private boolean expectsRemainingKeys;
+
+  /** The key at which the first {@code SSUBSCRIBE} failed, until a later command confirms it. */
+  private @Nullable String refusedFirstKey;
 
   SubscriptionCommands(
       Channel channel,
@@ -89,8 +93,9 @@ final class SubscriptionCommands implements PushWriter {
             && (outcome == Outcome.INVALID || (hasOneSlot && outcome != Outcome.ISOLATED))) {
           ReadReplies.writeError(query, refusal, writer);
           addedNames.forEach(subscriber::unsubscribe);
-          if (isFirstCommand && outcome == Outcome.OVERLOADED) {
-            endRefusedChannels(names);
+          if (isFirstCommand && outcome != Outcome.INVALID) {
+            refusedFirstKey = names.get(index);
+            scheduleOwnershipCheck(query);
           }
           return;
         }
@@ -102,6 +107,9 @@ final class SubscriptionCommands implements PushWriter {
     }
     for (int index = 0; index < names.size(); index++) {
       startPush("ssubscribe", names.get(index)).writeInteger(counts[index]);
+    }
+    if (refusedFirstKey != null && names.contains(refusedFirstKey)) {
+      refusedFirstKey = null;
     }
     refusedNames.forEach(subscriber::unsubscribe);
     int remainingCount = subscriber.getSubscriptionCount() + refusedNames.size();
@@ -180,28 +188,27 @@ final class SubscriptionCommands implements PushWriter {
 
   /**
    * The connection's first {@code SSUBSCRIBE} may be a resubscription, whose error Lettuce only
-   * logs. A later one gets just the error, or a client that subscribes after each {@code
-   * sunsubscribe} would loop. A RESP2 client would take the push for its next reply, so its
-   * connection is closed instead.
+   * logs. It repeats the command only on a new connection, so this one is closed once this node
+   * owns the key of {@code query}. Jedis would take a push after the error for its next reply.
    */
-  private void endRefusedChannels(List<String> names) {
-    if (writer.isResp3()) {
-      names.forEach(
-          name -> startPush("sunsubscribe", name).writeInteger(subscriber.getSubscriptionCount()));
-    } else {
-      scheduleClose();
-    }
+  private void scheduleOwnershipCheck(Query query) {
+    Runnable check =
+        () -> {
+          if (!channel.isActive() || refusedFirstKey == null) {
+            return;
+          }
+          if (registry.isOwner(query)) {
+            connection.closeAfterReplies();
+          } else {
+            scheduleOwnershipCheck(query);
+          }
+        };
+    var _ = channel.eventLoop().schedule(check, CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** ioredis subscribes again only after a change of the slots or the loss of its connection. */
   private void closeIfNoNodeServes() {
-    if (usesShardChannels && registry.getTableOfRunningJob() == null) {
-      scheduleClose();
-    }
-  }
-
-  private void scheduleClose() {
-    if (!isCloseScheduled) {
+    if (usesShardChannels && !isCloseScheduled && registry.getTableOfRunningJob() == null) {
       isCloseScheduled = true;
       var _ =
           channel

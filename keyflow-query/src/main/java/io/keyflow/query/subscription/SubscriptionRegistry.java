@@ -117,6 +117,11 @@ public final class SubscriptionRegistry {
     return null;
   }
 
+  /** Returns whether this node would accept a subscription to {@code query}, if it has memory. */
+  public boolean isOwner(Query query) {
+    return checkTarget(query) == null;
+  }
+
   /** Charges the budget and returns null, or returns the refusal. */
   @Nullable QueryResult chargeBudget(Query query) {
     return budget.tryAcquire(query.getKeyLength())

@@ -12,21 +12,12 @@ class SubscriptionMemoryTest {
       IntStream.range(100, 300).mapToObj(index -> "{k}" + index).toList();
   private static final String RESUBSCRIPTION = "SSUBSCRIBE " + String.join(" ", KEYS) + "\n";
 
-  /** Lettuce passes no error of its automatic resubscription to the application. */
+  /** Jedis returns the connection to its pool, and would take a push for its next reply. */
   @Test
-  void endsTheChannelsOfARefusedResubscription() {
-    String replies = collectReplies("HELLO 3\n" + RESUBSCRIPTION);
+  void sendsNoPushAfterTheErrorInResp3() {
+    String replies = collectReplies("HELLO 3\n" + RESUBSCRIPTION + "PING\n");
 
-    assertThat(replies)
-        .contains("fill an eighth of its heap")
-        .contains(KEYS.stream().map(key -> ">3\r\n$12\r\nsunsubscribe\r\n$6\r\n" + key).toList());
-  }
-
-  @Test
-  void answersARetryOnlyWithTheError() {
-    String replies = collectReplies("HELLO 3\n" + RESUBSCRIPTION + RESUBSCRIPTION);
-
-    assertThat(replies).containsOnlyOnce(KEYS.getLast()).endsWith("add workers.\r\n");
+    assertThat(replies).endsWith("add workers.\r\n+PONG\r\n");
   }
 
   @Test
