@@ -1,6 +1,7 @@
 package io.keyflow.api.graph;
 
 import io.keyflow.api.metrics.JobMetric;
+import io.keyflow.codec.JobRecords;
 import java.util.List;
 
 /**
@@ -32,5 +33,10 @@ public record JobGraph(
   /** Returns the names of all views in stage order. The first is the default view. */
   public List<String> getViewNames() {
     return stages.stream().flatMap(stage -> stage.views().stream()).map(View::name).toList();
+  }
+
+  /** Returns the signatures of this process's records whose Jackson creators the codecs ignore. */
+  public static List<String> listRecordsWithCreators() {
+    return JobRecords.listSignatures();
   }
 }

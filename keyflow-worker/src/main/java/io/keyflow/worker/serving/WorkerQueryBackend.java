@@ -1,7 +1,6 @@
 package io.keyflow.worker.serving;
 
 import io.keyflow.api.graph.JobGraph;
-import io.keyflow.codec.JobRecords;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.query.backend.AttemptLocations;
 import io.keyflow.query.backend.BackendReader;
@@ -93,7 +92,7 @@ public final class WorkerQueryBackend implements QueryBackend {
 
   @Override
   public List<String> listJobRecords() {
-    return JobRecords.listSignatures();
+    return JobGraph.listRecordsWithCreators();
   }
 
   @Override
