@@ -2,13 +2,14 @@ package io.keyflow.client.transport;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.JsonReader;
 import io.keyflow.client.router.Cancellable;
 import io.keyflow.client.router.QueryTransport.PushListener;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The key subscriptions of all clients that share a connection.
@@ -51,7 +52,7 @@ final class PushSubscriptions {
     if (listener == null || push.getPushFields().get(0).equals("sunsubscribe")) {
       endSubscription(id, "the worker no longer owns the key", true);
     } else if (Arrays.mismatch(payload, ERROR_PREFIX) == ERROR_PREFIX.length) {
-      listener.onViewFailure(JsonMapper.shared().readTree(payload).path("error").asString());
+      listener.onViewFailure(parseError(payload));
     } else {
       listener.onAnswer(connection.parseEnvelope(payload));
     }
@@ -61,6 +62,12 @@ final class PushSubscriptions {
     List<PushListener> listeners = List.copyOf(listenersById.values());
     listenersById.clear();
     listeners.forEach(listener -> listener.onFailure(cause, retryable));
+  }
+
+  /** The first use of Jackson's mapper would block the event loop while it loads its classes. */
+  private static String parseError(byte[] payload) {
+    int length = payload.length - ERROR_PREFIX.length - "}".length();
+    return new JsonReader().readDocument(Codecs.STRING, payload, ERROR_PREFIX.length, length);
   }
 
   private void endSubscription(String id, String cause, boolean retryable) {

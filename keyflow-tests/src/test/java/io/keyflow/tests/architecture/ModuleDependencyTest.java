@@ -63,6 +63,17 @@ class ModuleDependencyTest {
         .check(CLASSES);
   }
 
+  /** Loading Jackson's mapper delays every connection of the loop, for seconds on busy cores. */
+  @Test
+  void eventLoopsOfTheClientDoNotUseJackson() {
+    noClasses()
+        .that()
+        .resideInAnyPackage("io.keyflow.client.router..", "io.keyflow.client.transport..")
+        .should()
+        .dependOnClassesThat(resideInAPackage("tools.jackson.."))
+        .check(CLASSES);
+  }
+
   @Test
   void onlyOperatorsUseInternalsOfState() {
     noClasses()
