@@ -15,3 +15,5 @@ Skipping the delays whenever the stage had held some key was discarded: a short 
 So is an item whose barrier the history has omitted, or whose payload or timestamp differs in the replay.
 
 **Test.** `DataflowFallbackHeldKeyTest.doesNotRepeatTheRetriesOfARejectedEvent` and `retriesAnEventThatFailsOnlyInTheReplay`.
+
+**Rerun.** On real processes, keys were answered after 0.4 s and 0.3 s.

@@ -9,3 +9,5 @@
 **Fix.** It then polls the tasks for the events and offsets that are still rejected if they fail (`ACTION_COUNT_UNRESOLVED`). After 30 s without progress, the outcome is pending.
 
 **Test.** `HeldEventRecordsTest.takesItsCheckpointAfterTheEventsBehindTheSelectedOnes`, `HeldKeysTest.countsTheItemsBehindARejectedEventUntilTheyAreResolved` and `DataflowSourceFailureTest`.
+
+**Rerun.** On real processes, all 4,000 events were listed and applied, in two of two runs. Source records were checked only in the unit test.

@@ -12,3 +12,5 @@ Applying the events at `savepoint --stop` was discarded, because a resumed job w
 **Cost.** Such an upgrade needs the fallback to end first, which `keyflow restore` can force. The check covers all inputs of the stage, also one without deferred events.
 
 **Test.** `UpgradeCheckTest.refusesAnEventTypeToWhichDeferredEventsCannotBeConverted` and `DataflowDeferredEventTest.recordsTheInputsOnlyWhileEventsAreDeferred`.
+
+**Rerun.** On real processes, the upgrade was refused. After `keyflow restore` with the previous jar it was accepted, and the state was exact.
