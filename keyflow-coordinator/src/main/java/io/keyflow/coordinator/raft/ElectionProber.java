@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
@@ -45,7 +46,13 @@ record ElectionProber(RaftServer.Division division) implements Runnable {
 
   /** Returns false unless this member leads. */
   private boolean isRespondingFollower(RaftPeerId peerId) {
-    return division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList().stream()
+    RoleInfoProto role;
+    try {
+      role = division.getInfo().getRoleInfoProto();
+    } catch (IllegalStateException _) {
+      return false; // The term has risen, and this leader is about to step down.
+    }
+    return role.getLeaderInfo().getFollowerInfoList().stream()
         .anyMatch(
             follower ->
                 follower.getId().getId().equals(peerId.toByteString())
