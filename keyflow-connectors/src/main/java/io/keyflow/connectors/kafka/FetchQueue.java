@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.apache.kafka.common.KafkaException;
@@ -30,6 +31,7 @@ final class FetchQueue {
 
   private final Queue<Response> responses = new ArrayDeque<>();
   private final BatchDecoder decoder;
+  private final RecordSampler sampler = new RecordSampler();
   private final Consumer<ByteBuffer> bufferRelease;
   private boolean isBatchOpen;
   private int remainingRecordCount;
@@ -123,9 +125,11 @@ final class FetchQueue {
     PartitionState partition = batch.partition();
     RecordBatch header = batch.records().header();
     long startPosition = partition.getPosition();
+    boolean isSkipped = false;
     if (!isBatchOpen) {
       decoder.verifyBatch(batch.records());
-      if (batch.filter().acceptBatch(header) && header.lastOffset() >= startPosition) {
+      isSkipped = !batch.filter().acceptBatch(header);
+      if (!isSkipped && header.lastOffset() >= startPosition) {
         decoder.openBatch(batch.records());
       }
       if (header instanceof DefaultRecordBatch current
@@ -151,6 +155,11 @@ final class FetchQueue {
     }
     if (hasDeliveredRecords) {
       partition.recordLastRecord(decoder.getOffset(), decoder.computeRecordChecksum());
+    } else if (isSkipped && partition.getPosition() > startPosition) {
+      // A restored broker can assign the offsets of aborted records and markers again.
+      sampler
+          .findChecksum(List.of(batch.records()), header.baseOffset())
+          .ifPresent(checksum -> partition.recordLastRecord(header.baseOffset(), checksum));
     }
     return canDeliver();
   }

@@ -36,7 +36,10 @@ record LogFingerprint(List<EpochStart> epochs, RecordSample lastRecord) {
   private static final Pattern FORMAT =
       Pattern.compile("v1 end=(\\d+) epochs=(\\S*) record=" + SAMPLE_FORMAT);
 
-  /** A delivered record's offset and {@link BatchDecoder#computeRecordChecksum}. */
+  /**
+   * The offset and {@link BatchDecoder#computeRecordChecksum} of a record, which can be aborted or
+   * a marker.
+   */
   record RecordSample(long offset, int checksum) {
     static final RecordSample NONE = new RecordSample(-1, 0);
 
@@ -115,7 +118,7 @@ record LogFingerprint(List<EpochStart> epochs, RecordSample lastRecord) {
     return new LogFingerprint(List.copyOf(newEpochs), lastRecord);
   }
 
-  /** Records the last delivered record, which belongs to the last epoch. */
+  /** Records a sample of the last batch that was read, which belongs to the last epoch. */
   LogFingerprint withRecord(RecordSample sample) {
     if (epochs.isEmpty() || epochs.getLast().sample.isPresent()) {
       return new LogFingerprint(epochs, sample);

@@ -3,6 +3,7 @@ package io.keyflow.connectors.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,6 +14,8 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.ControlRecordType;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
@@ -20,6 +23,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 final class FakePartition {
   private final NavigableMap<Long, MemoryRecords> batchesByOffset = new TreeMap<>();
   private final NavigableMap<Integer, Long> startOffsetsByEpoch = new TreeMap<>(Map.of(0, 0L));
+  private final List<FetchResponseData.AbortedTransaction> abortedTransactions = new ArrayList<>();
   private int leaderId;
   private int preferredReplicaId = -1;
   private long startOffset;
@@ -58,11 +62,44 @@ final class FakePartition {
     endOffset++;
   }
 
+  /** Appends a record of an aborted transaction, and optionally the marker that ends it. */
+  synchronized void appendAbortedValue(String value, boolean hasMarker) {
+    long producerId = 7;
+    abortedTransactions.add(
+        new FetchResponseData.AbortedTransaction()
+            .setProducerId(producerId)
+            .setFirstOffset(endOffset));
+    batchesByOffset.put(
+        endOffset,
+        MemoryRecords.withTransactionalRecords(
+            endOffset,
+            Compression.NONE,
+            producerId,
+            (short) 0,
+            0,
+            getLeaderEpoch(),
+            new SimpleRecord(0, value.getBytes(UTF_8))));
+    endOffset++;
+    if (hasMarker) {
+      batchesByOffset.put(
+          endOffset,
+          MemoryRecords.withEndTransactionMarker(
+              endOffset,
+              0,
+              getLeaderEpoch(),
+              producerId,
+              (short) 0,
+              new EndTransactionMarker(ControlRecordType.ABORT, 0)));
+      endOffset++;
+    }
+  }
+
   /** Starts {@code epoch} on a leader whose log ends at {@code newEndOffset}. -1 is no leader. */
   synchronized void electLeader(int brokerId, int epoch, long newEndOffset) {
     leaderId = brokerId;
     endOffset = newEndOffset;
     batchesByOffset.tailMap(newEndOffset).clear();
+    abortedTransactions.removeIf(transaction -> transaction.firstOffset() >= newEndOffset);
     startOffsetsByEpoch.values().removeIf(offset -> offset >= newEndOffset);
     startOffsetsByEpoch.put(epoch, newEndOffset);
   }
@@ -160,7 +197,9 @@ final class FakePartition {
     List<MemoryRecords> batches = List.copyOf(batchesByOffset.tailMap(offset).values());
     var buffer = ByteBuffer.allocate(batches.stream().mapToInt(MemoryRecords::sizeInBytes).sum());
     batches.forEach(batch -> buffer.put(batch.buffer()));
-    return response.setRecords(MemoryRecords.readableRecords(buffer.flip()));
+    return response
+        .setAbortedTransactions(List.copyOf(abortedTransactions))
+        .setRecords(MemoryRecords.readableRecords(buffer.flip()));
   }
 
   private Errors checkLeader(int brokerId, int epoch) {

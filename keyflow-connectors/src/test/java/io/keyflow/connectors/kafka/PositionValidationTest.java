@@ -101,6 +101,37 @@ class PositionValidationTest {
     assertLossAndRepair("offsets 1 to 2", newValues.split(" "));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void detectsARestoredClusterThatHasLostOnlyAnAbortedTransaction(boolean hasMarker)
+      throws IOException {
+    readFromStart("a");
+    partition.electLeader(0, 2, 1);
+    partition.appendAbortedValue("b", hasMarker);
+    assertThat(readToEnd()).isEmpty();
+    ResumePosition checkpoint = reader.getResumePosition(0);
+
+    partition.electLeader(0, 2, 1);
+    partition.appendValues("x", "y", "z");
+    recoverOnNewReader(checkpoint);
+
+    assertLossAndRepair("offsets 1 to " + (hasMarker ? 2 : 1), "x", "y", "z");
+  }
+
+  @Test
+  void continuesAfterAnAbortedTransactionAndALeaderChange() throws IOException {
+    readFromStart("a");
+    partition.appendAbortedValue("b", /* hasMarker= */ true);
+    assertThat(readToEnd()).isEmpty();
+    ResumePosition checkpoint = reader.getResumePosition(0);
+    partition.electLeader(1, 2, 3);
+    partition.appendValues("c");
+
+    assertThat(verifyPosition(checkpoint)).isEmpty();
+    recoverOnNewReader(checkpoint);
+    assertThat(readToEnd()).containsExactly("c");
+  }
+
   @Test
   void findsTheStartOfAReusedEpochAfterAFurtherLeaderChange() throws IOException {
     readFromStart("a");
