@@ -31,6 +31,10 @@ final class FileCursor {
   private final int splitIndex;
   private final EditDetector editDetector;
   private final FileFingerprint regainFingerprint;
+
+  /** The stored fingerprint if it ends after the start position, and otherwise an empty one. */
+  private final FileFingerprint deliveredFingerprint;
+
   private long position;
   private FileFingerprint fingerprint;
   private @Nullable ResumePosition resumePosition;
@@ -45,10 +49,12 @@ final class FileCursor {
       throws SplitUnavailableException {
     this.sourcePath = sourcePath;
     this.split = start.position();
-    this.fingerprint = FileFingerprint.parseFingerprint(start);
+    FileFingerprint stored = FileFingerprint.parseFingerprint(start);
+    boolean isAhead = stored.endOffset() > split.offset();
+    this.fingerprint = isAhead ? FileFingerprint.EMPTY : stored;
+    this.deliveredFingerprint = isAhead ? stored : FileFingerprint.EMPTY;
     this.regainFingerprint =
-        FileFingerprint.parseFingerprint(
-            new ResumePosition(split.withOffset(Long.MAX_VALUE), start.regainFingerprint()));
+        FileFingerprint.parseFingerprint(new ResumePosition(split, start.regainFingerprint()));
     this.editDetector = new EditDetector(budget);
     this.splitIndex = splitIndex;
     this.position = split.offset();
@@ -61,8 +67,12 @@ final class FileCursor {
   /** Returns the same object until the position or its fingerprint changes. */
   ResumePosition getResumePosition() {
     if (resumePosition == null || resumePosition.position().offset() != position) {
-      resumePosition =
-          new ResumePosition(split.withOffset(position), fingerprint.formatFingerprint());
+      // From one batch on, the computed fingerprint identifies the file, and survives a seek.
+      FileFingerprint saved =
+          fingerprint.endOffset() < Math.min(deliveredFingerprint.endOffset(), BATCH_BYTES)
+              ? deliveredFingerprint
+              : fingerprint;
+      resumePosition = new ResumePosition(split.withOffset(position), saved.formatFingerprint());
     }
     return resumePosition;
   }
@@ -140,11 +150,8 @@ final class FileCursor {
           "the lines at offsets 0 to %d were edited after they were read"
               .formatted(fingerprint.endOffset() - 1));
     }
-    if (position < regainFingerprint.endOffset() && !regainFingerprint.matchesTail(file)) {
-      throw createUnavailableError(
-          "it no longer has the lines up to offset %d, which were read before a recovery"
-              .formatted(regainFingerprint.endOffset() - 1));
-    }
+    requireUnreadLines(file, deliveredFingerprint);
+    requireUnreadLines(file, regainFingerprint);
     FileFingerprint verified = editDetector.getVerifiedFingerprint();
     if (verified != null && fingerprint.isFormatV1()) {
       fingerprint = fingerprint.withPrefixesOf(verified);
@@ -160,6 +167,14 @@ final class FileCursor {
     fingerprint = fingerprint.extendTo(Math.min(position, batchEnd), batch);
     resumePosition = null;
     return true;
+  }
+
+  private void requireUnreadLines(JsonLinesFile file, FileFingerprint expected) throws IOException {
+    if (position < expected.endOffset() && !expected.matchesTail(file)) {
+      throw createUnavailableError(
+          "it no longer has the lines up to offset %d, which were read before a recovery or a retry"
+              .formatted(expected.endOffset() - 1));
+    }
   }
 
   /** Delivers the lines of {@code batch} from the position. Blank lines only advance it. */

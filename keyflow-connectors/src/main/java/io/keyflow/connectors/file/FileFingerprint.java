@@ -46,7 +46,10 @@ record FileFingerprint(
       Pattern.compile(
           "v[12] end=(\\d+) head=(\\p{XDigit}{1,16}) tail=(\\p{XDigit}{1,8}) line=(\\p{XDigit}{1,8})(?: prefixes=((?:\\p{XDigit}{8}){0,9}))?");
 
-  /** Returns the stored fingerprint, or {@link #EMPTY} if it covers unread bytes. */
+  /**
+   * Returns the stored fingerprint. It ends after the position if a record blocks the file, because
+   * the reader has delivered later ones.
+   */
   static FileFingerprint parseFingerprint(ResumePosition stored) throws SplitUnavailableException {
     if (stored.fingerprint().isEmpty()) {
       return EMPTY;
@@ -58,16 +61,14 @@ record FileFingerprint(
               .formatted(stored.position().splitId(), stored.fingerprint()));
     }
     String prefixes = requireNonNullElse(fields.group(5), "");
-    var fingerprint =
-        new FileFingerprint(
-            Long.parseLong(requireNonNull(fields.group(1))),
-            Long.parseUnsignedLong(requireNonNull(fields.group(2)), 16),
-            Integer.parseUnsignedInt(requireNonNull(fields.group(3)), 16),
-            Integer.parseUnsignedInt(requireNonNull(fields.group(4)), 16),
-            IntStream.range(0, prefixes.length() / 8)
-                .mapToObj(index -> HexFormat.fromHexDigits(prefixes, 8 * index, 8 * index + 8))
-                .toList());
-    return fingerprint.endOffset > stored.position().offset() ? EMPTY : fingerprint;
+    return new FileFingerprint(
+        Long.parseLong(requireNonNull(fields.group(1))),
+        Long.parseUnsignedLong(requireNonNull(fields.group(2)), 16),
+        Integer.parseUnsignedInt(requireNonNull(fields.group(3)), 16),
+        Integer.parseUnsignedInt(requireNonNull(fields.group(4)), 16),
+        IntStream.range(0, prefixes.length() / 8)
+            .mapToObj(index -> HexFormat.fromHexDigits(prefixes, 8 * index, 8 * index + 8))
+            .toList());
   }
 
   /** Hashes the last block of the line that ends at {@code endIndex}, without trailing blanks. */

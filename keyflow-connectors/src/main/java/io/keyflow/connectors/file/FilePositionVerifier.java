@@ -64,10 +64,11 @@ final class FilePositionVerifier implements PositionVerifier {
                     .formatted(offset, file.getSize())));
       }
       FileFingerprint expected = FileFingerprint.parseFingerprint(stored);
-      if (file.getSize() >= offset && matchesFile(expected, file)) {
+      if (file.getSize() >= Math.max(offset, expected.endOffset()) && matchesFile(expected, file)) {
         return Optional.empty();
       }
-      OptionalLong lastLineEnd = findLastLineEnd(expected, file);
+      boolean isAhead = expected.endOffset() > offset;
+      OptionalLong lastLineEnd = isAhead ? OptionalLong.empty() : findLastLineEnd(expected, file);
       if (lastLineEnd.isEmpty()
           && expected.findDifferentPrefix(readFirstBytes(file)).stream()
               .anyMatch(size -> size <= offset / 2)) {
@@ -79,6 +80,13 @@ final class FilePositionVerifier implements PositionVerifier {
       }
       long newOffset =
           lastLineEnd.isPresent() ? lastLineEnd.getAsLong() : findLineStart(file, offset);
+      if (isAhead && newOffset == offset) {
+        return Optional.of(
+            new Repair(
+                position,
+                "it was changed while its lines at offsets %1$d to %2$d waited to be processed; reading continues with the present lines from offset %1$d"
+                    .formatted(offset, expected.endOffset() - 1)));
+      }
       return Optional.of(
           new Repair(
               position.withOffset(newOffset),
@@ -100,7 +108,7 @@ final class FilePositionVerifier implements PositionVerifier {
     FileFingerprint expected = FileFingerprint.parseFingerprint(read);
     try (JsonLinesFile file = JsonLinesFile.openSplit(sourcePath, splitId)) {
       boolean hasSameStart = expected.findDifferentPrefix(readFirstBytes(file)).isEmpty();
-      boolean isShorter = file.getSize() < read.position().offset();
+      boolean isShorter = file.getSize() < Math.max(read.position().offset(), expected.endOffset());
       if (!hasSameStart) {
         return Match.NONE;
       }
@@ -320,6 +328,6 @@ final class FilePositionVerifier implements PositionVerifier {
 
   /** Returns the start of the first line at or after {@code offset}, or the file's size. */
   private static long findLineStart(JsonLinesFile file, long offset) throws IOException {
-    return Math.min(file.getSize(), file.findLineEnd(offset - 1) + 1);
+    return offset == 0 ? 0 : Math.min(file.getSize(), file.findLineEnd(offset - 1) + 1);
   }
 }

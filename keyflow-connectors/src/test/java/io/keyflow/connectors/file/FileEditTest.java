@@ -110,6 +110,25 @@ class FileEditTest {
     assertThat(source.createPositionVerifier().verifyPosition(expected)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, '[2,2]'", "8, '[2,2]'", "8, '[7]'", "8, ''"})
+  void continuesAtABlockingRecordOnceItsEditIsAccepted(int offset, String replacement)
+      throws IOException {
+    String content = readNumberedLines(5);
+    ResumePosition end = reader.getResumePosition(0);
+    var blocked = new ResumePosition(end.position().withOffset(offset), end.fingerprint());
+    assertThat(source.createPositionVerifier().verifyPosition(blocked)).isEmpty();
+
+    String edited = content.replace("[2]", replacement);
+    Files.writeString(file, edited);
+    resumeOnNewReader(blocked);
+
+    assertEditReported();
+    reader.assignSplits(List.of(findRepair().position()));
+    assertThat(readToEnd())
+        .isEqualTo(edited.substring(offset).lines().filter(line -> !line.isEmpty()).toList());
+  }
+
   @Test
   void readsOtherFilesWhileOneIsMissing() throws IOException {
     readNumberedLines(1);

@@ -574,6 +574,33 @@ class FileRotationTest implements RecordHandler {
         .containsExactly("log.1");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1000", "1, 1000", "20, 1000", "20, 30", "20, 5"})
+  void continuesAFileThatIsRotatedWhileARecordBlocksIt(int processedCount, int newEventCount)
+      throws IOException {
+    writeFile("log", HEADER, processedCount);
+    long blockedOffset = Files.size(directory.resolve("log"));
+    appendEvents("log", 20);
+    readDirectory();
+    readEvents.subList(processedCount, readEvents.size()).clear();
+    input =
+        input.toBuilder()
+            .setSplits(0, input.getSplits(0).toBuilder().setNextOffset(blockedOffset))
+            .build();
+    renameFile("log", "log.1");
+    writeFile("log", HEADER, newEventCount);
+
+    try (SourceReader reader = new JsonLinesSource(directory).createReader()) {
+      ResumePosition blocked = convertPosition(input.getSplits(0));
+      reader.resumeSplits(List.of(blocked));
+      assertThatThrownBy(() -> reader.poll(Duration.ZERO, this))
+          .isInstanceOf(SplitUnavailableException.class);
+      assertThat(reader.getResumePosition(0)).isEqualTo(blocked);
+    }
+    readDirectory();
+    assertEventsAreReadOnce();
+  }
+
   @Test
   void doesNotReplayAnotherFileIfTheRotatedOneIsDeleted() throws IOException {
     fallBackToHeader("log", 500);
@@ -665,7 +692,9 @@ class FileRotationTest implements RecordHandler {
     for (SplitPosition.Builder split : next.getSplitsBuilderList()) {
       try (SourceReader reader = source.createReader()) {
         reader.resumeSplits(List.of(convertPosition(split.build())));
-        reader.poll(Duration.ZERO, this);
+        if (reader.poll(Duration.ZERO, this) == 0) {
+          reader.poll(Duration.ZERO, this); // The first one may only compute the fingerprint.
+        }
         split
             .setNextOffset(reader.getPosition(0))
             .setFingerprint(reader.getResumePosition(0).fingerprint());
