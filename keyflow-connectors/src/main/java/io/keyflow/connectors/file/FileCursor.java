@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * line.
  */
 final class FileCursor {
-  private static final int BATCH_BYTES = 256 << 10;
+  static final int BATCH_BYTES = 256 << 10;
   private static final int REJECTED_PREFIX_BYTES = 1024;
 
   /** A partial line that does not grow for this long is reported. */

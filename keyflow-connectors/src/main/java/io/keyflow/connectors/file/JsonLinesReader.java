@@ -15,11 +15,14 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the assigned files in round-robin order, one batch per poll.
+ * Reads the assigned files in round-robin order. A poll has one batch, or those of several files
+ * that have few new lines, because the task's work for each poll grows with the number of files.
  *
  * <p>Thread ownership: see {@link SourceReader}.
  */
 final class JsonLinesReader implements SourceReader {
+  private static final int MAX_POLLED_FILE_COUNT = 64;
+
   private final Path sourcePath;
   private final Semaphore wakeUpSignal = new Semaphore(0);
   private final EditDetector.Budget editDetectionBudget = new EditDetector.Budget();
@@ -54,12 +57,14 @@ final class JsonLinesReader implements SourceReader {
       FileCursor cursor = cursors.get(nextCursorIndex);
       nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
       long previousCount = cursor.getDeliveredCount();
+      long previousOffset = cursor.getPosition();
       boolean hasProgress = cursor.readBatch(handler, maxPollBytes);
       int recordCount = (int) (cursor.getDeliveredCount() - previousCount);
-      if (recordCount > 0
-          || (hasProgress
-              && (wakeUpSignal.tryAcquire() || System.nanoTime() - deadlineNanos >= 0))) {
-        return recordCount;
+      if (recordCount > 0) {
+        return recordCount + readFollowingFiles(handler, cursor.getPosition() - previousOffset);
+      }
+      if (hasProgress && (wakeUpSignal.tryAcquire() || System.nanoTime() - deadlineNanos >= 0)) {
+        return 0;
       }
       unchangedCount = hasProgress ? 0 : unchangedCount + 1;
       failure = failure == null ? cursor.getFailure() : failure;
@@ -69,6 +74,32 @@ final class JsonLinesReader implements SourceReader {
       throw failure;
     }
     return 0;
+  }
+
+  /**
+   * Continues a poll that has {@code firstBatchBytes}, until it is full or a file has no record.
+   */
+  private int readFollowingFiles(RecordHandler handler, long firstBatchBytes) {
+    // Half of a batch, so that a file with a backlog ends the poll although its last line is cut.
+    long remainingBytes = Math.min(maxPollBytes, FileCursor.BATCH_BYTES / 2) - firstBatchBytes;
+    int recordCount = 0;
+    for (int fileCount = 1;
+        fileCount < Math.min(cursors.size(), MAX_POLLED_FILE_COUNT)
+            && remainingBytes > 0
+            && !handler.shouldEndPoll();
+        fileCount++) {
+      FileCursor cursor = cursors.get(nextCursorIndex);
+      nextCursorIndex = (nextCursorIndex + 1) % cursors.size();
+      long previousCount = cursor.getDeliveredCount();
+      long previousOffset = cursor.getPosition();
+      cursor.readBatch(handler, remainingBytes);
+      if (cursor.getDeliveredCount() == previousCount) {
+        break;
+      }
+      recordCount += (int) (cursor.getDeliveredCount() - previousCount);
+      remainingBytes -= cursor.getPosition() - previousOffset;
+    }
+    return recordCount;
   }
 
   @Override

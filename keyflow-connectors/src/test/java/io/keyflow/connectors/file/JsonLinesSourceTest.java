@@ -153,6 +153,22 @@ class JsonLinesSourceTest {
   }
 
   @Test
+  void readsSeveralShortFilesInOnePollWithinItsLimits() throws IOException {
+    for (int index = 100; index < 200; index++) {
+      appendText(index + ".jsonl", "[" + index + "]\n");
+    }
+    SourceReader reader = createReader(directory);
+    var handler = new CollectingHandler();
+
+    assertThat(reader.poll(Duration.ZERO, handler)).isEqualTo(64);
+    reader.limitPollSize(13);
+    assertThat(reader.poll(Duration.ZERO, handler)).isEqualTo(3);
+    handler.endPollsAfterOneRecord();
+    assertThat(reader.poll(Duration.ZERO, handler)).isOne();
+    assertThat(handler.getValues()).hasSize(68).doesNotHaveDuplicates();
+  }
+
+  @Test
   void endsAPollAtTheHandlersRequest() throws IOException {
     SourceReader reader = createReader(appendText("input.jsonl", "[1]\n[2]\n[3]\n"));
     var handler = new CollectingHandler();
