@@ -10,4 +10,4 @@
 
 **Test.** `ReplicationTransitionsTest.movesTheBarrierHistoryOfARenamedSplit` and `BarrierHistoriesTest`.
 
-**Rerun.** No answer changed in six of eight runs. In the others 8 and 2 did, and so did up to 4 without a rotation. That was the long interval of a job that had been idle.
+**Rerun.** No answer changed in six of eight runs. In the others 8 and 2 did, and so did up to 4 without a rotation. That was [another bug](bug-new-fallback-of-idle-job.md).

@@ -307,10 +307,15 @@ final class DeferredKeys {
       ReplayTimeline.Barrier end = timeline.getBarrier(endIndex);
       long previousMillis = clock.getProcessingMillis(events.get(index - 1).range());
       long intervalMillis = end.maxJobMillis() - start.maxJobMillis();
+      long startMillis = start.minProcessingMillis();
+      if (timeline.getFirstEventMillis(startIndex) > startMillis) {
+        startMillis = timeline.getFirstEventMillis(startIndex);
+        intervalMillis = Math.min(intervalMillis, end.maxProcessingMillis() - startMillis);
+      }
       // A later event can register another delay, so a long interval counts in any case.
       if (intervalMillis >= MAX_BARRIER_INTERVAL_MILLIS
           || (intervalMillis >= delayMillis
-              && start.minProcessingMillis() - previousMillis < delayMillis
+              && startMillis - previousMillis < delayMillis
               && end.maxProcessingMillis() - previousMillis >= delayMillis)) {
         return true;
       }

@@ -181,6 +181,13 @@ public final class ReplayClock {
         Math.max(
             timeline.getBarrier(range.startIndex()).minProcessingMillis(),
             timeline.getResumeMillis(range.startIndex() + 1));
+    if (timer == null) {
+      minMillis =
+          Math.clamp(
+              timeline.getFirstEventMillis(range.startIndex()),
+              minMillis,
+              Math.max(minMillis, millis));
+    }
     return new ReplayedCall(
         this, keyHash, range, millis, isNewInput(range) ? 0 : millis - minMillis, timer);
   }

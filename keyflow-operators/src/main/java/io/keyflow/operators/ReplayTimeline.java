@@ -26,6 +26,8 @@ public final class ReplayTimeline {
    * @param delayedCallJobMillis rises whenever such a call has been applied
    * @param outputWatermarkMillis beyond which the stage kept later ones from advancing, or {@code
    *     Long.MAX_VALUE} if it was idle or that is unknown. This time can decrease
+   * @param firstEventMillis the processing time up to which no event had followed the previous
+   *     barrier, or {@code Long.MIN_VALUE}
    */
   public record Barrier(
       long checkpointId,
@@ -37,7 +39,8 @@ public final class ReplayTimeline {
       long minWatermarkMillis,
       boolean hasDelayedCalls,
       long delayedCallJobMillis,
-      long outputWatermarkMillis) {}
+      long outputWatermarkMillis,
+      long firstEventMillis) {}
 
   private final List<Barrier> barriers;
   private final Map<Integer, NavigableMap<Long, BarrierRange>> rangesBySplit;
@@ -90,7 +93,17 @@ public final class ReplayTimeline {
     return new ReplayTimeline(
         List.of(
             new Barrier(
-                0, startMillis, startMillis, 0, unknown, unknown, unknown, true, 0, Long.MAX_VALUE),
+                0,
+                startMillis,
+                startMillis,
+                0,
+                unknown,
+                unknown,
+                unknown,
+                true,
+                0,
+                Long.MAX_VALUE,
+                unknown),
             new Barrier(
                 1,
                 endMillis,
@@ -101,7 +114,8 @@ public final class ReplayTimeline {
                 unknown,
                 true,
                 0,
-                Long.MAX_VALUE)),
+                Long.MAX_VALUE,
+                unknown)),
         Map.of(),
         false);
   }
@@ -199,6 +213,13 @@ public final class ReplayTimeline {
    */
   long getMaxOutputWatermarkMillis(int index) {
     return maxOutputWatermarks[index];
+  }
+
+  /** Returns a processing time before which no event followed barrier {@code index}, if known. */
+  long getFirstEventMillis(int index) {
+    return index + 1 < barriers.size()
+        ? barriers.get(index + 1).firstEventMillis()
+        : Long.MIN_VALUE;
   }
 
   /** Returns whether delayed calls ran between barrier {@code index} and its predecessor. */

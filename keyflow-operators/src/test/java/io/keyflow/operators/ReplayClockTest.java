@@ -116,7 +116,8 @@ class ReplayClockTest {
                             0,
                             wereTimersLate,
                             wereTimersLate ? 1000 * id : 0,
-                            Long.MAX_VALUE))
+                            Long.MAX_VALUE,
+                            Long.MIN_VALUE))
                 .toList(),
             Map.of(3, new TreeMap<>(Map.of(0L, new BarrierRange(0, 1)))));
     var clock = new ReplayClock(timeline, 11_000, 0, false);

@@ -60,9 +60,9 @@ public final class JobTime {
     if (left.getDeferredInputsCount() > 0) {
       merged.clearDeferredInputs().addAllDeferredInputs(left.getDeferredInputsList());
     }
-    if (left.hasSnapshotTimes()) {
+    if (left.hasSnapshotTimes() && right.hasSnapshotTimes()) {
       merged.setSnapshotTimes(
-          mergeSnapshotTimes(left.getSnapshotTimes(), merged.getSnapshotTimes()));
+          mergeSnapshotTimes(left.getSnapshotTimes(), right.getSnapshotTimes()));
     }
     return merged.build();
   }
@@ -97,6 +97,9 @@ public final class JobTime {
             Math.min(left.getMinEventTimeMillis(), right.getMinEventTimeMillis()))
         .setDelayedCallJobTimeMillis(
             Math.max(left.getDelayedCallJobTimeMillis(), right.getDelayedCallJobTimeMillis()))
+        .setFirstEventMillis(Math.min(left.getFirstEventMillis(), right.getFirstEventMillis()))
+        .setPreviousSnapshotMillis(
+            Math.max(left.getPreviousSnapshotMillis(), right.getPreviousSnapshotMillis()))
         .setHasDelayedCalls(left.getHasDelayedCalls() || right.getHasDelayedCalls())
         .setUsesProcessingTime(left.getUsesProcessingTime() || right.getUsesProcessingTime())
         .build();

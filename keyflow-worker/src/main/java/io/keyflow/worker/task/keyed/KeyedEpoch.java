@@ -56,6 +56,9 @@ final class KeyedEpoch<O> {
   /** A recovery's lag drops by over 500 ms when its last split is confirmed; see CatchUpTracker. */
   private static final long MIN_REPORTED_LAG_DROP_NANOS = 400_000_000;
 
+  /** Omitting shorter periods without events keeps the barrier history small. */
+  private static final long MIN_RECORDED_IDLE_MILLIS = 500;
+
   private final KeyedTask<O> task;
   private final KeyedTask.Definition<O> definition;
   private final Clock clock;
@@ -86,6 +89,8 @@ final class KeyedEpoch<O> {
   /** Whether input after the catch-up marker can be output that a fallback waits for. */
   private boolean hasAwaitedInput;
 
+  private long previousSnapshotMillis;
+  private long firstEventMillis = Long.MAX_VALUE;
   private long forwardedWatermarkMillis = Long.MIN_VALUE;
   private long forwardedTimerLimitMillis = Watermark.NO_TIMER_LIMIT;
   private long forwardedHeldLimitMillis = Long.MAX_VALUE;
@@ -240,7 +245,10 @@ final class KeyedEpoch<O> {
       case RecordBatch _ when !areRetriesPaused && heldEvents.hasReleasedDeferredKeys() -> {
         return Tasklet.RUN_AGAIN; // More input could keep those keys held indefinitely.
       }
-      case RecordBatch _ -> processBatches();
+      case RecordBatch _ -> {
+        firstEventMillis = Math.min(firstEventMillis, wallMillis);
+        processBatches();
+      }
       case Barrier barrier -> takeSnapshot(barrier, wallMillis);
       case Progress progress -> applyProgress(progress);
     }
@@ -399,6 +407,7 @@ final class KeyedEpoch<O> {
         < (times.hasMinTimerDelayMillis() ? times.getMinTimerDelayMillis() : Long.MAX_VALUE)) {
       times.setMinTimerDelayMillis(usage.getMinTimerDelayMillis());
     }
+    recordIdlePeriod(times, wallMillis);
     times.clearOutputWatermarkMillis();
     if (definition.eventTime().forwardsIdleness() && !isOutputIdle) {
       times.setOutputWatermarkMillis(forwardedWatermarkMillis);
@@ -416,6 +425,19 @@ final class KeyedEpoch<O> {
                 hasRunDelayedCalls
                     ? jobMillis
                     : clocks.getSnapshotTimes().getDelayedCallJobTimeMillis()));
+  }
+
+  /** An idle job takes no checkpoints, so the barriers around its next event are far apart (R2). */
+  private void recordIdlePeriod(SnapshotTimes.Builder times, long wallMillis) {
+    long endMillis = Math.min(firstEventMillis, wallMillis);
+    boolean wasIdle =
+        previousSnapshotMillis > 0
+            && endMillis - previousSnapshotMillis >= MIN_RECORDED_IDLE_MILLIS;
+    times
+        .setFirstEventMillis(wasIdle ? endMillis : 0)
+        .setPreviousSnapshotMillis(wasIdle ? previousSnapshotMillis : 0);
+    previousSnapshotMillis = wallMillis;
+    firstEventMillis = Long.MAX_VALUE;
   }
 
   /**

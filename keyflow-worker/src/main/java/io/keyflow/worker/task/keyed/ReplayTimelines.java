@@ -56,11 +56,26 @@ final class ReplayTimelines {
     List<ReplayTimeline.Barrier> barriers = new ArrayList<>();
     var latest =
         new ReplayTimeline.Barrier(
-            0, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, UNKNOWN, false, 0, Long.MAX_VALUE);
+            0,
+            UNKNOWN,
+            UNKNOWN,
+            UNKNOWN,
+            UNKNOWN,
+            UNKNOWN,
+            UNKNOWN,
+            false,
+            0,
+            Long.MAX_VALUE,
+            UNKNOWN);
     for (BarrierHistory.Barrier barrier : history.getBarriersList()) {
       for (StageWatermark stage : barrier.getStagesList()) {
         if (stage.getStage().equals(stageName)) {
           SnapshotTimes times = stage.getSnapshotTimes();
+          // The history can omit the snapshot's predecessor, and a retry is no arrival.
+          boolean wasIdle =
+              times.getFirstEventMillis() > 0
+                  && times.getPreviousSnapshotMillis() == latest.maxProcessingMillis()
+                  && !latest.hasDelayedCalls();
           latest =
               new ReplayTimeline.Barrier(
                   barrier.getCheckpointId(),
@@ -74,7 +89,8 @@ final class ReplayTimelines {
                   Math.max(latest.delayedCallJobMillis(), times.getDelayedCallJobTimeMillis()),
                   times.hasOutputWatermarkMillis()
                       ? times.getOutputWatermarkMillis()
-                      : Long.MAX_VALUE);
+                      : Long.MAX_VALUE,
+                  wasIdle ? times.getFirstEventMillis() : UNKNOWN);
           barriers.add(latest);
         }
       }

@@ -1,0 +1,15 @@
+# Bug new: a fallback of a job that had been idle omitted timeouts, or waited for timers
+
+**Found by** a developer (a model), in the control runs of [another fix](bug-new-rotation-clears-history.md). It was part of `fallback-unknown-times`.
+
+**Symptom.** After a restart of all nodes, up to 4 of 60 keys lacked a timeout that had fired, in five of six runs. In a unit test, one event with a timer of 7 s after 8 s without input kept queries refused for 6.7 s.
+
+**Cause.** An idle job takes no replicated checkpoints, so the barriers around its next event are far apart. The event could have had any time between them: its key saw the present, and its timers were awaited.
+
+**Fix.** A snapshot records until when the stage had no event, and the replay omits that period from the interval.
+
+**Cost.** Two fields in `SnapshotTimes`, set only after 500 ms without events, and one comparison for each step of a task.
+
+**Test.** `DataflowFallbackIdleTest`.
+
+**Rerun.** No answer changed in three runs.
