@@ -12,3 +12,6 @@ Another class, and another version of the job's class, keep their creators. So d
 **Cost.** One more pipelined command per connection. A listed record is buffered while it is decoded. A job without such records has the same mapper as before. Not timed.
 
 **Test.** `AnnotatedRecordTest.keepsAValueThatACreatorWouldChange`, which was an expected failure, and `ignoresTheCreatorsOfNestedRecordsAndSubtypes`. `JobRecordIT` checks a read and a push on real processes. All three fail without the fix.
+
+**A second tester (a model)** found, before this fix, that a delegating factory dropped a component, and that an empty generic component was refused or got the creator's default.
+The list includes delegating creators, and a listed record's generic component may be absent. `keepsEmptyTypeArgumentsOfRecordsWithCreators` failed without the latter. On real processes, those five records are equal.

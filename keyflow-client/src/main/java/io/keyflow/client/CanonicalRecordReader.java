@@ -11,6 +11,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
+import java.lang.reflect.TypeVariable;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -36,7 +37,13 @@ final class CanonicalRecordReader {
   private final List<Component> components;
   private final Constructor<?> constructor;
 
-  CanonicalRecordReader(JavaType type, TypeFactory types) {
+  /**
+   * Creates a reader of {@code type}.
+   *
+   * @param isJobRecord whether the job has this class, and so omits a generic component only if its
+   *     type argument is optional. Reflection does not show a {@code Nullable} on that argument
+   */
+  CanonicalRecordReader(JavaType type, TypeFactory types, boolean isJobRecord) {
     List<RecordComponent> declared =
         List.of(requireNonNull(type.getRawClass().getRecordComponents()));
     names = declared.stream().map(JsonNames::getName).toList();
@@ -46,7 +53,9 @@ final class CanonicalRecordReader {
                 component ->
                     new Component(
                         types.resolveMemberType(component.getGenericType(), type.getBindings()),
-                        isOptional(component),
+                        isOptional(component)
+                            || (isJobRecord
+                                && component.getGenericType() instanceof TypeVariable<?>),
                         CodecAnnotations.findWireConverter(component)))
             .toList();
     try {

@@ -76,7 +76,7 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
             isJobRecord
                 || hiddenComponents.stream()
                     .allMatch(CanonicalRecordReader::distinguishesNullFromAbsent),
-            new CanonicalRecordReader(genericType, types),
+            new CanonicalRecordReader(genericType, types, isJobRecord),
             createBoundNameFilter(type));
   }
 

@@ -352,6 +352,35 @@ class AnnotatedRecordTest {
             List.of(new Weighed(1), new Weighed(2)), Optional.of(new DelegatedWeight(3)), null));
   }
 
+  record Cell<T>(T item, int count) {
+    @JsonCreator
+    static <T> Cell<T> create(@JsonProperty("item") T item) {
+      return new Cell<>(item, 0);
+    }
+  }
+
+  record Tagged<T>(String id, T tag) {
+    @JsonCreator
+    static Tagged<Omittable<String>> create(@JsonProperty("id") String id) {
+      return new Tagged<>(id, Omittable.of("default"));
+    }
+  }
+
+  record Cells(
+      Cell<Optional<String>> optional,
+      Cell<@Nullable String> nullable,
+      Tagged<Omittable<String>> omittable) {}
+
+  @Test
+  void keepsEmptyTypeArgumentsOfRecordsWithCreators() {
+    assertRoundTripWithJobRecords(
+        Cells.class,
+        new Cells(
+            new Cell<>(Optional.empty(), 1),
+            new Cell<>(null, 2),
+            new Tagged<>("id", Omittable.absent())));
+  }
+
   @Test
   void appliesTheCreatorOfAnotherVersionOfTheJobsRecord() {
     var reader =
