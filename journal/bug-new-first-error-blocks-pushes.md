@@ -10,6 +10,8 @@
 
 **Cost.** None.
 
-**Test.** `ModuleDependencyTest.eventLoopsOfTheClientDoNotUseJackson`.
+**Test.** `ModuleDependencyTest.eventLoopsOfTheClientDoNotUseJackson` fails without the fix.
+
+**Rerun.** In one run with the same load, the longest gap between pushes around the first error was 0.09 s.
 
 The late first pushes of those runs are [bug 112](bug-112-chaos-limits.md): the client's reads took as long then.

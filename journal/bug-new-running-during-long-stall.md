@@ -8,4 +8,4 @@
 
 **Test.** `PausedWorkerScenarioTest.doesNotReportRunningWhileAWorkerOfAStarvedMachineAnswersNothing` fails without the fix, for a pause and for a missing lease.
 
-**Not reproduced.** In those runs, a drain of all but one worker also refused keys for 3.3 s. In seven simulated drains of three of four slow or half-paused workers, no key waited for over 213 ms.
+In those runs, keys were also refused for 3.3 s around a drain of all but one worker, which has [another cause](bug-new-saturated-cores.md).

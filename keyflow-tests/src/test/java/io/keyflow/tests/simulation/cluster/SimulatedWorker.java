@@ -55,6 +55,7 @@ public final class SimulatedWorker {
   private boolean isProbing;
   private long clockStopEndMillis;
   private long clockStopNanos = -1;
+  private Duration queryCost = Duration.ZERO;
   private long everyCallHangsUntilNanos;
 
   SimulatedWorker(SimulatedCluster cluster, SimulatedProcess process, int index) {
@@ -172,6 +173,11 @@ public final class SimulatedWorker {
 
   public void setRecordCost(Duration recordCost) {
     this.recordCost = recordCost;
+  }
+
+  /** Makes each client's read of an existing key occupy the query thread for {@code queryCost}. */
+  public void setQueryCost(Duration queryCost) {
+    this.queryCost = queryCost;
   }
 
   public FaultPeriod getSlowdown() {
@@ -341,6 +347,7 @@ public final class SimulatedWorker {
 
   private void injectViewFaults() {
     if (!isProbing) {
+      process.getClock().addTaskCost(queryCost);
       queryHang.suspendCaller();
     }
   }

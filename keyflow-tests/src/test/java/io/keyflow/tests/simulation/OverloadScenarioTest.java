@@ -1,0 +1,106 @@
+package io.keyflow.tests.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.bench.chaos.AvailabilityLimit;
+import io.keyflow.bench.chaos.AvailabilityRecord;
+import io.keyflow.tests.simulation.cluster.SimulatedAvailabilityProbe;
+import io.keyflow.tests.simulation.cluster.SimulatedWorker;
+import io.keyflow.testsupport.ExpectedFailure;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Applies the limits of docs/guarantees.md to nodes that lack CPU time or read slowly. The delays
+ * and costs approximate runs on real processes. The controls omit the workers' costs.
+ */
+class OverloadScenarioTest extends SimulationScenario {
+  private static final int WORKER_COUNT = 4;
+  private static final Duration RESTART_LIMIT = Duration.ofSeconds(30);
+
+  @Test
+  void servesSoonAfterALateElectionIfWorkersHaveSpareCapacity() {
+    assertThat(measureRestart(Duration.ofSeconds(25), _ -> {})).isLessThan(RESTART_LIMIT);
+  }
+
+  /** No key is served before all input that arrived during the start has been replayed. */
+  @Test
+  @ExpectedFailure(
+      bug = "restart-on-saturated-cores",
+      message = "time until the restarted job serves")
+  void servesWithinTheLimitAfterARestartOnSaturatedCores() {
+    Duration restartTime =
+        measureRestart(
+            Duration.ofSeconds(25), worker -> worker.setRecordCost(Duration.ofMillis(10)));
+
+    assertThat(restartTime).as("time until the restarted job serves").isLessThan(RESTART_LIMIT);
+  }
+
+  /** No key is served before every worker has read its state, and the input is replayed. */
+  @Test
+  @ExpectedFailure(bug = "111", message = "time until the restarted job serves")
+  void servesWithinTheLimitAfterARestartFromASaturatedStore() {
+    Duration restartTime =
+        measureRestart(
+            Duration.ofMillis(12_500),
+            worker -> {
+              worker.getStore().setReadDuration(Duration.ofSeconds(6));
+              worker.setRecordCost(Duration.ofMillis(12));
+            });
+
+    assertThat(restartTime).as("time until the restarted job serves").isLessThan(RESTART_LIMIT);
+  }
+
+  @Test
+  void refusesNoKeyAtTheJoinOfAWorkerWithSpareCapacity() {
+    assertThat(observeJoin(Duration.ZERO).violation()).isEmpty();
+  }
+
+  /** The handoff does not depend on whether the new owner can answer its share of the queries. */
+  @Test
+  @ExpectedFailure(
+      bug = "join-on-saturated-cores",
+      message = "violation of the limit during the join")
+  void refusesNoKeyAtTheJoinOfAColdWorkerOnSaturatedCores() {
+    assertThat(observeJoin(Duration.ofMillis(20)).violation())
+        .as("violation of the limit during the join")
+        .isEmpty();
+  }
+
+  /** The workers start at once, and the coordinators after {@code coordinatorDelay}. */
+  private Duration measureRestart(Duration coordinatorDelay, Consumer<SimulatedWorker> slowdown) {
+    startCluster(WORKER_COUNT);
+    long attempt = getAttempt();
+    cluster.getWorkers().forEach(worker -> worker.getProcess().killProcess());
+    cluster.getCoordinators().forEach(coordinator -> coordinator.getProcess().killProcess());
+    long startNanos = events.getNowNanos();
+
+    IntStream.range(0, WORKER_COUNT).forEach(cluster::startWorker);
+    cluster.getWorkers().forEach(slowdown);
+    events.runFor(coordinatorDelay);
+    cluster
+        .getCoordinators()
+        .forEach(coordinator -> cluster.startCoordinator(coordinator.getProcess().getHost()));
+    driver.waitUntil(() -> "the restart", () -> getAttempt() > attempt && cluster.isServing());
+    return Duration.ofNanos(events.getNowNanos() - startNanos);
+  }
+
+  private AvailabilityRecord.Result observeJoin(Duration queryCost) {
+    startCluster(1);
+    var probe = new SimulatedAvailabilityProbe(cluster, cluster.getProducer().getKeys());
+    cluster.startWorker(1);
+    getWorker(1).setQueryCost(queryCost);
+    driver.waitUntilServing(2);
+    runForSeconds(5);
+    getWorker(1).setQueryCost(Duration.ZERO);
+    long endMillis = probe.getNowMillis();
+    driver.waitUntil(
+        () -> "an answer for every key", () -> probe.getRecord().isAnsweredUpTo(endMillis));
+    assertNoRollback();
+    return probe
+        .getRecord()
+        .finishPeriod(AvailabilityLimit.NO_KEY, Duration.ZERO, endMillis, probe.getNowMillis());
+  }
+}
