@@ -8,6 +8,7 @@ import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.HeldEntries;
 import io.keyflow.state.store.KeyedStore;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -50,7 +51,8 @@ final class DeferredKeys {
     private boolean hasAllEvents;
   }
 
-  private record RangedEvent(HeldItem.Event event, BarrierRange range) {}
+  /** Omits the event itself, because a key's events need not fit in the heap. */
+  private record RangedEvent(int storedIndex, BarrierRange range, boolean hasOrigin) {}
 
   private final Map<GroupedKey, DeferredKey> keys = new HashMap<>();
   private final SequencedSet<GroupedKey> keysWaitingForTimers = new LinkedHashSet<>();
@@ -258,7 +260,11 @@ final class DeferredKeys {
     }
     List<RangedEvent> events = new ArrayList<>();
     for (HeldItem.Event event : storedEvents) {
-      events.add(new RangedEvent(event, clock.getTimeline().decodeRange(event.sourceTimestamp())));
+      BarrierRange range = clock.getTimeline().decodeRange(event.sourceTimestamp());
+      if (!events.isEmpty() && range.equals(events.getLast().range())) {
+        range = events.getLast().range(); // Shares the object.
+      }
+      events.add(new RangedEvent(events.size(), range, event.origin() != null));
     }
     if (!deferred.keepsArrivalOrder) {
       events.sort(Comparator.comparingInt(event -> event.range().endIndex()));
@@ -270,7 +276,8 @@ final class DeferredKeys {
     int startIndex = Integer.MAX_VALUE;
     long watermark = maxWatermark;
     for (int index = events.size() - 1; index >= 0; index--) {
-      HeldItem.Event event = events.get(index).event();
+      int storedIndex = events.get(index).storedIndex();
+      HeldItem.Event event = storedEvents.get(storedIndex);
       BarrierRange range = events.get(index).range();
       // A later event that may have come first may have renewed the key.
       startIndex = Math.min(startIndex, range.startIndex());
@@ -284,7 +291,32 @@ final class DeferredKeys {
       long encodedRange =
           clock.getTimeline().encodeRange(new BarrierRange(startIndex, range.endIndex()));
       entries.writeEvent(
-          key, header.firstSequence + index, event.withTimes(clocks, encodedRange).toBytes());
+          key, header.firstSequence + storedIndex, event.withTimes(clocks, encodedRange).toBytes());
+    }
+    moveEvents(key, header.firstSequence, events, entries);
+  }
+
+  /**
+   * Gives the stored events the order of {@code events}, one cycle of the permutation at a time.
+   */
+  private static void moveEvents(
+      GroupedKey key, long firstSequence, List<RangedEvent> events, HeldEntries entries) {
+    var movedIndexes = new BitSet();
+    for (int firstIndex = 0; firstIndex < events.size(); firstIndex++) {
+      if (movedIndexes.get(firstIndex) || events.get(firstIndex).storedIndex() == firstIndex) {
+        continue;
+      }
+      byte[] firstEvent = entries.readEvent(key, firstSequence + firstIndex);
+      for (int index = firstIndex; !movedIndexes.get(index); ) {
+        int sourceIndex = events.get(index).storedIndex();
+        byte[] event =
+            sourceIndex == firstIndex
+                ? firstEvent
+                : entries.readEvent(key, firstSequence + sourceIndex);
+        entries.writeEvent(key, firstSequence + index, requireNonNull(event));
+        movedIndexes.set(index);
+        index = sourceIndex;
+      }
     }
   }
 
@@ -300,7 +332,7 @@ final class DeferredKeys {
           Math.min(timeline.getCompletionIndex(range.endIndex()), timeline.getBarrierCount() - 1);
       // A timer's postponement alone widens the range of its output by up to two barriers.
       int startIndex =
-          events.get(index).event().origin() == null
+          !events.get(index).hasOrigin()
               ? Math.min(range.startIndex() + 2, range.endIndex() - 1)
               : range.startIndex();
       ReplayTimeline.Barrier start = timeline.getBarrier(startIndex);

@@ -12,6 +12,7 @@ import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.HeldEntries;
 import io.keyflow.state.store.KeyedStore;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -848,12 +850,20 @@ final class HeldKeys<O> implements HeldEvents {
     return header.getEventCount() == 0 ? null : readEvent(key, header.firstSequence);
   }
 
+  /** Returns a view of the store, because a key's events need not fit in the heap. */
   private List<HeldItem.Event> readEvents(GroupedKey key, HeldKey header) {
-    List<HeldItem.Event> events = new ArrayList<>();
-    for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
-      events.add(requireNonNull(readEvent(key, sequence)));
-    }
-    return events;
+    return new AbstractList<>() {
+      @Override
+      public HeldItem.Event get(int index) {
+        Objects.checkIndex(index, size());
+        return requireNonNull(readEvent(key, header.firstSequence + index));
+      }
+
+      @Override
+      public int size() {
+        return Math.toIntExact(header.getEventCount());
+      }
+    };
   }
 
   private HeldItem.@Nullable Event readEvent(GroupedKey key, long sequence) {

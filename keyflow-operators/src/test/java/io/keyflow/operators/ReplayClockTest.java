@@ -6,6 +6,7 @@ import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.store.GroupedKey;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -68,6 +69,30 @@ class ReplayClockTest {
     }
   }
 
+  /** Counts the steps that precede the first answer. Each costs as much as a held event. */
+  @Test
+  @ExpectedFailure(bug = "fallback-slow-deferral", message = "steps after the last input")
+  void leavesLittleWorkForTheEndOfTheInput() {
+    try (var test = new TestOperator((_, _) -> {}, _ -> {})) {
+      ReplayClock clock = createClock(false);
+      clock.setOrderingEnabled(true);
+      test.operator.setReplayClock(clock);
+      for (int index = 0; index < 10_000; index++) {
+        test.sendEvents("key-" + index, 0, "event");
+      }
+      clock.advanceTime(WALL_MILLIS, true, true);
+      HeldEvents heldEvents = test.operator.getHeldEvents();
+      heldEvents.releaseDeferredKeys(false);
+
+      int stepCount = 0;
+      while (heldEvents.applyNextItem() != HeldEvents.Outcome.IDLE) {
+        stepCount++;
+      }
+
+      assertThat(stepCount).as("steps after the last input").isLessThan(10_000);
+    }
+  }
+
   @Test
   void releasesADeferredKeyAlthoughItsPeriodicTimerIsDue() {
     try (var test = new TestOperator(new PeriodicFunction(), _ -> {})) {
@@ -100,7 +125,7 @@ class ReplayClockTest {
     }
   }
 
-  private static ReplayClock createClock(boolean wereTimersLate) {
+  static ReplayClock createClock(boolean wereTimersLate) {
     var timeline =
         new ReplayTimeline(
             LongStream.rangeClosed(0, 10)

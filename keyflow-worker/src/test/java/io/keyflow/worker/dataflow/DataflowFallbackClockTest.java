@@ -722,6 +722,27 @@ class DataflowFallbackClockTest {
     assertThat(readCounts(0).getFirst()).as("fired timers after the fallback").isZero();
   }
 
+  /** Has the same barriers and offsets as the previous test, but its second event is later. */
+  @Test
+  void repeatsATimerThatFiredJustBeforeAnEvent() {
+    startJob(1, job -> countTimers("first", readEvents(job), Event::key, TimerFunction.INACTIVITY));
+    cluster.advanceMillis(200);
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 1200).toJson());
+    cluster.advanceMillis(50);
+    checkpoints.replicateCheckpoint();
+    checkpoints.replicateCheckpoints(4);
+    cluster.advanceMillis(200);
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 3_600_000).toJson());
+    cluster.advanceMillis(50);
+    checkpoints.replicateCheckpoint();
+    checkpoints.replicateCheckpoints(1);
+    assertThat(readCounts(0).getFirst()).isEqualTo(1);
+
+    fallBackWithALatePartition();
+
+    assertThat(readCounts(0).getFirst()).isEqualTo(1);
+  }
+
   /** An event's time is its absolute deadline, or 0 for one from the system clock. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -19,9 +19,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fallback applies each key's events in the order of their barriers, if times matter (R2). */
 class DataflowFallbackOrderTest {
@@ -93,23 +93,29 @@ class DataflowFallbackOrderTest {
     assertFallbackKeepsCounts(3);
   }
 
-  @Test
-  void defersNoKeyIfNoStageDependsOnTimes() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void defersNoKeyIfNoStageDependsOnTimes(boolean hasLongTimeToLive) {
     var callCount = new AtomicInteger();
     startJob(
         1,
-        job ->
-            countEvents(
-                "second",
-                readEvents(job)
-                    .keyBy(Event.class, Event::key)
-                    .<Event>process(
-                        "first",
-                        (event, context) -> {
-                          callCount.incrementAndGet();
-                          context.emit(event);
-                        }),
-                Event::key),
+        job -> {
+          Stage<Event> second =
+              countEvents(
+                  "second",
+                  readEvents(job)
+                      .keyBy(Event.class, Event::key)
+                      .<Event>process(
+                          "first",
+                          (event, context) -> {
+                            callCount.incrementAndGet();
+                            context.emit(event);
+                          }),
+                  Event::key);
+          if (hasLongTimeToLive) {
+            second.withTimeToLive(Duration.ofDays(30));
+          }
+        },
         Map.of());
     cluster.source.appendRecord(0, new Event(KEYS.getFirst(), "", 0).toJson());
     checkpoints.replicateCheckpoints(2);
