@@ -20,7 +20,7 @@ Between two discoveries, both leave the same names, bytes, inodes and times. So 
 - A run of under 1 MiB that is far from both ends of one file, or any run that is far from the ends of both. Finding it takes every byte of every predecessor, in each discovery of an ordinary rotation, while the active file is not read.
 - A backup with an unrelated name, which is compared by its first 8 KiB only, and an edited file that is rotated to a name without a number. Every pair of files would be a candidate.
 
-**Cost.** While a rotated name is unread, each discovery reads up to 2 MiB of it, and 1.1 MiB of each predecessor. If both exceed 512 KiB, it reads 2 MiB more, and about 3% of both files. A rotation waits if its new file repeats such a run, as with a footer of 18 lines.
+**Cost.** While a rotated name is unread, each discovery reads up to 2 MiB of it, and 1.1 MiB of each predecessor. If both exceed 512 KiB, it reads 2 MiB more, and up to 10% of both files. A rotation waits if its new file repeats such a run, as with a footer of 18 lines.
 
 **Tests.** `FileRotationTest`: 100 random edits must wait (61 fail without the fix), and 100 random series of rotations with headers, footers and recurring events must not. `doesNotReadTheTemporaryFileOfAnEditInProgress`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A fallback kept only the offset of the checkpoint that it lost. The durable position matched both files and stayed with its name, so the replay's end was applied to the new file.
 
-**Fix.** The position also keeps the lost checkpoint's fingerprint, as `regain_fingerprint`. `ContentMatch` prefers the file that matches both. Workers can start before that discovery, so the reader gets the fingerprint too, and refuses a file that lacks those lines. A restore clears it, because its purpose can be to read an edited file.
+**Fix.** The position also keeps the lost checkpoint's fingerprint, as `regain_fingerprint`. `ContentMatch` prefers the file that matches both. Workers can start before that discovery, so the reader gets the fingerprint too, and refuses a file that lacks those lines. [A restore](bug-new-rotation-after-restore.md) replaces it.
 
 **Cost.** A fallback reads up to 8 KiB more for each batch of a file, and its positions grow by up to 2 MiB in total. Beyond that, at about 15,000 files that grew since the durable checkpoint, the others have no such fingerprint. An edit of the unsaved lines now stalls a fallback until `keyflow restore`. `ResumePosition` has a third component, and keeps its old constructor.
 

@@ -27,6 +27,9 @@ record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
   /** A run of twice this size contains a probe and the lines that confirm it. */
   static final int PROBE_INTERVAL_BYTES = 512 << 10;
 
+  /** A probe may start with this many recurring lines. */
+  private static final int MAX_SKIPPED_LINE_COUNT = 2;
+
   private static final Pattern FIELD_NAME = Pattern.compile("\"[^\"]*+\"(?=\\s*+:)");
 
   /**
@@ -54,19 +57,25 @@ record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
     // Lines that are appended later must not change the result.
     int comparedLineCount = 0;
     int runLength = 0;
+    int runStartIndex = 0;
     int previousIndex = -1;
     for (int index = 0; index < lines.size(); index++) {
       String line = lines.get(index);
       int editedIndex =
           uniqueLines.containsKey(line) ? edited.uniqueLines.getOrDefault(line, -1) : -1;
+      if (editedIndex < 0 && runLength > 0 && edited.hasLine(previousIndex + 1, line)) {
+        previousIndex++; // A recurring line, such as a heartbeat, neither counts nor ends the run.
+        continue;
+      }
       if (editedIndex < 0) {
         runLength = 0;
       } else {
         runLength = editedIndex == previousIndex + 1 ? runLength + 1 : 1;
       }
       previousIndex = editedIndex;
+      runStartIndex = runLength <= 1 ? index : runStartIndex;
       boolean mayBeHeader =
-          index + 1 - runLength < MAX_HEADER_LINE_COUNT
+          runStartIndex < MAX_HEADER_LINE_COUNT
               && Math.abs(index - editedIndex) <= MAX_HEADER_SHIFT;
       boolean isLong = runLength > MAX_HEADER_LINE_COUNT;
       if (isLong && !mayBeHeader) {
@@ -84,7 +93,7 @@ record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
 
   /**
    * Returns whether a run of these lines that is longer than a header starts at a multiple of
-   * {@link #PROBE_INTERVAL_BYTES} in {@code file}. Most probes read one line.
+   * {@link #PROBE_INTERVAL_BYTES} in {@code file}. Most probes read three lines.
    */
   boolean hasRunAtProbe(JsonLinesFile file) throws IOException {
     for (long offset = PROBE_INTERVAL_BYTES;
@@ -102,6 +111,7 @@ record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
   private boolean hasRunAfter(JsonLinesFile file, long previousLineEnd) throws IOException {
     long lineEnd = previousLineEnd;
     int previousIndex = -1;
+    int skippedCount = 0;
     for (int runLength = 0; runLength <= MAX_HEADER_LINE_COUNT; ) {
       long lineStart = lineEnd + 1;
       lineEnd = file.findLineEnd(lineStart);
@@ -112,14 +122,20 @@ record LineSequence(List<String> lines, Map<String, Integer> uniqueLines) {
           new String(file.readRange(lineStart, lineEnd), ISO_8859_1).lines().findFirst().orElse("");
       if (!line.isBlank()) {
         int index = uniqueLines.getOrDefault(line, -1);
-        if (index < 0 || (runLength > 0 && index != previousIndex + 1)) {
+        if (runLength > 0
+            ? !hasLine(previousIndex + 1, line)
+            : index < 0 && ++skippedCount > MAX_SKIPPED_LINE_COUNT) {
           return false;
         }
-        previousIndex = index;
-        runLength++;
+        previousIndex = runLength > 0 ? previousIndex + 1 : index;
+        runLength += index < 0 ? 0 : 1;
       }
     }
     return true;
+  }
+
+  private boolean hasLine(int index, String line) {
+    return index < lines.size() && lines.get(index).equals(line);
   }
 
   /**

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 /** Combines positions of the job's input. All functions are pure. */
 public final class InputPositions {
   /** Half of what a checkpoint's log entry has left beside the greatest number of positions. */
-  private static final int MAX_REGAIN_FINGERPRINT_BYTES = 2 << 20;
+  public static final int MAX_REGAIN_FINGERPRINT_BYTES = 2 << 20;
 
   private InputPositions() {}
 
@@ -92,10 +92,7 @@ public final class InputPositions {
     return input.build();
   }
 
-  /**
-   * Like {@link #addRegainOffsets}, and keeps the fingerprints of the {@code lost} positions. A
-   * restore has none, because its purpose can be to read edited input.
-   */
+  /** Like {@link #addRegainOffsets}, and keeps the fingerprints of the {@code lost} positions. */
   static InputPosition applyFallback(InputPosition durable, InputPosition lost) {
     Map<SplitId, SplitPosition> lostById = MetadataQueries.indexBySplit(lost);
     InputPosition.Builder input = addRegainOffsets(durable, lost).toBuilder();
@@ -125,7 +122,7 @@ public final class InputPositions {
   static InputPosition applyRestore(InputPosition restored, InputPosition replaced) {
     InputPosition accepted = clearRegainOffsets(restored);
     boolean isOlder = !addRegainOffsets(accepted, clearRegainOffsets(replaced)).equals(accepted);
-    return isOlder ? addRegainOffsets(accepted, replaced) : accepted;
+    return isOlder ? applyFallback(accepted, replaced) : accepted;
   }
 
   private static InputPosition clearRegainOffsets(InputPosition positions) {

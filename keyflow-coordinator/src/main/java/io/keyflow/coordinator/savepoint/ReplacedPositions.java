@@ -1,6 +1,7 @@
 package io.keyflow.coordinator.savepoint;
 
 import io.keyflow.api.connector.Source;
+import io.keyflow.coordinator.metadata.InputPositions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
@@ -41,17 +42,24 @@ final class ReplacedPositions {
 
   /**
    * Returns the offsets that {@code reachable} has for each split of {@code restored}, in its
-   * order.
+   * order. A split that must be read again also gets its fingerprint, unless it was edited.
    */
   static List<SplitPosition> listOffsets(List<SplitPosition> reachable, InputPosition restored) {
     Map<SplitId, SplitPosition> reachableById =
         MetadataQueries.indexBySplit(InputPosition.newBuilder().addAllSplits(reachable).build());
     List<SplitPosition> offsets = new ArrayList<>();
+    long fingerprintBytes = 0;
     for (SplitPosition position : restored.getSplitsList()) {
       SplitPosition replaced = reachableById.get(position.getId());
       SplitPosition.Builder offset = SplitPosition.newBuilder();
       if (replaced != null && replaced.getIdentity().equals(position.getIdentity())) {
         offset.setNextOffset(replaced.getNextOffset()).setRegainOffset(replaced.getRegainOffset());
+        if (replaced.getNextOffset() > position.getNextOffset()) {
+          fingerprintBytes += replaced.getFingerprintBytes().size();
+          if (fingerprintBytes <= InputPositions.MAX_REGAIN_FINGERPRINT_BYTES) {
+            offset.setFingerprint(replaced.getFingerprint());
+          }
+        }
       }
       offsets.add(offset.build());
     }

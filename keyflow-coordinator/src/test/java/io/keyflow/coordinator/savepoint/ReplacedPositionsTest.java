@@ -68,6 +68,28 @@ class ReplacedPositionsTest {
         .matches(offsets -> offsets.getNextOffset() == 1000 && offsets.getSerializedSize() < 10);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20,replaced", "10,''"})
+  void regainsTheFingerprintOfASplitThatStillHasItsRecords(int eventCount, String expected)
+      throws Exception {
+    var source = new ModelSource(/* hasFiles= */ true);
+    ModelSource.Split split = addSplit(source, "log");
+    RestoreFixture cluster = startCluster(source);
+    cluster.completeCheckpoint(5, "alerts");
+    cluster.writeSavepoint("savepoint");
+    cluster.completeCheckpoint(20, "alerts");
+    cluster.process.killProcess();
+    var log = cluster.getMetadata().toBuilder();
+    log.getInputBuilder().getSplitsBuilder(0).setFingerprint("replaced");
+    split.eventIds.subList(eventCount, 20).clear();
+    cluster = new RestoreFixture(services, "first", "store", log.build(), Map.of());
+
+    cluster.restoreState(RestoreScenario.requestSavepoint("savepoint", true));
+
+    assertThat(cluster.getMetadata().getInput().getSplits(0).getRegainFingerprint())
+        .isEqualTo(expected);
+  }
+
   @Test
   void reportsUnsavedInputThatATruncationHasRemoved() throws Exception {
     var source = new ModelSource(/* hasFiles= */ false);

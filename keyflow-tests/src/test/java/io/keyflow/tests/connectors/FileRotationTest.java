@@ -612,6 +612,48 @@ class FileRotationTest implements RecordHandler {
     assertThat(waitCauses).anyMatch(cause -> cause.contains("read before a recovery"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000, 0", "200000, 70000"})
+  void waitsForATrimmedFileWithARecurringLine(int lineCount, int appendedCount) throws IOException {
+    List<String> lines =
+        IntStream.range(0, lineCount)
+            .mapToObj(index -> "{\"kept_id\":%d}".formatted(index % 10 == 5 ? -1 : 100_000 + index))
+            .toList();
+    Files.write(directory.resolve("log"), lines);
+    while (readEvents.size() < lineCount) {
+      readDirectory();
+    }
+    renameFile("log", "log.1");
+    Files.write(directory.resolve("log"), lines.subList(lineCount * 2 / 5 + 1, lineCount));
+    appendEvents("log", appendedCount);
+    readDirectory();
+
+    assertThat(readEvents.size()).as("events after the edit").isEqualTo(lineCount);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "edited-file-rotated", message = "events after the rotation")
+  void doesNotReadAFileAgainThatIsRotatedAfterAnEditWithoutABackup() throws IOException {
+    assertEditedFileIsNotReadAgain(".hidden");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "edited-file-rotated", message = "events after the rotation")
+  void doesNotReadAFileAgainThatIsRotatedAfterAnEditWithADatedBackup() throws IOException {
+    assertEditedFileIsNotReadAgain("log.20270108");
+  }
+
+  private void assertEditedFileIsNotReadAgain(String backupName) throws IOException {
+    writeFile("log", "", 200);
+    readDirectory();
+    editFile("log", backupName, ".*1000\\d.*\n", "");
+    readDirectory();
+    assertThat(readEvents.size()).as("events after the edit").isEqualTo(200);
+    renameFile("log", "log.1");
+    readDirectory();
+    assertThat(readEvents.size()).as("events after the rotation").isEqualTo(200);
+  }
+
   @Test
   void doesNotReadTheTemporaryFileOfAnEditInProgress() throws IOException {
     writeFile("sediments", "", 20);
