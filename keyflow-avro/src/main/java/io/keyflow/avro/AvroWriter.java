@@ -183,6 +183,8 @@ final class AvroWriter<T> implements ValueEncoder<T> {
       case BYTES, FIXED ->
           kind == Kind.BYTES ? -1 : branch.getLogicalType() == null ? 2 : logicalRank;
       case INT, LONG -> branch.getLogicalType() == null ? 0 : logicalRank;
+      case RECORD -> kind == Kind.MAP ? 1 : 0;
+      case MAP -> kind == Kind.RECORD || kind == Kind.UNION ? 1 : 0;
       default -> 0;
     };
   }

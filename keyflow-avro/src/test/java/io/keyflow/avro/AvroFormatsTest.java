@@ -310,6 +310,22 @@ class AvroFormatsTest {
   }
 
   @Test
+  void writesAMapAndARecordInTheirOwnBranches() throws IOException {
+    record MapField(Map<String, Integer> value) {}
+    record RecordField(Opened value) {}
+    String recordBranch =
+        "{'type':'record','name':'Opened','fields':[{'name':'id','type':'int','default':7}]}";
+    String mapBranch = "{'type':'map','values':'int'}";
+
+    assertWritesField(
+        new MapField(Map.of()), "[" + recordBranch + "," + mapBranch + "]", "{'map':{}}");
+    assertWritesField(
+        new RecordField(new Opened(1)),
+        "[" + mapBranch + "," + recordBranch + "]",
+        "{'Opened':{'id':1}}");
+  }
+
+  @Test
   void refusesToWriteANumberThatFloatingPointWouldChange() {
     assertThatThrownBy(() -> writeField(new LongField(9007199254740993L), "'double'"))
         .hasMessageContaining("9007199254740993");
