@@ -15,3 +15,7 @@ Another class, and another version of the job's class, keep their creators. So d
 
 **A second tester (a model)** found, before this fix, that a delegating factory dropped a component, and that an empty generic component was refused or got the creator's default.
 The list includes delegating creators, and a listed record's generic component may be absent. `keepsEmptyTypeArgumentsOfRecordsWithCreators` failed without the latter. On real processes, those five records are equal.
+
+**A third tester (a model)** found that a listed record's creator still ran if it took the discriminator, and that creators which Jackson refuses made the record unreadable.
+`ignoresACreatorThatTakesTheDiscriminator` and `readsARecordWhoseCreatorsJacksonRefuses` failed before their fixes. On real processes, the six reported records are equal.
+That script also showed that the client did not pass a null to a converter whose wire type is `@Nullable`. It now does, and `convertsANullWireValue` failed before.

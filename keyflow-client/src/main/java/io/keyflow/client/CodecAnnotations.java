@@ -3,6 +3,7 @@ package io.keyflow.client;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JacksonInject;
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonIncludeProperties;
 import com.fasterxml.jackson.annotation.JsonProperty;
@@ -14,6 +15,7 @@ import io.keyflow.api.codec.JsonName;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.ConvertedField;
 import io.keyflow.codec.CreatorParameters;
+import io.keyflow.codec.JobRecords;
 import io.keyflow.codec.JsonNames;
 import io.keyflow.codec.NullableTypes;
 import io.keyflow.codec.SealedType;
@@ -25,6 +27,7 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +49,27 @@ import tools.jackson.databind.jsontype.NamedType;
 import tools.jackson.databind.jsontype.TypeDeserializer;
 
 /** Presents the codecs' annotations to Jackson. A constant's {@code toString} is a further name. */
+@SuppressWarnings("serial")
 final class CodecAnnotations extends JacksonAnnotationIntrospector {
+  private final Set<String> jobRecords;
+
+  CodecAnnotations(Set<String> jobRecords) {
+    this.jobRecords = jobRecords;
+  }
+
+  /** The job's record must be readable even if Jackson would refuse its creators. */
+  @Override
+  public JsonCreator.@Nullable Mode findCreatorAnnotation(
+      MapperConfig<?> config, Annotated annotated) {
+    return annotated.getAnnotated() instanceof Executable creator
+            && creator.getDeclaringClass().isRecord()
+            && jobRecords.contains(JobRecords.formatSignature(creator.getDeclaringClass()))
+            && CreatorParameters.bindsProperties(creator)
+            && CreatorParameters.hasAmbiguousCreators(creator.getDeclaringClass())
+        ? JsonCreator.Mode.DISABLED
+        : super.findCreatorAnnotation(config, annotated);
+  }
+
   @Override
   public String[] findEnumValues(
       MapperConfig<?> config, AnnotatedClass type, Enum<?>[] constants, String[] names) {
@@ -334,7 +357,11 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
     }
 
     @Override
+    @SuppressWarnings("NullAway") // The converter has declared its wire type as nullable.
     public @Nullable Object getNullValue(DeserializationContext context) {
+      if (!isNullable && NullableTypes.isNullable(field.wireType())) {
+        return field.converter().fromWire(null);
+      }
       Object emptyValue =
           isNullable
               ? field.findEmptyWireValue()

@@ -56,6 +56,7 @@ final class CodecRules {
             .build();
     SimpleModule module =
         new SimpleModule()
+            .setDeserializers(new NestedOptionalDeserializer.Factory())
             .addDeserializer(JsonNumber.class, new ScalarDeserializer.OfJsonNumber())
             .addDeserializer(Omittable.class, new OmittableDeserializer(null))
             .setDeserializerModifier(new Modifier(jobRecords));
@@ -66,7 +67,7 @@ final class CodecRules {
     return new SealedTypeMapperBuilder(
             JsonFactory.builder().streamReadConstraints(constraints).build())
         .propertyNamingStrategy(new PropertyNames())
-        .annotationIntrospector(new CodecAnnotations())
+        .annotationIntrospector(new CodecAnnotations(jobRecords))
         .addModule(module)
         .addHandler(new RecordShapeHandler())
         .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)

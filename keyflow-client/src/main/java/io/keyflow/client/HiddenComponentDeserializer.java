@@ -77,7 +77,7 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
                 || hiddenComponents.stream()
                     .allMatch(CanonicalRecordReader::distinguishesNullFromAbsent),
             new CanonicalRecordReader(genericType, types, isJobRecord),
-            createBoundNameFilter(type));
+            isJobRecord ? name -> false : createBoundNameFilter(type));
   }
 
   /**

@@ -75,6 +75,18 @@ public final class CreatorParameters {
                         && findAnnotation(creator, "JsonCreator").isPresent()));
   }
 
+  /** Returns whether Jackson may refuse the record's creators as conflicting or as unnamed. */
+  public static boolean hasAmbiguousCreators(Class<?> type) {
+    return listCreators(type).count() > 1
+        || listCreators(type)
+            .filter(creator -> listBeanNames(creator).isEmpty())
+            .flatMap(creator -> Stream.of(creator.getParameters()))
+            .anyMatch(
+                parameter ->
+                    !parameter.isNamePresent()
+                        && readAttribute(parameter, "JsonProperty", "value").isEmpty());
+  }
+
   /** Returns the constructors and methods for which {@link #bindsProperties} holds. */
   public static Stream<Executable> listCreators(Class<?> type) {
     return listExecutables(type).filter(CreatorParameters::bindsProperties);

@@ -25,6 +25,7 @@ import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.JobRecords;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.beans.ConstructorProperties;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -379,6 +380,80 @@ class AnnotatedRecordTest {
             new Cell<>(Optional.empty(), 1),
             new Cell<>(null, 2),
             new Tagged<>("id", Omittable.absent())));
+  }
+
+  @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type", visible = true)
+  sealed interface Cargo {}
+
+  record Crate(long weight) implements Cargo {
+    @JsonCreator
+    static Crate create(@JsonProperty("type") String type, @JsonProperty("weight") long kilograms) {
+      return new Crate(type.isEmpty() ? 0 : kilograms * 1000);
+    }
+  }
+
+  @Test
+  void ignoresACreatorThatTakesTheDiscriminator() {
+    assertRoundTripWithJobRecords(Cargo.class, new Crate(5));
+  }
+
+  record TwoCreators(long weight) {
+    @JsonCreator
+    static TwoCreators fromKilograms(@JsonProperty("weight") long kilograms) {
+      return new TwoCreators(kilograms * 1000);
+    }
+
+    @JsonCreator
+    static TwoCreators fromTons(@JsonProperty("tons") int tons) {
+      return new TwoCreators(tons * 1_000_000L);
+    }
+  }
+
+  @Test
+  void readsARecordWhoseCreatorsJacksonRefuses() {
+    assertRoundTripWithJobRecords(TwoCreators.class, new TwoCreators(5));
+  }
+
+  static final class BlankAsNull implements FieldConverter<@Nullable String, String> {
+    @Override
+    public String fromWire(@Nullable String wireValue) {
+      return wireValue == null ? "" : wireValue;
+    }
+
+    @Override
+    public @Nullable String toWire(String value) {
+      return value.isEmpty() ? null : value;
+    }
+  }
+
+  record Remark(@ConvertWith(BlankAsNull.class) String text) {}
+
+  @Test
+  void convertsANullWireValue() {
+    assertRoundTrip(Remark.class, new Remark(""));
+  }
+
+  record NestedOptionals(Optional<Omittable<String>> note, Optional<Optional<String>> label) {}
+
+  @Test
+  void keepsAnEmptyOptionalOfAnOptionalType() {
+    assertRoundTrip(NestedOptionals.class, new NestedOptionals(Optional.empty(), Optional.empty()));
+    assertRoundTrip(
+        NestedOptionals.class,
+        new NestedOptionals(Optional.of(Omittable.of(null)), Optional.of(Optional.empty())));
+    assertRoundTrip(
+        NestedOptionals.class,
+        new NestedOptionals(Optional.of(Omittable.of("a")), Optional.of(Optional.of("b"))));
+  }
+
+  record Notes(List<Optional<Optional<String>>> notes) {}
+
+  /** Both elements are written as null. */
+  @Test
+  @ExpectedFailure(bug = "nested-optional-types", message = "Optional[Optional.empty]")
+  void distinguishesTheEmptyValuesOfNestedOptionalTypes() {
+    assertRoundTrip(
+        Notes.class, new Notes(List.of(Optional.empty(), Optional.of(Optional.empty()))));
   }
 
   @Test
