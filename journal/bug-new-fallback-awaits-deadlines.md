@@ -11,3 +11,5 @@
 **Cost.** Those calls run twice. A key repeats at most 100, which prolongs a fallback by 0.2 s. If none of them followed the system clock, a later one that does is not awaited, and fires after queries have resumed.
 
 **Test.** `DataflowFallbackDeadlineTest`.
+
+**Rounded clocks.** Another tester's script showed that a timer at a whole second of the system clock stays the same in a repetition, so answers lacked timers that had fired. Checkpoints now record the greatest delay of a stage's timers. A timer that would have had a greater one at the call's first time has moved, and is awaited (`waitsForATimerFromTheRoundedSystemClock`). That does not help in a stage that has also had long timers.

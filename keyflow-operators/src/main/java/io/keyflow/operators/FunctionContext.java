@@ -167,7 +167,9 @@ final class FunctionContext<O> implements StageContext<O> {
     transaction.registerTimer(domainId, timestamp);
     if (domain == TimeDomain.PROCESSING_TIME) {
       timeUsage.recordTimer(
-          timestamp, replayedCall == null ? processingTime : replayedCall.processingMillis);
+          timestamp,
+          replayedCall == null ? processingTime : replayedCall.processingMillis,
+          processingTime);
     }
     minRegisteredTimestamps[domainId] = Math.min(minRegisteredTimestamps[domainId], timestamp);
     if (replayedCall != null) {

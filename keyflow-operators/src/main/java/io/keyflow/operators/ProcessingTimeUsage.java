@@ -9,6 +9,7 @@ package io.keyflow.operators;
 public final class ProcessingTimeUsage {
   private boolean isUsed;
   private long minTimerDelayMillis = Long.MAX_VALUE;
+  private long maxTimerDelayMillis;
 
   /** Returns whether a call has read the processing time or registered a timer in that domain. */
   public boolean isUsed() {
@@ -20,12 +21,19 @@ public final class ProcessingTimeUsage {
     return minTimerDelayMillis;
   }
 
+  /** Returns the greatest time from a timer's registration until it is due, or 0. */
+  public long getMaxTimerDelayMillis() {
+    return maxTimerDelayMillis;
+  }
+
   void recordRead() {
     isUsed = true;
   }
 
-  void recordTimer(long timestamp, long processingMillis) {
+  void recordTimer(long timestamp, long processingMillis, long wallMillis) {
     isUsed = true;
+    maxTimerDelayMillis =
+        Math.max(maxTimerDelayMillis, Math.max(timestamp, wallMillis) - wallMillis);
     minTimerDelayMillis =
         Math.min(minTimerDelayMillis, Math.max(timestamp, processingMillis) - processingMillis);
   }

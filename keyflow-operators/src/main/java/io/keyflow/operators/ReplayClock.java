@@ -51,6 +51,7 @@ public final class ReplayClock {
   private long lastTimerStepMillis;
   private boolean isTimerStep;
 
+  private long maxLostTimerDelayMillis = Long.MAX_VALUE;
   private long maxEventDelayMillis;
   private long maxTimerDelayMillis;
   private long maxPostponedTimerMillis = NO_TIME;
@@ -119,6 +120,11 @@ public final class ReplayClock {
    */
   public void setOrderingEnabled(boolean isEnabled) {
     isOrderingEnabled = isEnabled;
+  }
+
+  /** Sets the greatest delay of any timer that the stage had registered by the lost checkpoint. */
+  public void setMaxLostTimerDelayMillis(long delayMillis) {
+    maxLostTimerDelayMillis = delayMillis;
   }
 
   /** Returns whether each event must be deferred, because an earlier one may still arrive. */
@@ -240,7 +246,8 @@ public final class ReplayClock {
       isTimerStep |= call.hasReadTime && call.processingMillis < wallMillis;
       maxTimerDelayMillis = Math.max(maxTimerDelayMillis, delayMillis);
     }
-    if (mayUseSystemClock(call) && (call.probe == null || call.probe.followsSystemClock())) {
+    if (hasMovedTimer(call)
+        || (mayUseSystemClock(call) && (call.probe == null || call.probe.followsSystemClock()))) {
       maxPostponedTimerMillis = Math.max(maxPostponedTimerMillis, call.futureTimerMillis);
       maxEventDelayMillis =
           Math.max(maxEventDelayMillis, call.delayMillis + wallMillis - call.processingMillis);
@@ -334,6 +341,13 @@ public final class ReplayClock {
         && !isNewInput(call.range)
         && wallMillisByUndoneTimer.getOrDefault(call.futureTimerMillis, wallMillis)
             >= wallMillis - 1;
+  }
+
+  /** Returns whether the call cannot have had its timer the first time, as with a rounded clock. */
+  private boolean hasMovedTimer(ReplayedCall call) {
+    return call.futureTimerMillis != NO_TIME
+        && !isNewInput(call.range)
+        && call.futureTimerMillis - getProcessingMillis(call.range) > maxLostTimerDelayMillis;
   }
 
   long getLostDurationMillis() {

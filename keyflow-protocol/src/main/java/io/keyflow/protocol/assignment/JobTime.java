@@ -97,6 +97,8 @@ public final class JobTime {
             Math.min(left.getMinEventTimeMillis(), right.getMinEventTimeMillis()))
         .setDelayedCallJobTimeMillis(
             Math.max(left.getDelayedCallJobTimeMillis(), right.getDelayedCallJobTimeMillis()))
+        .setMaxTimerDelayMillis(
+            Math.max(left.getMaxTimerDelayMillis(), right.getMaxTimerDelayMillis()))
         .setFirstEventMillis(Math.min(left.getFirstEventMillis(), right.getFirstEventMillis()))
         .setPreviousSnapshotMillis(
             Math.max(left.getPreviousSnapshotMillis(), right.getPreviousSnapshotMillis()))

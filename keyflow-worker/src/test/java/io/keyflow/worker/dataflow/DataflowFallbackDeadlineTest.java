@@ -19,17 +19,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DataflowFallbackDeadlineTest {
   private static final String KEY = TestCluster.KEYS.getFirst();
   private static final long SYSTEM_CLOCK = 0;
+  private static final long ROUNDED_SYSTEM_CLOCK = 1;
 
   private final TestCluster cluster = new TestCluster(1, 1);
   private final LostCheckpoints checkpoints = new LostCheckpoints(cluster, 1 << 20);
 
-  /** Counts fired timers. An event's time is its deadline, or {@link #SYSTEM_CLOCK}. */
+  /** Counts fired timers. An event's time is its deadline, or one of the constants. */
   private final class DeadlineFunction implements KeyedFunction<Event, Event> {
     @Override
     public void processEvent(Event event, KeyedContext<Event> context) {
-      context.registerTimer(
-          TimeDomain.PROCESSING_TIME,
-          event.time() == SYSTEM_CLOCK ? cluster.events.getWallMillis() + 3000 : event.time());
+      long millis = cluster.events.getWallMillis() + 3000;
+      if (event.time() != SYSTEM_CLOCK) {
+        millis = event.time() == ROUNDED_SYSTEM_CLOCK ? millis / 1000 * 1000 : event.time();
+      }
+      context.registerTimer(TimeDomain.PROCESSING_TIME, millis);
     }
 
     @Override
@@ -94,6 +97,22 @@ class DataflowFallbackDeadlineTest {
     assertThat(measureFallbackMillis()).isLessThan(4000);
 
     assertThat(cluster.readCount(0, KEY)).isEqualTo(1);
+  }
+
+  /** A repetition of the call registers the same timer. */
+  @Test
+  void waitsForATimerFromTheRoundedSystemClock() {
+    for (long expectedCount = 1; expectedCount <= 2; expectedCount++) {
+      cluster.source.appendRecord(0, new Event(KEY, "", ROUNDED_SYSTEM_CLOCK).toJson());
+      checkpoints.replicateCheckpoints(21);
+      assertThat(cluster.readCount(0, KEY)).isEqualTo(expectedCount);
+
+      checkpoints.startFallback();
+      checkpoints.waitUntilRegained();
+
+      assertThat(cluster.readCount(0, KEY)).isEqualTo(expectedCount);
+      checkpoints.saveCheckpoint();
+    }
   }
 
   private void appendDeadline(long delayMillis) {

@@ -407,6 +407,8 @@ final class KeyedEpoch<O> {
         < (times.hasMinTimerDelayMillis() ? times.getMinTimerDelayMillis() : Long.MAX_VALUE)) {
       times.setMinTimerDelayMillis(usage.getMinTimerDelayMillis());
     }
+    times.setMaxTimerDelayMillis(
+        Math.max(times.getMaxTimerDelayMillis(), usage.getMaxTimerDelayMillis()));
     recordIdlePeriod(times, wallMillis);
     times.clearOutputWatermarkMillis();
     if (definition.eventTime().forwardsIdleness() && !isOutputIdle) {

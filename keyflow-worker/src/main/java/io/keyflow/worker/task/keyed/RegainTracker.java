@@ -33,6 +33,7 @@ final class RegainTracker {
             times.getLostDurationMillis(),
             times.getAwaitedTimerMillis(),
             times.getHasKeyTimes());
+    replayClock.setMaxLostTimerDelayMillis(ReplayTimelines.findMaxTimerDelayMillis(plan));
     replayClock.setOrderingEnabled(plan.maxOrderedKeyCount() > 0 && !times.getHasKeyTimes());
   }
 

@@ -51,6 +51,17 @@ final class ReplayTimelines {
         .toList();
   }
 
+  /** Returns the greatest delay of the stage's timers, or {@code Long.MAX_VALUE} if unknown. */
+  static long findMaxTimerDelayMillis(KeyedTaskPlan plan) {
+    return plan.barrierHistory().getBarriersList().stream()
+        .flatMap(barrier -> barrier.getStagesList().stream())
+        .filter(stage -> stage.getStage().equals(plan.clocks().getStage()))
+        .mapToLong(stage -> stage.getSnapshotTimes().getMaxTimerDelayMillis())
+        .filter(delayMillis -> delayMillis > 0)
+        .max()
+        .orElse(Long.MAX_VALUE);
+  }
+
   private static List<ReplayTimeline.Barrier> listBarriers(
       BarrierHistory history, String stageName) {
     List<ReplayTimeline.Barrier> barriers = new ArrayList<>();
