@@ -14,7 +14,7 @@
 2. A holds +1 and A′ holds −1. Both store the same key, offset, payload 1 and input 0. Only the job's fingerprint differs, which is a hash.
 3. Both are upgraded to A with its function fixed. A's event belongs to input 0, and that of A′ to input 1.
 
-So a rule either misroutes one of them, or refuses both. Refusing breaks the promise that a fixed jar resolves held events, for every such stage and without any swap. Running the new filters on the event does not help, because the sign is gone. A fix needs more stored data: names for inputs in the API, or the upstream record in every event that travels to such a stage. Neither was built, and neither would help events that are already stored.
+So a rule either misroutes one of them, or refuses both. Refusing breaks the promise that a fixed jar resolves held events, for every such stage and without any swap. Running the new filters on the event does not help, because the sign is gone. A fix needs more stored data: names for inputs in the API, or the upstream record in every event that travels to such a stage. Neither was built. Names would be an option that existing jars lack. The upstream record cannot be stored if it is a stage's output, which has no codec. Running the new filters would decide only the case in which no function changes the event after them, as in the test. None of these would help all events that are already stored.
 
 The same holds for the removal of an equal input after 0.2.0, which stored neither the inputs' names nor their number: an event of the removed input 0 equals one of a stage that always had one input.
 

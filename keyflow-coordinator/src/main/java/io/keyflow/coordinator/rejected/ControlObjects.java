@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -91,8 +92,9 @@ public final class ControlObjects {
   /** Returns, by sink, a checkpoint up to which a cluster whose log is lost had published. */
   public Map<String, Long> readCoveredCheckpointIds(String clusterId) throws IOException {
     Map<String, Long> idsBySink = new TreeMap<>();
-    for (RejectedCatalog catalog : readAllCatalogs(clusterId)) {
+    for (Optional<RejectedCatalog> catalog : readAllCatalogs(clusterId)) {
       catalog
+          .orElse(RejectedCatalog.getDefaultInstance())
           .getCoveredCheckpointIdsMap()
           .forEach((sink, id) -> idsBySink.merge(sink, id, Math::max));
     }
@@ -115,12 +117,15 @@ public final class ControlObjects {
     }
   }
 
-  /** Reads every catalog of a cluster whose log is lost, whether it was committed or not. */
-  List<RejectedCatalog> readAllCatalogs(String clusterId) throws IOException {
-    List<RejectedCatalog> catalogs = new ArrayList<>();
+  /**
+   * Reads every catalog of a cluster whose log is lost, whether it was committed or not. A corrupt
+   * one is empty.
+   */
+  List<Optional<RejectedCatalog>> readAllCatalogs(String clusterId) throws IOException {
+    List<Optional<RejectedCatalog>> catalogs = new ArrayList<>();
     for (CheckpointStore.ObjectInfo object : store.listAllObjects(getPrefix(clusterId))) {
       if (object.name().endsWith(".catalog")) {
-        catalogs.add(readMessage(object.name(), RejectedCatalog.parser()));
+        catalogs.add(readIntactCatalog(object.name()));
       }
     }
     return catalogs;
@@ -142,7 +147,8 @@ public final class ControlObjects {
             .toList();
     for (String name : names.reversed()) {
       if (name.endsWith(".catalog") && names.contains(getCommitMarkerName(name))) {
-        return readMessage(name, RejectedCatalog.parser());
+        // Its sweep has blanked the lines that it removed, so the files suffice.
+        return readIntactCatalog(name).orElse(RejectedCatalog.getDefaultInstance());
       }
     }
     return RejectedCatalog.getDefaultInstance();
@@ -171,7 +177,7 @@ public final class ControlObjects {
                 .setSequence(Long.parseLong(requireNonNull(matcher.group(1))))
                 .setObjectName(object.name())
                 .setSizeBytes(object.sizeBytes())
-                .setIndexOffset(CheckpointObjectReader.readIndexOffset(store, object))
+                .setIndexOffset(readIndexOffset(object))
                 .build());
       }
     }
@@ -204,6 +210,25 @@ public final class ControlObjects {
           store.deleteObject(object.name());
         }
       }
+    }
+  }
+
+  private Optional<RejectedCatalog> readIntactCatalog(String name) throws IOException {
+    try {
+      return Optional.of(readMessage(name, RejectedCatalog.parser()));
+    } catch (IOException e) {
+      StoredRecords.skipDamagedObject(name, e);
+      return Optional.empty();
+    }
+  }
+
+  /** Returns -1 for a truncated object, which a reader of its index then reports as corrupt. */
+  private long readIndexOffset(CheckpointStore.ObjectInfo object) throws IOException {
+    try {
+      return CheckpointObjectReader.readIndexOffset(store, object);
+    } catch (IOException e) {
+      StoredRecords.skipDamagedObject(object.name(), e);
+      return -1;
     }
   }
 

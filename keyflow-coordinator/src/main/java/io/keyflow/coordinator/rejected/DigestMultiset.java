@@ -39,11 +39,26 @@ final class DigestMultiset {
     return Arrays.binarySearch(digests, digest) >= 0;
   }
 
+  /** Ignores removals. */
+  int getSize() {
+    return digests.length;
+  }
+
+  /** Returns the index at which the occurrences of {@code digest} start, or would start. */
+  int findFirstIndex(long digest) {
+    // The search for an even number ends at the first of the equal digests that follow it.
+    return -1 - Arrays.binarySearch(digests, digest - 1);
+  }
+
+  /** Ignores removals. */
+  boolean hasDigestAt(int index, long digest) {
+    return index < digests.length && digests[index] == digest;
+  }
+
   /** Removes one occurrence of {@code digest}, and returns whether there was one. */
   boolean removeDigest(long digest) {
-    // The search for an even number ends at the first of the equal digests that follow it.
-    int index = removedIndexes.nextClearBit(-1 - Arrays.binarySearch(digests, digest - 1));
-    if (index >= digests.length || digests[index] != digest) {
+    int index = removedIndexes.nextClearBit(findFirstIndex(digest));
+    if (!hasDigestAt(index, digest)) {
       return false;
     }
     removedIndexes.set(index);

@@ -15,14 +15,14 @@ import io.keyflow.protocol.rejected.ReplayPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
@@ -38,24 +38,10 @@ import tools.jackson.databind.node.ObjectNode;
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
 public final class KeptRecords {
-  /**
-   * Equal records of one group are distinct events. Those of different ones are repetitions.
-   *
-   * @param group a checkpoint ID, {@link #FIRST_REJECTIONS} or {@link #UNRESOLVED_RECORDS}
-   * @param isAmbiguous such a record can repeat a replayable one of its checkpoint
-   */
-  private record Occurrence(long digest, long group, boolean isAmbiguous) {}
-
   @FunctionalInterface
   private interface LineVisitor {
     void visitLine(byte[] line) throws IOException;
   }
-
-  /** The records in the replaced state's past that no replay has produced. */
-  private static final long FIRST_REJECTIONS = -1;
-
-  /** The records that the replaced state holds, or lists as replayable. */
-  private static final long UNRESOLVED_RECORDS = -2;
 
   private final StoredRecords stored;
   private final boolean isOwn;
@@ -69,18 +55,33 @@ public final class KeptRecords {
   private final boolean areReplaysUnknown;
 
   private final RepeatedRejections repetitions;
-  private final Map<Occurrence, Integer> occurrenceCounts = new HashMap<>();
-  private final Map<Long, Integer> keptCountsByDigest = new HashMap<>();
 
-  /** The keys of this map and the next two are results of {@link #addAmbiguity}. */
-  private final Map<Long, Integer> savepointCountsByDigest = new HashMap<>();
+  /** The digests of the superseded records. There can be millions, so none has an object. */
+  private final DigestMultiset supersededDigests;
+
+  /**
+   * Equal records of one group are distinct events, and those of different ones are repetitions.
+   * Each checkpoint has two groups, and each of the next two fields is one.
+   */
+  private final OccurrenceCounts occurrenceCounts;
+
+  /** The records in the replaced state's past that no replay has produced. */
+  private final DigestCounts firstRejectionCounts;
+
+  /** The records that the replaced state holds, or lists as replayable. */
+  private final DigestCounts unresolvedCounts;
+
+  private final DigestCounts keptCountsByDigest;
+
+  /** The keys of this field and the next two are results of {@link #addAmbiguity}. */
+  private final DigestCounts savepointCountsByDigest;
 
   /** The superseded records that the present pass has taken for the restored state's own. */
-  private final Map<Long, Integer> matchedCountsByDigest = new HashMap<>();
+  private final DigestCounts matchedCountsByDigest;
 
-  private final Map<Long, Integer> writtenCountsByDigest = new HashMap<>();
-  private final Set<String> movedIds = new HashSet<>();
-  private final Set<Long> deferredDigests = new HashSet<>();
+  private final DigestCounts writtenCountsByDigest;
+  private final Map<String, BitSet> movedNumbersByIdPrefix = new HashMap<>();
+  private final DigestCounts deferredDigests;
 
   /**
    * Prepares the selection for {@code restored}, whose objects are in {@code source}.
@@ -94,7 +95,8 @@ public final class KeptRecords {
       boolean isOwn,
       ReplacedState replaced,
       SkippedInput skipped,
-      RepeatedRejections repetitions) {
+      RepeatedRejections repetitions)
+      throws IOException {
     this.repetitions = repetitions;
     this.stored = stored;
     this.ownCheckpoint = isOwn ? restored : Manifest.getDefaultInstance();
@@ -104,6 +106,15 @@ public final class KeptRecords {
     this.skipped = skipped;
     this.areReplaysUnknown = !isOwn && !restored.hasRejectedRecords();
     this.isStateEmpty = restored.getObjectsCount() == 0;
+    this.supersededDigests = indexSupersededRecords();
+    this.occurrenceCounts = new OccurrenceCounts(supersededDigests);
+    this.firstRejectionCounts = new DigestCounts(supersededDigests);
+    this.unresolvedCounts = new DigestCounts(supersededDigests);
+    this.keptCountsByDigest = new DigestCounts(supersededDigests);
+    this.savepointCountsByDigest = new DigestCounts(supersededDigests);
+    this.matchedCountsByDigest = new DigestCounts(supersededDigests);
+    this.writtenCountsByDigest = new DigestCounts(supersededDigests);
+    this.deferredDigests = new DigestCounts(supersededDigests);
   }
 
   /** Returns the object with the records, or the default instance if there is no record. */
@@ -111,17 +122,6 @@ public final class KeptRecords {
       throws IOException {
     LongPredicate isSuperseded = this::isSuperseded;
     ReplayPosition firstReplay = ReplayPosition.getDefaultInstance();
-    LongStream.Builder digests = LongStream.builder();
-    StoredRecords.Visitor indexer =
-        (json, record) -> {
-          long digest = computeDigest(record);
-          digests.add(digest);
-          if (skipped.mayIncludeOrigin(record)) {
-            repetitions.addOrigin(record, digest, !json.has("id"));
-          }
-        };
-    stored.visitFiles(isSuperseded, indexer);
-    stored.visitReplays(firstReplay, isSuperseded, indexer);
     if (isOwn && skipped.mayLackInput()) {
       stored.visitReplays(
           firstReplay,
@@ -129,25 +129,21 @@ public final class KeptRecords {
           (_, record) -> repetitions.addContinuedRecord(record));
     }
     if (!repetitions.isEmpty()) {
-      StoredRecords.Visitor collector =
-          (_, record) -> {
-            if (skipped.mayIncludeOrigin(record)) {
-              repetitions.addListedRecord(record, computeDigest(record));
-            }
-          };
-      stored.visitFiles(isSuperseded, collector);
-      replaced.visitHeldRecords(checkpointId, skipped, collector);
+      replaced.visitHeldRecords(
+          checkpointId, skipped, (_, record) -> repetitions.addHeldOrigin(record));
+      repetitions.indexOrigins();
+      stored.visitFiles(isSuperseded, (_, record) -> addRejection(record, false));
+      stored.visitReplays(firstReplay, isSuperseded, (_, record) -> addRejection(record, true));
+      replaced.visitHeldRecords(checkpointId, skipped, (_, record) -> addRejection(record, false));
     }
-    // A savepoint's record takes heap space only if it equals a superseded one.
-    var supersededDigests = new DigestMultiset(digests.build());
     if (!supersededDigests.isEmpty()) {
       visitSavepoint(
           line -> {
             ObjectNode json = RecordJson.parseRecord(line, line.length);
             long digest = computeDigest(RecordJson.createReplayRecord(json, 0));
             if (supersededDigests.containsDigest(digest)) {
-              savepointCountsByDigest.merge(
-                  addAmbiguity(digest, RecordJson.isAmbiguous(json)), 1, Integer::sum);
+              savepointCountsByDigest.incrementCount(
+                  addAmbiguity(digest, RecordJson.isAmbiguous(json)));
             }
           });
     }
@@ -155,9 +151,8 @@ public final class KeptRecords {
       // A superseded record is needed only in place of an original that was deleted since.
       StoredRecords.Visitor counter =
           (json, record) ->
-              savepointCountsByDigest.computeIfPresent(
-                  addAmbiguity(computeDigest(record), RecordJson.isAmbiguous(json)),
-                  (_, count) -> count - 1);
+              savepointCountsByDigest.decrementCount(
+                  addAmbiguity(computeDigest(record), RecordJson.isAmbiguous(json)));
       LongPredicate isContinued = id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint);
       stored.visitFiles(isContinued, counter);
       stored.visitReplays(ownCheckpoint.getInput().getReplay(), isContinued, counter);
@@ -185,23 +180,44 @@ public final class KeptRecords {
   /** Returns the command that unlists the originals of the written records. */
   public Optional<RemoveRecords> prepareRemoval(
       RejectedRecordEditor editor, ClusterMetadata metadata) throws IOException {
-    if (movedIds.isEmpty() || !stored.hasCatalog()) {
+    if (movedNumbersByIdPrefix.isEmpty() || !stored.hasCatalog()) {
       return Optional.empty();
     }
     return editor
         .prepareRemoval(
             metadata,
             file -> file.checkpointId() > ownCheckpoint.getCheckpointId(),
-            record -> movedIds.contains(record.path("id").asString()),
+            record -> getMovedNumbers(record).get(parseIdNumber(record)),
             false,
             false,
             _ -> {})
         .command();
   }
 
+  private DigestMultiset indexSupersededRecords() throws IOException {
+    LongStream.Builder digests = LongStream.builder();
+    StoredRecords.Visitor indexer =
+        (json, record) -> {
+          long digest = computeDigest(record);
+          digests.add(digest);
+          if (skipped.mayIncludeOrigin(record)) {
+            repetitions.addOrigin(record, digest, !json.has("id"));
+          }
+        };
+    stored.visitFiles(this::isSuperseded, indexer);
+    stored.visitReplays(ReplayPosition.getDefaultInstance(), this::isSuperseded, indexer);
+    return new DigestMultiset(digests.build());
+  }
+
+  private void addRejection(ReplayRecord record, boolean isReplayed) {
+    if (skipped.mayIncludeOrigin(record)) {
+      repetitions.addRejection(record, computeDigest(record), isReplayed);
+    }
+  }
+
   private void writeSupersededRecords(
       KeptRecordWriter writer, long checkpointId, boolean isAmbiguous) throws IOException {
-    matchedCountsByDigest.clear();
+    matchedCountsByDigest.clearCounts();
     StoredRecords.Visitor selector =
         (json, record) -> {
           boolean wasAmbiguous = RecordJson.isAmbiguous(json);
@@ -211,7 +227,7 @@ public final class KeptRecords {
           }
           if (RecordJson.isAmbiguous(json) != isAmbiguous) {
             if (!isAmbiguous) {
-              deferredDigests.add(computeDigest(record));
+              deferredDigests.setCount(computeDigest(record), 1);
             }
             return;
           }
@@ -220,14 +236,14 @@ public final class KeptRecords {
             List<Long> formerIds = new ArrayList<>();
             // A replay is immutable, so its record remains available under its former IDs.
             if (json.has("id")) {
-              movedIds.add(json.path("id").asString());
+              getMovedNumbers(json).set(parseIdNumber(json));
               formerIds.addAll(record.getFormerCheckpointIdsList());
               formerIds.add(wasAmbiguous ? -record.getCheckpointId() : record.getCheckpointId());
             }
 
             if (!isOwn && !savepointCountsByDigest.isEmpty()) {
-              writtenCountsByDigest.merge(
-                  addAmbiguity(computeDigest(record), isAmbiguous), 1, Integer::sum);
+              writtenCountsByDigest.incrementCount(
+                  addAmbiguity(computeDigest(record), isAmbiguous));
             }
             writer.writeRecord(json, formerIds);
           }
@@ -239,8 +255,8 @@ public final class KeptRecords {
 
   /** An ambiguous record that remains listed needs no second copy. */
   private void countAmbiguousRecord(ObjectNode json, ReplayRecord record) {
-    if (RecordJson.isAmbiguous(json) && deferredDigests.contains(computeDigest(record))) {
-      keptCountsByDigest.merge(computeDigest(record), 1, Integer::sum);
+    if (RecordJson.isAmbiguous(json) && deferredDigests.getCount(computeDigest(record)) > 0) {
+      keptCountsByDigest.incrementCount(computeDigest(record));
     }
   }
 
@@ -297,43 +313,53 @@ public final class KeptRecords {
 
   /** Returns whether the savepoint has such a record that the present pass has not matched yet. */
   private boolean matchSavepointRecord(long digest) {
-    int count = savepointCountsByDigest.getOrDefault(digest, 0);
-    return count > 0
-        && requireNonNull(matchedCountsByDigest.merge(digest, 1, Integer::sum)) <= count;
+    if (matchedCountsByDigest.getCount(digest) >= savepointCountsByDigest.getCount(digest)) {
+      return false;
+    }
+    matchedCountsByDigest.incrementCount(digest);
+    return true;
   }
 
   /** Returns whether a kept record stands for the savepoint's {@code line}. Each does so once. */
   private boolean removeKeptOccurrence(byte[] line) {
     ObjectNode json = RecordJson.parseRecord(line, line.length);
     long digest = computeDigest(RecordJson.createReplayRecord(json, 0));
-    Integer remainingCount =
-        writtenCountsByDigest.computeIfPresent(
-            addAmbiguity(digest, RecordJson.isAmbiguous(json)), (_, count) -> count - 1);
-    return remainingCount != null && remainingCount >= 0;
+    return writtenCountsByDigest.decrementCount(addAmbiguity(digest, RecordJson.isAmbiguous(json)));
   }
 
   /** Returns false for a repetition of a record that is already kept. */
   private boolean addOccurrence(ReplayRecord record, boolean wasAmbiguous, boolean isUnresolved) {
     long digest = computeDigest(record);
-    int count = countOccurrence(new Occurrence(digest, record.getCheckpointId(), wasAmbiguous));
+    // An ambiguous record can repeat a replayable one of its checkpoint.
+    int count =
+        occurrenceCounts.incrementCount(
+            digest, 2 * record.getCheckpointId() + (wasAmbiguous ? 1 : 0));
     boolean isCurrent = !wasAmbiguous && !repetitions.isSuperseded(record.getCheckpointId());
     boolean lacksOrigin = record.getPartition().isEmpty();
     if (isCurrent && lacksOrigin && !record.getFromReplay()) {
-      count = Math.max(count, countOccurrence(new Occurrence(digest, FIRST_REJECTIONS, false)));
+      count = Math.max(count, firstRejectionCounts.incrementCount(digest));
     }
     // Version 0.1.0, which stored no payload, listed a record again after a restore.
     if (isCurrent && isUnresolved && (lacksOrigin || record.hasPayload())) {
-      count = Math.max(count, countOccurrence(new Occurrence(digest, UNRESOLVED_RECORDS, false)));
+      count = Math.max(count, unresolvedCounts.incrementCount(digest));
     }
-    if (count <= keptCountsByDigest.getOrDefault(digest, 0)) {
+    if (count <= keptCountsByDigest.getCount(digest)) {
       return false;
     }
-    keptCountsByDigest.put(digest, count);
+    keptCountsByDigest.setCount(digest, count);
     return true;
   }
 
-  private int countOccurrence(Occurrence occurrence) {
-    return requireNonNull(occurrenceCounts.merge(occurrence, 1, Integer::sum));
+  /** An ID is its file's prefix, which ends with a hyphen, and its line number. */
+  private BitSet getMovedNumbers(JsonNode record) {
+    String id = record.path("id").asString();
+    return movedNumbersByIdPrefix.computeIfAbsent(
+        id.substring(0, id.lastIndexOf('-') + 1), _ -> new BitSet());
+  }
+
+  private static int parseIdNumber(JsonNode record) {
+    String id = record.path("id").asString();
+    return Integer.parseInt(id, id.lastIndexOf('-') + 1, id.length(), 10);
   }
 
   private void visitSavepoint(LineVisitor visitor) throws IOException {

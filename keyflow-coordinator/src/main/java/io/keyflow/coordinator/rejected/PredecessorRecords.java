@@ -13,10 +13,12 @@ import io.keyflow.protocol.rejected.Replay;
 import io.keyflow.protocol.rejected.ReplayPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -43,6 +45,7 @@ public final class PredecessorRecords {
   private final ReplayPosition position;
   private final String clusterId;
   private final Map<String, LineWriter> writersBySink = new TreeMap<>();
+  private final List<String> damageDescriptions = new ArrayList<>();
   private long recordCount;
 
   /** {@code clusterId} is that of the new cluster, which has no checkpoint yet. */
@@ -64,8 +67,8 @@ public final class PredecessorRecords {
     if (predecessorId.isEmpty()) {
       return 0;
     }
-    DigestMultiset replayed = copyUnappliedReplays(objects.listAllReplays(predecessorId));
-    List<RejectedCatalog> catalogs = objects.readAllCatalogs(predecessorId);
+    DigestMultiset replayed = copyUnappliedReplays(listIntactReplays(predecessorId));
+    List<Optional<RejectedCatalog>> catalogs = objects.readAllCatalogs(predecessorId);
     RemainingFiles remaining = RemainingFiles.readFilesWithoutLog(store, objects, predecessorId);
     for (RejectedFile file : remaining.files()) {
       if (!isInputReadAgain(file.checkpointId())) {
@@ -73,6 +76,34 @@ public final class PredecessorRecords {
       }
     }
     return recordCount;
+  }
+
+  /**
+   * Describes the damaged replays for which {@link #copyRecords} can have lost or repeated records.
+   */
+  public List<String> describeDamage() {
+    return List.copyOf(damageDescriptions);
+  }
+
+  private List<Replay> listIntactReplays(String predecessorId) throws IOException {
+    long sweptSequence = objects.readCommittedVersion(predecessorId);
+    List<Replay> replays = new ArrayList<>();
+    for (Replay replay : objects.listAllReplays(predecessorId)) {
+      try {
+        CheckpointObjectReader reader = Replays.openReplay(store, replay);
+        reader.readBlocks(reader.readIndex(), (_, _, _) -> {});
+        replays.add(replay);
+      } catch (IOException e) {
+        StoredRecords.skipDamagedObject(replay.getObjectName(), e);
+        if (replay.getSequence() >= position.getSequence()
+            || replay.getSequence() > sweptSequence) {
+          damageDescriptions.add(
+              "the damaged replay %s: its records are lost, or listed again"
+                  .formatted(replay.getObjectName()));
+        }
+      }
+    }
+    return replays;
   }
 
   private boolean isInputReadAgain(long checkpointId) {
@@ -151,14 +182,17 @@ public final class PredecessorRecords {
   private void copyFile(
       RejectedFile file,
       BitSet committedRemovals,
-      List<RejectedCatalog> catalogs,
+      List<Optional<RejectedCatalog>> catalogs,
       DigestMultiset replayed)
       throws IOException {
-    // The catalogs tell which of two equal records a replay has.
+    // The catalogs tell which of two equal records a replay has. A corrupt one can have removed
+    // any.
     boolean isFileRemoved =
-        catalogs.stream().anyMatch(catalog -> RemainingFiles.isRemoved(catalog, file));
+        catalogs.stream()
+            .anyMatch(
+                catalog -> catalog.isEmpty() || RemainingFiles.isRemoved(catalog.get(), file));
     var removedIndexes = new BitSet();
-    for (RejectedCatalog catalog : catalogs) {
+    for (RejectedCatalog catalog : catalogs.stream().flatMap(Optional::stream).toList()) {
       RemovedLines removed =
           catalog.getFilesOrDefault(file.name(), RemovedLines.getDefaultInstance());
       removedIndexes.or(BitSet.valueOf(removed.getLineIndexes().toByteArray()));

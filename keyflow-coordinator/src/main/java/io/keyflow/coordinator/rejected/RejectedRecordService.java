@@ -10,6 +10,7 @@ import io.keyflow.coordinator.operation.MetadataWaiter;
 import io.keyflow.coordinator.savepoint.OperationProgress;
 import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.rejected.Replay;
 import io.keyflow.runtime.NodeEnvironment;
@@ -219,6 +220,7 @@ public final class RejectedRecordService {
   private RecordPage listStoredRecords(
       RecordSelection selection, @Nullable String cursor, int limit, boolean isFull)
       throws IOException {
+    waitUntilKeptRecordsStored(selection);
     try {
       return lister.listRecords(operations.getMetadata(), selection, cursor, limit, isFull);
     } catch (NoSuchFileException _) {
@@ -227,10 +229,29 @@ public final class RejectedRecordService {
     }
   }
 
+  /** The records that a restore has kept are its checkpoint's output, which is stored later. */
+  private void waitUntilKeptRecordsStored(RecordSelection selection) throws IOException {
+    if (RecordSelection.HELD.equals(selection.kind())
+        || RecordSelection.REFUSED.equals(selection.kind())) {
+      return;
+    }
+    for (CompletedCheckpoint checkpoint : operations.getMetadata().getCheckpointsList()) {
+      if (checkpoint.hasSourceCheckpointId()
+          && checkpoint.containsRecordCountsBySink(OutputRecords.REJECTED_SINK)
+          && !MetadataWaiter.waitUntilPublished(
+              operations, OutputRecords.REJECTED_SINK, checkpoint.getCheckpointId())) {
+        throw new IOException(
+            "The records that the restore of checkpoint %d has kept are not stored yet. Repeat the command."
+                .formatted(checkpoint.getCheckpointId()));
+      }
+    }
+  }
+
   private Removal removeRecords(
       RecordSelection selection, boolean isReplay, OperationProgress progress) throws IOException {
     progress.startPhase("selecting records");
     operations.claimStore(false).join();
+    waitUntilKeptRecordsStored(selection);
     Removal removal =
         editor.prepareRemoval(operations.getMetadata(), selection, isReplay, progress::addBytes);
     OwnerCheck.checkOwner(store, operations.getMetadata());

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Finds the rejected records whose replay would repeat that of another record with the same origin.
@@ -44,6 +45,16 @@ public final class RepeatedRejections {
   private final JobGraph graph;
   private final SkippedInput skipped;
   private final ReplayPosition position;
+  private final LongStream.Builder originBuilder = LongStream.builder();
+  private final LongStream.Builder trackedOriginBuilder = LongStream.builder();
+  private DigestMultiset origins = new DigestMultiset(LongStream.empty());
+
+  /** The origins that can have been rejected again. */
+  private DigestMultiset trackedOrigins = origins;
+
+  private boolean hasTrackedOrigin;
+
+  /** Omits the origins with only one record, of which there can be millions. */
   private final Map<Long, Set<Rejection>> rejectionsByOrigin = new HashMap<>();
 
   /** The first origin that was seen for a line of a file, which can have had several names. */
@@ -74,14 +85,15 @@ public final class RepeatedRejections {
     if (isReplayed && !record.getPartition().isEmpty() && skipped.mayLoseOrigin(record)) {
       firstOriginLossCheckpointId = Math.min(firstOriginLossCheckpointId, record.getCheckpointId());
     }
+    long origin = identifyOrigin(record);
+    originBuilder.add(origin);
     if (isReplayed || Replays.isSuperseded(position, record.getCheckpointId())) {
-      rejectionsByOrigin
-          .computeIfAbsent(identifyOrigin(record), _ -> HashSet.newHashSet(1))
-          .add(new Rejection(record, isReplayed));
+      hasTrackedOrigin = true;
+      trackedOriginBuilder.add(origin);
       if (!record.getPartition().isEmpty() && !skipped.hasStableSplitName(record)) {
         firstOriginLossCheckpointId = 0;
         digestsByOffset.merge(identifyOffset(record), digest, RepeatedRejections::mergeDigests);
-        firstOriginsByLine.putIfAbsent(identifyLine(record), identifyOrigin(record));
+        firstOriginsByLine.putIfAbsent(identifyLine(record), origin);
       }
     }
   }
@@ -98,15 +110,28 @@ public final class RepeatedRejections {
     }
   }
 
-  /** Adds a listed record, after all calls of {@link #addOrigin}. */
-  void addListedRecord(ReplayRecord record, long digest) {
+  void addHeldOrigin(ReplayRecord record) {
+    originBuilder.add(identifyOrigin(record));
+  }
+
+  /** Follows all calls of {@link #addOrigin} and {@link #addHeldOrigin}. */
+  void indexOrigins() {
+    origins = new DigestMultiset(originBuilder.build());
+    trackedOrigins = new DigestMultiset(trackedOriginBuilder.build());
+  }
+
+  /** Adds a listed, held or replayed record, after {@link #indexOrigins}. */
+  void addRejection(ReplayRecord record, long digest, boolean isReplayed) {
     if (!record.getPartition().isEmpty() && !digestsByOffset.isEmpty()) {
       digestsByOffset.computeIfPresent(
           identifyOffset(record), (_, other) -> mergeDigests(other, digest));
     }
-    Set<Rejection> rejections = rejectionsByOrigin.get(identifyOrigin(record));
-    if (rejections != null) {
-      rejections.add(new Rejection(record, false));
+    long origin = identifyOrigin(record);
+    if (trackedOrigins.containsDigest(origin)
+        && origins.hasDigestAt(origins.findFirstIndex(origin) + 1, origin)) {
+      rejectionsByOrigin
+          .computeIfAbsent(origin, _ -> HashSet.newHashSet(2))
+          .add(new Rejection(record, isReplayed));
     }
   }
 
@@ -116,7 +141,7 @@ public final class RepeatedRejections {
   }
 
   boolean isEmpty() {
-    return rejectionsByOrigin.isEmpty();
+    return !hasTrackedOrigin;
   }
 
   /**

@@ -73,13 +73,7 @@ public final class StoredRecords {
   public static StoredRecords openWithoutLog(
       CheckpointStore store, RandomGenerator random, String clusterId) throws IOException {
     var objects = new ControlObjects(store, random);
-    RemainingFiles remaining;
-    try {
-      remaining = RemainingFiles.readFilesWithoutLog(store, objects, clusterId);
-    } catch (IOException e) {
-      skipDamagedObject("the catalog of cluster " + clusterId, e);
-      remaining = listAllFiles(store, clusterId);
-    }
+    RemainingFiles remaining = RemainingFiles.readFilesWithoutLog(store, objects, clusterId);
     var records = new StoredRecords(store, remaining, objects.listAllReplays(clusterId), false);
     records.lastRemovedSequence = objects.readCommittedVersion(clusterId);
     return records;
@@ -193,7 +187,7 @@ public final class StoredRecords {
         List.of());
   }
 
-  private static void skipDamagedObject(String name, IOException failure) throws IOException {
+  static void skipDamagedObject(String name, IOException failure) throws IOException {
     if (!CorruptCheckpointException.isDataFailure(failure)) {
       throw failure;
     }

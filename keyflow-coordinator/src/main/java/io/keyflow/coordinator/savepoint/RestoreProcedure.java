@@ -634,7 +634,7 @@ public final class RestoreProcedure {
     private Optional<RemoveRecords> removal = Optional.empty();
     private Optional<ReplayPosition> replayPosition = Optional.empty();
     private List<SplitPosition> replacedSplits = List.of();
-    private List<String> damageDescriptions = List.of();
+    private final List<String> damageDescriptions = new ArrayList<>();
     private boolean isCatalogDropped;
     private boolean dropsReflectedInput;
 
@@ -709,9 +709,10 @@ public final class RestoreProcedure {
       }
       if (start.metadata().getCheckpointsCount() == 0
           && !manifest.getClusterId().equals(clusterId)) {
-        keptCount +=
-            new PredecessorRecords(store, environment.getRandom(), continued, clusterId)
-                .copyRecords();
+        var predecessor =
+            new PredecessorRecords(store, environment.getRandom(), continued, clusterId);
+        keptCount += predecessor.copyRecords();
+        checkDamage(predecessor.describeDamage());
       }
       boolean keepsState =
           manifest.getClusterId().equals(clusterId)
@@ -826,8 +827,8 @@ public final class RestoreProcedure {
       }
     }
 
-    private void checkDamage(ReplacedCheckpoint replaced) throws IOException {
-      damageDescriptions = replaced.describeDamage();
+    private void checkDamage(List<String> descriptions) throws IOException {
+      damageDescriptions.addAll(descriptions);
       if (!damageDescriptions.isEmpty() && !start.request().skipMissingInput()) {
         throw new IOException(
             "some input is not read again, and --skip-missing-input is needed to continue without "
@@ -912,7 +913,7 @@ public final class RestoreProcedure {
               earlierDrops.identities(),
               compacted);
       if (skipped.mayLackInput()) {
-        checkDamage(checkpoint);
+        checkDamage(checkpoint.describeDamage());
       }
       var records =
           new KeptRecords(

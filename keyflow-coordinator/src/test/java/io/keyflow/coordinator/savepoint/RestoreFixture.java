@@ -246,6 +246,9 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
 
   List<Integer> heldRecordOffsets = List.of();
 
+  /** What the procedures' next requests for the metadata return. */
+  final List<ClusterMetadata> staleMetadata = new ArrayList<>();
+
   private final Services services;
   private final MetadataStateMachine stateMachine;
   private final CoordinatorOperations operations;
@@ -428,6 +431,9 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
             new Class<?>[] {CoordinatorOperations.class},
             (_, method, arguments) -> {
               services.events.runDueEvents();
+              if (method.getName().equals("getMetadata") && !staleMetadata.isEmpty()) {
+                return staleMetadata.removeFirst();
+              }
               if (method.getName().equals("takeCheckpoint")) {
                 services.checkpointWriter.completeCheckpoint(this);
                 return operations.pinCheckpoint(

@@ -17,9 +17,13 @@ import io.keyflow.coordinator.rejected.RejectedFile;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
 import io.keyflow.coordinator.rejected.Removal;
 import io.keyflow.coordinator.store.OwnerCheck;
+import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -750,6 +754,95 @@ class RestoredRecordsTest extends RestoreScenario {
     assertThat(cluster.records.listRecords(RecordSelection.ALL, null, 10, true).records())
         .map(record -> record.path("kind").asString() + " " + record.path("offset").asLong())
         .containsExactlyInAnyOrder("ambiguous 1", "ambiguous 2");
+  }
+
+  @Test
+  void restoreNeedsLittleHeapForEachRecord() throws Exception {
+    int recordCount = 50_000;
+    cluster.completeCheckpoint(
+        10,
+        OutputRecords.REJECTED_SINK,
+        IntStream.range(0, recordCount)
+            .mapToObj(index -> createLine(1).replace("\"v\"", "\"" + index + "\""))
+            .toArray(String[]::new));
+    cluster.writeSavepoint("savepoint");
+    loseLog();
+    cluster.restoreState(LATEST);
+    long initialBytes = measureHeapBytes();
+    var heapBytes = new LongSummaryStatistics();
+    services.getStore("savepoint").setReadListener(_ -> heapBytes.accept(measureHeapBytes()));
+
+    var result = cluster.restoreState(requestSavepoint("savepoint", false));
+
+    assertThat(result.keptRecordCount()).isEqualTo(recordCount);
+    assertThat((heapBytes.getMax() - initialBytes) / recordCount)
+        .as("heap bytes per record")
+        .isLessThan(200);
+  }
+
+  @Test
+  void commandsWaitUntilTheKeptRecordsAreStored() throws Exception {
+    rejectOffsets(10, 1, 2);
+    cluster.writeSavepoint("savepoint");
+    cluster = new RestoreFixture(services, "second", "other", EMPTY_LOG, INITIAL_SAVEPOINT);
+    cluster.restoreState(requestSavepoint("savepoint", false));
+    ClusterMetadata.Builder unpublished = cluster.getMetadata().toBuilder();
+    unpublished.clearPublishedCheckpointId().getOutputBuilder().clearSinks();
+
+    cluster.staleMetadata.addAll(Collections.nCopies(3, unpublished.build()));
+    assertOnlyReplayableOffsets(1, 2);
+    cluster.staleMetadata.addAll(Collections.nCopies(3, unpublished.build()));
+    assertThat(
+            cluster
+                .records
+                .deleteRecords(RecordSelection.ALL, new OperationProgress())
+                .recordCount())
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreAfterALostLogSkipsACorruptCatalog(boolean isSwept) throws IOException {
+    rejectOffsets(10, 1, 2);
+    String name =
+        RejectedFile.getName(cluster.getMetadata().getClusterId(), 1, OutputRecords.REJECTED_SINK);
+    byte[] content = cluster.store.readObject(name);
+    replayOffset(1);
+    cluster.completeCheckpoint(10, "alerts");
+    cluster.runForSeconds(10);
+    if (!isSwept) {
+      deleteObjects("replays/", ".committed");
+      cluster.store.writeObject(name, content);
+    }
+    cluster.store.writeObject(cluster.getMetadata().getOutput().getCatalogName(), new byte[64]);
+    loseLog();
+
+    cluster.restoreState(LATEST);
+
+    assertOnlyReplayableOffsets(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 64})
+  void restoreAfterALostLogSkipsACorruptReplayOnlyAsMissingInput(int sizeBytes) throws IOException {
+    rejectOffsets(10, 1, 2, 3);
+    replayOffset(1);
+    replayOffset(2);
+    cluster.runForSeconds(10);
+    String name = cluster.getMetadata().getOutput().getReplays(0).getObjectName();
+    cluster.store.writeObject(name, new byte[sizeBytes]);
+    loseLog();
+
+    assertThatThrownBy(() -> cluster.restoreState(LATEST)).hasMessageContaining(name);
+    var result = cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+
+    assertThat(result.skippedInput()).singleElement().asString().contains(name);
+    assertOnlyReplayableOffsets(2, 3);
+  }
+
+  private static long measureHeapBytes() {
+    System.gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
   private void deleteObjects(String prefix, String suffix) throws IOException {
