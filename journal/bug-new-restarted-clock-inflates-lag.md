@@ -7,8 +7,9 @@
 **Cause:** Across a restart, `ClockStops` compared that coordinator's wall clocks, and took the jump for a stop of the worker's clock. It did so although the uptimes of the other two excluded a stop.
 
 **Fix:** A restart waits, and is dropped once a coordinator that kept running has answered a later heartbeat. Wall clocks count as soon as two restarts wait, which is before those two can grant a lease.
+A second tester paused the worker during two restarts, which then answered the same heartbeat and counted for 30 s. They are now withdrawn at the third coordinator's reply to the next heartbeat.
 If no uptime covers a period, a jump and a stop look alike. The worker then assumes the stop, so that `lag_ms` remains an upper bound (docs/leases.md).
 
-**Test:** `ClockStopsTest.ignoresTheWallClockOfARestartThatAnotherUptimeCovers` fails without the fix. Two further tests check that a real stop still counts by the second reply.
+**Test:** `ClockStopsTest.ignoresTheWallClockOfARestartThatAnotherUptimeCovers` and `withdrawsTheWallClocksOfTwoRestartsOnceAnUptimeCoversThem` fail without their fixes. Three further tests check that a real stop still counts by the second reply.
 
 **Cost:** One map lookup for each reply to a heartbeat.

@@ -54,6 +54,9 @@ public final class ClockStops {
   /** The restarts that no other coordinator's uptime covers yet. */
   private final Map<String, Restart> restartsByCoordinator = new HashMap<>();
 
+  /** A coordinator's stops before its wall clock counted, while that can still be withdrawn. */
+  private final Map<String, List<Stop>> confirmedStopsByCoordinator = new HashMap<>();
+
   private final Map<String, List<Stop>> stopsByCoordinator = new ConcurrentHashMap<>();
   private volatile long lastAffectedNanos = Long.MIN_VALUE;
 
@@ -68,16 +71,16 @@ public final class ClockStops {
       return;
     }
 
-    detectStop(coordinator, previous, reading, reading.replyNanos());
-    if (!restartsByCoordinator.containsKey(coordinator)) {
-      restartsByCoordinator
-          .values()
-          .removeIf(restart -> restart.first().sequence() < reading.sequence());
+    if (detectStop(coordinator, previous, reading, reading.replyNanos())) {
+      confirmedStopsByCoordinator.remove(coordinator);
+    }
+    if (!restartsByCoordinator.isEmpty() && !restartsByCoordinator.containsKey(coordinator)) {
+      withdrawRestartsBefore(reading.sequence());
     }
   }
 
   /**
-   * A wall clock can jump during a restart, so it counts only if no uptime covers that period. A
+   * A wall clock can jump during a restart, so it counts only while no uptime covers that period. A
    * lease needs two of three coordinators, so one restart can wait for the next reply of another.
    */
   private void addRestart(String coordinator, Restart restart) {
@@ -85,19 +88,43 @@ public final class ClockStops {
         coordinator, restart, (earlier, later) -> new Restart(earlier.previous(), later.first()));
     if (restartsByCoordinator.size() > 1 || readingsByCoordinator.size() == 1) {
       long nowNanos = restart.first().replyNanos();
-      restartsByCoordinator.forEach(
-          (name, uncovered) -> detectStop(name, uncovered.previous(), uncovered.first(), nowNanos));
-      restartsByCoordinator.clear();
+      restartsByCoordinator.replaceAll(
+          (name, uncovered) -> {
+            confirmedStopsByCoordinator.putIfAbsent(
+                name, stopsByCoordinator.getOrDefault(name, List.of()));
+            detectStop(name, uncovered.previous(), uncovered.first(), nowNanos);
+            return new Restart(uncovered.first(), uncovered.first()); // It counts only once.
+          });
+    }
+    if (restartsByCoordinator.size() == readingsByCoordinator.size()) {
+      restartsByCoordinator.clear(); // No uptime is left that could cover them.
+      confirmedStopsByCoordinator.clear();
     }
   }
 
-  private void detectStop(String coordinator, Reading previous, Reading reading, long nowNanos) {
+  private void withdrawRestartsBefore(long sequence) {
+    for (var iterator = restartsByCoordinator.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<String, Restart> restart = iterator.next();
+      if (restart.getValue().first().sequence() < sequence) {
+        List<Stop> confirmedStops = confirmedStopsByCoordinator.remove(restart.getKey());
+        if (confirmedStops != null) {
+          stopsByCoordinator.put(restart.getKey(), confirmedStops);
+        }
+        iterator.remove();
+      }
+    }
+  }
+
+  /** Records the stop between the two readings, and returns whether there was one. */
+  private boolean detectStop(String coordinator, Reading previous, Reading reading, long nowNanos) {
     long elapsedNanos = reading.computeNanosSince(previous);
     long maxLocalNanos = reading.replyNanos() - previous.requestNanos();
-    if (elapsedNanos > maxLocalNanos + maxLocalNanos / DRIFT_DIVISOR + MIN_STOP_NANOS) {
-      long minLocalNanos = reading.requestNanos() - previous.replyNanos();
-      addStop(coordinator, nowNanos, elapsedNanos - minLocalNanos);
+    if (elapsedNanos <= maxLocalNanos + maxLocalNanos / DRIFT_DIVISOR + MIN_STOP_NANOS) {
+      return false;
     }
+    long minLocalNanos = reading.requestNanos() - previous.replyNanos();
+    addStop(coordinator, nowNanos, elapsedNanos - minLocalNanos);
+    return true;
   }
 
   /** Returns an upper bound on the time that the local clock has missed since {@code timeNanos}. */

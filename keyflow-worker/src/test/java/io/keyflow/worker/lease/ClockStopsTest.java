@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,6 +78,32 @@ class ClockStopsTest {
     stops.addReading(secondName, createReading(3, 2, 0, 10 - 3600));
 
     assertThat(stops.sumStopsSince(0)).isEqualTo(SECONDS.toNanos(7));
+  }
+
+  /** Both restarts answer the same heartbeat, as after a pause of this process. */
+  @Test
+  void withdrawsTheWallClocksOfTwoRestartsOnceAnUptimeCoversThem() {
+    ClockStops stops = createStopsOfThreeCoordinators();
+    stops.addReading("a", createReading(2, 2, 0, 3602));
+    stops.addReading("b", createReading(2, 2, 0, 2));
+    stops.addReading("b", createReading(3, 2, 1, 3));
+    assertThat(stops.sumStopsSince(0)).isEqualTo(SECONDS.toNanos(3600));
+
+    stops.addReading("c", createReading(3, 1, 3, 3));
+
+    assertThat(stops.sumStopsSince(0)).isZero();
+  }
+
+  /** Q3. The delayed reply of "c" precedes a stop of 5 s that the uptime of "a" has shown. */
+  @Test
+  void withdrawsNoStopThatAnUptimeHasShown() {
+    ClockStops stops = createStopsOfThreeCoordinators();
+    stops.addReading("a", createReading(2, 2, 0, 2));
+    stops.addReading("b", createReading(2, 2, 0, 2));
+    stops.addReading("a", createReading(4, 2, 7, 9));
+    stops.addReading("c", createReading(3, 1, 3, 3));
+
+    assertThat(stops.sumStopsSince(0)).isEqualTo(SECONDS.toNanos(5));
   }
 
   private static ClockStops createStopsOfThreeCoordinators() {
