@@ -10,7 +10,33 @@ bin/keyflow bench --profile dense --parcels 500000 --seed 7 --drain --backlog 45
 bin/keyflow bench --profile dense --parcels 500000 --seed 7 --duration 20s --json r.json
 ```
 
-## The latest series: 0c8901c2
+## The latest series: e8143aa7
+
+Rows are in the order of execution. All 12 reports were valid, with 500,000 verified parcels and no violation.
+
+| `--drain` | Scans/s | Scans per CPU-second | Worker cores | Query p50 / p99, ms | Resident memory, GB |
+|---|---|---|---|---|---|
+| 0.2.0 | 2,843,422 | 373,741 | 7.608 | 0.583 / 31.1 | 8.63 |
+| e8143aa7 | 2,856,599 | 375,918 | 7.599 | 0.619 / 29.1 | 8.42 |
+| 0.2.0 | 3,404,706 | 451,074 | 7.548 | 0.567 / 23.2 | 7.79 |
+| e8143aa7 | 3,227,657 | 423,355 | 7.624 | 0.623 / 27.8 | 8.23 |
+| 0.2.0 | 3,653,487 | 484,998 | 7.533 | 0.543 / 24.3 | 7.30 |
+| e8143aa7 | 3,021,554 | 397,835 | 7.595 | 0.575 / 27.5 | 8.24 |
+
+| 400,000 scans/s | Query p50 / p99, ms | Scan to queryable, p99, ms | Worker cores | Resident memory, GB |
+|---|---|---|---|---|
+| 0.2.0 | 0.259 / 2.287 | 26.2 | 4.124 | 5.91 |
+| e8143aa7 | 0.279 / 2.639 | 28.3 | 4.493 | 5.59 |
+| 0.2.0 | 0.263 / 2.143 | 25.9 | 4.144 | 5.74 |
+| e8143aa7 | 0.269 / 2.239 | 26.5 | 4.363 | 5.80 |
+| 0.2.0 | 0.249 / 1.943 | 25.6 | 4.117 | 5.70 |
+| e8143aa7 | 0.255 / 2.239 | 25.5 | 4.180 | 5.78 |
+
+The median maximum rate is 11% lower, inside the range of 0.2.0. The three pairs differ by 0%, -5% and -17%.
+At the steady rate, the workers use 6% more CPU, and those ranges do not overlap. The ranges of latency and memory do.
+Later commits were not measured. They include one `Math.min` in each step of a task, and the file source's reading of several short files in one poll.
+
+## The series of 0c8901c2
 
 Rows are in the order of execution. All 12 reports were valid, with 500,000 verified parcels, no violation, no needless rollback and no query that was not good.
 
@@ -36,8 +62,6 @@ The median maximum rate of 0c8901c2 is 9.9% higher, which is no evidence of a ga
 The three pairs differ by +9%, +10% and -13%, so this series neither confirms nor excludes the loss of 10% in the series below.
 The guest's vCPUs waited for the host for 6.9-9.1 s in each run of 0.2.0 and for 1.0-1.5 s in each run of 0c8901c2, beside about 1,450 CPU-seconds used. The cause is unknown.
 At the steady rate, the ranges of latency and CPU overlap. Resident memory is 2% higher, and its ranges do not overlap.
-
-Commits after 0c8901c2 were not measured. They include changes to the keyed operator's deferred keys and replays.
 
 ## The series of 9ea2fb9e
 
