@@ -39,6 +39,8 @@ public final class ContentMatch {
 
   private static final Pattern ROTATION_NUMBER = Pattern.compile("\\d{1,9}");
 
+  private static final Pattern ROTATION_SUFFIX = Pattern.compile("[._-]\\d");
+
   private final String sourceName;
   private final List<SplitPosition> discovered;
 
@@ -49,6 +51,7 @@ public final class ContentMatch {
   private final Set<SplitId> comparedSplitIds = new HashSet<>();
 
   private final Set<SplitId> prefixMatchIds = new HashSet<>();
+  private final Set<SplitId> unmatchedPositionIds = new HashSet<>();
 
   /** Backups that have the records of a position which stays with its edited split. */
   private final Set<SplitId> matchingBackupIds = new LinkedHashSet<>();
@@ -195,6 +198,7 @@ public final class ContentMatch {
     originalIds.removeAll(unclaimedIds);
     for (SplitPosition position : unmatched) {
       // Its reader reports that the split was changed or deleted.
+      unmatchedPositionIds.add(position.getId());
       SplitId namesake = getNamesake(position);
       targetsByPosition.put(
           position.getId(),
@@ -242,6 +246,7 @@ public final class ContentMatch {
                 .formatted(split.getId().getSplit(), sourceName));
       }
     }
+    findRotatedEdits(positions, continuedIds);
     List<EditCandidate> candidates = listEditCandidates(source, positions);
     try (PositionVerifier verifier =
         candidates.isEmpty() ? null : source.createPositionVerifier()) {
@@ -260,6 +265,38 @@ public final class ContentMatch {
           if (candidate.takesPosition()) {
             editedSplitsByBackup.put(candidate.backup(), candidate.split());
           }
+        }
+      }
+    }
+  }
+
+  /**
+   * Without a backup, nothing shows that a rotated split is an edited one. So the rotated names of
+   * a position whose data no split has are not read, until an operator has resolved that loss.
+   */
+  private void findRotatedEdits(List<SplitPosition> positions, Set<SplitId> continuedIds) {
+    NavigableMap<String, SplitPosition> splitsByName = new TreeMap<>();
+    discovered.forEach(split -> splitsByName.put(split.getId().getSplit(), split));
+    for (SplitPosition position : positions) {
+      String name = position.getId().getSplit();
+      SplitPosition namesake = splitsByName.get(name);
+      boolean isLost =
+          targetsByPosition.containsKey(position.getId())
+              ? unmatchedPositionIds.contains(position.getId())
+              : namesake == null || !namesake.getIdentity().equals(position.getIdentity());
+      if (!isLost
+          || position.getNextOffset() == 0
+          || !position.getId().getSource().equals(sourceName)) {
+        continue;
+      }
+      for (SplitPosition split : splitsByName.subMap(name, name + Character.MAX_VALUE).values()) {
+        String splitName = split.getId().getSplit();
+        if (!continuedIds.contains(split.getId())
+            && ROTATION_SUFFIX.matcher(splitName.substring(name.length())).lookingAt()) {
+          ambiguitiesBySplit.putIfAbsent(
+              split.getId(),
+              "Split %1$s of source %2$s is not read, because it may be the changed split %3$s after a rotation. If it is, give it that name again or remove it. Otherwise rename it, or run `keyflow restore --skip-missing-input`, after which it is read from its start."
+                  .formatted(splitName, sourceName, name));
         }
       }
     }

@@ -613,7 +613,7 @@ class FileRotationTest implements RecordHandler {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 0", "200000, 70000"})
+  @CsvSource({"1007, 0", "200000, 70000"})
   void waitsForATrimmedFileWithARecurringLine(int lineCount, int appendedCount) throws IOException {
     List<String> lines =
         IntStream.range(0, lineCount)
@@ -631,20 +631,25 @@ class FileRotationTest implements RecordHandler {
     assertThat(readEvents.size()).as("events after the edit").isEqualTo(lineCount);
   }
 
-  @Test
-  @ExpectedFailure(bug = "edited-file-rotated", message = "events after the rotation")
-  void doesNotReadAFileAgainThatIsRotatedAfterAnEditWithoutABackup() throws IOException {
-    assertEditedFileIsNotReadAgain(".hidden");
+  @ParameterizedTest
+  @ValueSource(strings = {"", HEADER})
+  void doesNotReadAFileAgainThatIsRotatedAfterAnEditWithoutABackup(String header)
+      throws IOException {
+    assertEditedFileIsNotReadAgain(header, ".hidden");
+    writeFile("log", header, 5);
+    readDirectory();
+    assertThat(readEvents).hasSize(200);
+    assertThat(waitCauses).anyMatch(cause -> cause.contains("changed split log after a rotation"));
   }
 
   @Test
   @ExpectedFailure(bug = "edited-file-rotated", message = "events after the rotation")
   void doesNotReadAFileAgainThatIsRotatedAfterAnEditWithADatedBackup() throws IOException {
-    assertEditedFileIsNotReadAgain("log.20270108");
+    assertEditedFileIsNotReadAgain("", "log.20270108");
   }
 
-  private void assertEditedFileIsNotReadAgain(String backupName) throws IOException {
-    writeFile("log", "", 200);
+  private void assertEditedFileIsNotReadAgain(String header, String backupName) throws IOException {
+    writeFile("log", header, 200);
     readDirectory();
     editFile("log", backupName, ".*1000\\d.*\n", "");
     readDirectory();
