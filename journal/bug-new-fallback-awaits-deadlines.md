@@ -12,4 +12,4 @@
 
 **Test.** `DataflowFallbackDeadlineTest`.
 
-**Rounded clocks.** Another tester's script showed that a timer at a whole second of the system clock stays the same in a repetition, so answers lacked timers that had fired. Checkpoints now record the greatest delay of a stage's timers. A timer that would have had a greater one at the call's first time has moved, and is awaited (`waitsForATimerFromTheRoundedSystemClock`). That does not help in a stage that has also had long timers.
+**Rounded clocks.** Another tester's script showed that a timer at a whole second of the system clock stays the same in a repetition, so answers lacked timers that had fired. Checkpoints now record the greatest delay of a stage's timers. A timer that would have had a greater one at the call's first time has moved, and is awaited (`waitsForATimerFromTheRoundedSystemClock`). That does not help in a stage that has also had long timers, which is open as `fallback-omits-rounded-timer` (`waitsForATimerFromTheRoundedSystemClockAfterALongerTimer`, an expected failure).

@@ -8,4 +8,6 @@
 
 With the optimizing compiler it took 6.3 s. [The ordered replay](bug-new-fallback-later-stage-timers.md) has the same cost. A fix needs a cheaper store for deferred events, or sources that replay barrier by barrier.
 
-**Test.** `ReplayClockTest.leavesLittleWorkForTheEndOfTheInput`, an expected failure that counts steps.
+Omitting the order before a long TTL [lost state](bug-new-long-ttl-expires-renewed-key.md), and was undone.
+
+**Tests.** The expected failures `ReplayClockTest.leavesLittleWorkForTheEndOfTheInput`, which counts steps, and `DataflowFallbackOrderTest.defersNoKeyIfNoKeyOfALaterStageCanExpire`.

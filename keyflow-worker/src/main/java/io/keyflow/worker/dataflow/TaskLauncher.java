@@ -17,7 +17,6 @@ import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.keyed.KeyedTaskPlan;
 import io.keyflow.worker.task.replay.ReplayTask;
 import io.keyflow.worker.task.source.SourceTask;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -203,16 +202,9 @@ final class TaskLauncher {
         .mapToObj(stageIndex -> tasks.stages().get(stageIndex).getFirst().getDefinition().stage())
         .anyMatch(
             next ->
-                hasShortTimeToLive(next)
+                next.timeToLive() != null
                     || findLostTimes(next.name()).getUsesProcessingTime()
                     || precedesTimeDependentStage(next));
-  }
-
-  /** With a longer TTL, the earliest of a key's replayed events decides its expiry in any order. */
-  private boolean hasShortTimeToLive(StageNode<?> stage) {
-    Duration timeToLive = stage.timeToLive();
-    long lostMillis = findClocks(stage.name()).getRegainTimes().getLostDurationMillis();
-    return timeToLive != null && timeToLive.compareTo(Duration.ofMillis(lostMillis)) <= 0;
   }
 
   private SnapshotTimes findLostTimes(String stageName) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -113,6 +114,24 @@ class DataflowFallbackDeadlineTest {
       assertThat(cluster.readCount(0, KEY)).isEqualTo(expectedCount);
       checkpoints.saveCheckpoint();
     }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "fallback-omits-rounded-timer",
+      message = "fired timers after the fallback")
+  void waitsForATimerFromTheRoundedSystemClockAfterALongerTimer() {
+    appendDeadline(3_600_000);
+    checkpoints.replicateCheckpoints(1);
+    checkpoints.saveCheckpoint();
+    cluster.source.appendRecord(0, new Event(KEY, "", ROUNDED_SYSTEM_CLOCK).toJson());
+    checkpoints.replicateCheckpoints(21);
+    assertThat(cluster.readCount(0, KEY)).isEqualTo(1);
+
+    checkpoints.startFallback();
+    checkpoints.waitUntilRegained();
+
+    assertThat(cluster.readCount(0, KEY)).as("fired timers after the fallback").isEqualTo(1);
   }
 
   private void appendDeadline(long delayMillis) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.EventStream;
 import io.keyflow.api.Job;
 import io.keyflow.api.Stage;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.dataflow.DataflowFallbackLaterStageTimerTest.TimeoutFunction;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -93,9 +95,80 @@ class DataflowFallbackOrderTest {
     assertFallbackKeepsCounts(3);
   }
 
+  /** The first stage's order decides whether the event before or after the expiry is forwarded. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void defersNoKeyIfNoStageDependsOnTimes(boolean hasLongTimeToLive) {
+  @ValueSource(longs = {1, 2})
+  void repeatsTheExpiriesOfATimeToLiveThatExceedsTheLostDuration(long forwardedNumber) {
+    startNumberingJob(forwardedNumber, Map.of());
+    appendEventsAroundTheExpiry(forwardedNumber);
+
+    assertFallbackKeepsCounts(2);
+  }
+
+  /** The padding of the other keys' events ends the ordering before the late partition is read. */
+  @Test
+  @ExpectedFailure(bug = "fallback-expires-renewed-key", message = "counts after the fallback")
+  void keepsARenewedKeyBeyondTheSizeLimit() {
+    startNumberingJob(1, Map.of("worker.held-events-size", "256KiB"));
+    for (String key : KEYS.subList(3, KEYS.size())) {
+      cluster.source.appendRecord(1, new Event(key, key + " ".repeat(50_000), 0).toJson());
+    }
+    appendEventsAroundTheExpiry(1);
+
+    assertFallbackKeepsCounts(2);
+  }
+
+  /** Only each key's event with {@code forwardedNumber} reaches a stage with a TTL of 14 s. */
+  private void startNumberingJob(long forwardedNumber, Map<String, String> settings) {
+    startJob(
+        1,
+        job -> {
+          EventStream<Event> events =
+              readEvents(job)
+                  .keyBy(Event.class, event -> event.second().strip())
+                  .<Event>process(
+                      "first",
+                      (event, context) -> {
+                        long number = context.get(COUNT).getOrDefault(0L) + 1;
+                        context.get(COUNT).set(number);
+                        context.emit(new Event(event.key(), "", number));
+                      })
+                  .withState(COUNT)
+                  .withView("first", COUNT)
+                  .filter(event -> event.time() == forwardedNumber);
+          countEvents("second", events, Event::key).withTimeToLive(Duration.ofSeconds(14));
+        },
+        settings);
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), KEYS.get(1), 0).toJson());
+    cluster.source.appendRecord(0, new Event(KEYS.getFirst(), KEYS.get(1), 0).toJson());
+    checkpoints.replicateCheckpoints(40);
+    checkpoints.saveCheckpoint();
+  }
+
+  private void appendEventsAroundTheExpiry(long forwardedNumber) {
+    String key = KEYS.getFirst();
+    checkpoints.replicateCheckpoints(6);
+    cluster.source.appendRecord(0, new Event(key, KEYS.get(2), 0).toJson());
+    checkpoints.replicateCheckpoints(20);
+    cluster.source.appendRecord(1, new Event(key, KEYS.get(2), 0).toJson());
+    checkpoints.replicateCheckpoints(4);
+    assertThat(cluster.readCount(1, key)).isEqualTo(forwardedNumber == 1 ? 2 : 1);
+  }
+
+  @Test
+  void defersNoKeyIfNoStageDependsOnTimes() {
+    assertFallbackDefersNoKey(false);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "fallback-slow-deferral",
+      message = "calls of the first run and the replay")
+  void defersNoKeyIfNoKeyOfALaterStageCanExpire() {
+    assertFallbackDefersNoKey(true);
+  }
+
+  private void assertFallbackDefersNoKey(boolean hasLongTimeToLive) {
     var callCount = new AtomicInteger();
     startJob(
         1,
@@ -170,7 +243,7 @@ class DataflowFallbackOrderTest {
     cluster.source.getFirstSplitOutage().deactivate();
     checkpoints.waitUntilRegained();
 
-    assertThat(readCounts(stageCount)).isEqualTo(expectedCounts);
+    assertThat(readCounts(stageCount)).as("counts after the fallback").isEqualTo(expectedCounts);
   }
 
   private List<List<Long>> readCounts(int stageCount) {
