@@ -21,6 +21,16 @@ class SubscriptionMemoryTest {
   }
 
   @Test
+  void answersARetryOnlyWithTheError() {
+    String replies = collectReplies("HELLO 3\n" + RESUBSCRIPTION + RESUBSCRIPTION);
+
+    assertThat(replies.lines().filter(line -> line.startsWith("-TRYAGAIN")))
+        .hasSize(2)
+        .allMatch(line -> line.contains("fill an eighth of its heap"));
+    assertThat(replies).doesNotContain("sunsubscribe").endsWith("add workers.\r\n");
+  }
+
+  @Test
   void sendsNoPushAfterTheErrorInResp2() {
     assertThat(collectReplies(RESUBSCRIPTION)).startsWith("-TRYAGAIN").hasLineCount(1);
   }
