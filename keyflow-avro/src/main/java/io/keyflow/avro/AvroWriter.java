@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +54,7 @@ final class AvroWriter<T> implements ValueEncoder<T> {
 
   private record FieldStep(Schema.Field field, String name, boolean isDeclared, Step step) {}
 
-  private record Branch(Step step, @Nullable TimeType time) {}
+  private record Branch(Schema schema, Step step, boolean measuresLoss) {}
 
   private record RecordBinding(String avroName, JavaType type) {}
 
@@ -190,15 +191,26 @@ final class AvroWriter<T> implements ValueEncoder<T> {
   }
 
   /**
-   * Selects the first branch, by {@link #rankBranch}, that can hold the value. For a time, it is
-   * the first that loses the least.
+   * Selects the first branch, by {@link #rankBranch}, that can hold the value. For a time, and for
+   * a map or an untyped object in a union with a map branch, it is the first that loses the least.
    */
   private Step compileUnion(Schema schema, JavaType type) {
+    boolean comparesMembers =
+        (type.getKind() == Kind.MAP || type.getKind() == Kind.JSON)
+            && schema.getIndexNamed(Schema.Type.MAP.getName()) != null;
     List<Branch> branches =
         schema.getTypes().stream()
             .filter(branch -> !branch.isNullable() && !type.hasCloserBranch(schema, branch))
             .sorted(Comparator.comparingInt(branch -> rankBranch(branch, type)))
-            .map(branch -> new Branch(compileValue(branch, type), TimeType.findType(branch)))
+            .map(
+                branch ->
+                    new Branch(
+                        branch,
+                        compileValue(branch, type),
+                        TimeType.findType(branch) != null
+                            || (comparesMembers
+                                && (branch.getType() == Schema.Type.RECORD
+                                    || branch.getType() == Schema.Type.MAP))))
             .toList();
     return value -> {
       if (value == null && schema.isNullable()) {
@@ -210,10 +222,9 @@ final class AvroWriter<T> implements ValueEncoder<T> {
       for (Branch branch : branches) {
         try {
           Object datum = branch.step().convertValue(value);
-          TimeType time = branch.time();
           long loss =
-              branches.size() > 1 && time != null && value instanceof String text
-                  ? time.measureLoss(text)
+              branches.size() > 1 && branch.measuresLoss()
+                  ? measureLoss(branch.schema(), type, value, datum)
                   : 0;
           if (loss == 0) {
             return datum;
@@ -231,6 +242,76 @@ final class AvroWriter<T> implements ValueEncoder<T> {
       }
       throw new IllegalArgumentException("No branch of the union can hold the value: " + causes);
     };
+  }
+
+  /**
+   * Returns how much {@code datum}, the converted form of {@code value}, differs from it: the sum
+   * of {@link TimeType#measureLoss} of its times, and 1 for each rounded float and each added
+   * field.
+   */
+  private long measureLoss(
+      Schema schema, JavaType type, @Nullable Object value, @Nullable Object datum) {
+    if (value == null || datum == null) {
+      return 0;
+    }
+    return switch (schema.getType()) {
+      case UNION ->
+          measureLoss(
+              schema.getTypes().get(GenericData.get().resolveUnion(schema, datum)),
+              type,
+              value,
+              datum);
+      case INT, LONG -> {
+        TimeType time = TimeType.findType(schema);
+        yield time != null && value instanceof String text ? time.measureLoss(text) : 0;
+      }
+      case FLOAT ->
+          type.getKind() != Kind.FLOAT
+                  && value instanceof JsonNumber number
+                  && number.toDouble() != ((Float) datum).doubleValue()
+              ? 1
+              : 0;
+      case ARRAY ->
+          sumLosses(
+              schema.getElementType(), type.getElementType(), (List<?>) value, (List<?>) datum);
+      case MAP ->
+          sumLosses(
+              schema.getValueType(),
+              type.getElementType(),
+              ((Map<?, ?>) value).values(),
+              ((Map<?, ?>) datum).values());
+      case RECORD -> measureRecordLoss(type, (Map<?, ?>) value, (GenericData.Record) datum);
+      default -> 0;
+    };
+  }
+
+  /** Requires that {@code datums} has the iteration order of {@code values}. */
+  private long sumLosses(Schema schema, JavaType type, Iterable<?> values, Iterable<?> datums) {
+    long loss = 0;
+    Iterator<?> datumIterator = datums.iterator();
+    for (Object value : values) {
+      loss += measureLoss(schema, type, value, datumIterator.next());
+    }
+    return loss;
+  }
+
+  private long measureRecordLoss(JavaType type, Map<?, ?> members, GenericData.Record datum) {
+    Schema schema = datum.getSchema();
+    JavaType recordType =
+        type.getKind() == Kind.UNION ? type.getMemberType(type.findRecordName(schema)) : type;
+    long loss = 0;
+    for (FieldStep step :
+        requireNonNull(fieldsByRecord.get(new RecordBinding(schema.getFullName(), recordType)))) {
+      loss +=
+          members.containsKey(step.name()) || step.isDeclared()
+              ? measureLoss(
+                  step.field().schema(),
+                  recordType.getMemberType(step.name()),
+                  members.get(step.name()),
+                  datum.get(step.field().pos()))
+              : 1;
+    }
+    return loss;
   }
 
   private Function<Object, Object> compileRecord(Schema schema, JavaType type) {

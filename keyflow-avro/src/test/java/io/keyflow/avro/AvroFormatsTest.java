@@ -326,6 +326,46 @@ class AvroFormatsTest {
   }
 
   @Test
+  void selectsTheRecordBranchIfTheMapBranchRoundsANumber() throws IOException {
+    record Doubles(Map<String, List<Double>> value) {}
+    String union =
+        formatRecordAndMap(
+            "{'type':'array','items':'double'}", "{'type':'array','items':['null','float']}");
+
+    assertWritesField(new Doubles(Map.of("x", List.of(0.1))), union, "{'Point':{'x':[0.1]}}");
+    assertWritesField(
+        new Doubles(Map.of("x", List.of(0.5))), union, "{'map':{'x':[{'float':0.5}]}}");
+    assertWritesField(
+        new Doubles(Map.of("y", List.of(0.1))), union, "{'map':{'y':[{'float':0.1}]}}");
+  }
+
+  @Test
+  void selectsTheRecordBranchIfTheMapBranchTruncatesATime() throws IOException {
+    record Times(Map<String, Instant> value) {}
+    String union =
+        formatRecordAndMap(
+            "{'type':'long','logicalType':'timestamp-micros'}",
+            "{'type':'long','logicalType':'timestamp-millis'}");
+
+    assertWritesField(
+        new Times(Map.of("x", Instant.ofEpochSecond(0, 1_500_000))), union, "{'Point':{'x':1500}}");
+    assertWritesField(new Times(Map.of("x", Instant.ofEpochMilli(2))), union, "{'map':{'x':2}}");
+  }
+
+  @Test
+  void selectsTheMapBranchIfTheRecordBranchAddsADefault() throws IOException {
+    String union = formatRecordAndMap("'string','default':'A'", "'string'");
+
+    assertWritesField(new ObjectField(Map.of()), union, "{'map':{}}");
+    assertWritesField(new ObjectField(Map.of("x", "B")), union, "{'Point':{'x':'B'}}");
+  }
+
+  private static String formatRecordAndMap(String fieldType, String mapValueType) {
+    return "[{'type':'record','name':'Point','fields':[{'name':'x','type':%s}]},{'type':'map','values':%s}]"
+        .formatted(fieldType, mapValueType);
+  }
+
+  @Test
   void refusesToWriteANumberThatFloatingPointWouldChange() {
     assertThatThrownBy(() -> writeField(new LongField(9007199254740993L), "'double'"))
         .hasMessageContaining("9007199254740993");

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.JavaType;
@@ -51,6 +52,21 @@ import tools.jackson.databind.jsontype.TypeDeserializer;
 /** Presents the codecs' annotations to Jackson. A constant's {@code toString} is a further name. */
 @SuppressWarnings("serial")
 final class CodecAnnotations extends JacksonAnnotationIntrospector {
+  /** Whether Jackson can build a deserializer for a class with all of its creators enabled. */
+  private static final ClassValue<Boolean> IS_ACCEPTED_BY_JACKSON =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          try {
+            // This reader has no jobRecords, so it does not reenter this method.
+            JsonValueDecoder.createReader(type).readValue("null");
+            return true;
+          } catch (JacksonException | IllegalArgumentException e) {
+            return false;
+          }
+        }
+      };
+
   private final Set<String> jobRecords;
 
   CodecAnnotations(Set<String> jobRecords) {
@@ -61,13 +77,13 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
   @Override
   public JsonCreator.@Nullable Mode findCreatorAnnotation(
       MapperConfig<?> config, Annotated annotated) {
-    return annotated.getAnnotated() instanceof Executable creator
-            && creator.getDeclaringClass().isRecord()
-            && jobRecords.contains(JobRecords.formatSignature(creator.getDeclaringClass()))
-            && CreatorParameters.bindsProperties(creator)
-            && CreatorParameters.hasAmbiguousCreators(creator.getDeclaringClass())
-        ? JsonCreator.Mode.DISABLED
-        : super.findCreatorAnnotation(config, annotated);
+    if (annotated.getAnnotated() instanceof Executable creator
+        && creator.getDeclaringClass().isRecord()
+        && jobRecords.contains(JobRecords.formatSignature(creator.getDeclaringClass()))
+        && !IS_ACCEPTED_BY_JACKSON.get(creator.getDeclaringClass())) {
+      return CreatorParameters.isCanonical(creator) ? null : JsonCreator.Mode.DISABLED;
+    }
+    return super.findCreatorAnnotation(config, annotated);
   }
 
   @Override
@@ -359,7 +375,7 @@ final class CodecAnnotations extends JacksonAnnotationIntrospector {
     @Override
     @SuppressWarnings("NullAway") // The converter has declared its wire type as nullable.
     public @Nullable Object getNullValue(DeserializationContext context) {
-      if (!isNullable && NullableTypes.isNullable(field.wireType())) {
+      if (isNullable ? field.canProduceNull() : NullableTypes.isNullable(field.wireType())) {
         return field.converter().fromWire(null);
       }
       Object emptyValue =

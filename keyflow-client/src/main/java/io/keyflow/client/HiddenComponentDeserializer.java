@@ -117,7 +117,11 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
 
   @Override
   public Object deserialize(JsonParser parser, DeserializationContext context) {
-    if (!parser.hasToken(JsonToken.START_OBJECT) && !parser.hasToken(JsonToken.PROPERTY_NAME)) {
+    // After a discriminator, the parser is at the next property or at the end of the object.
+    boolean isAtEnd = parser.hasToken(JsonToken.END_OBJECT);
+    if (!isAtEnd
+        && !parser.hasToken(JsonToken.START_OBJECT)
+        && !parser.hasToken(JsonToken.PROPERTY_NAME)) {
       return super.deserialize(parser, context);
     }
     TokenBuffer object = context.bufferForInputBuffering(parser);
@@ -125,7 +129,7 @@ final class HiddenComponentDeserializer extends DelegatingDeserializer {
     object.writeStartObject();
     for (String name =
             parser.isExpectedStartObjectToken() ? parser.nextName() : parser.currentName();
-        name != null;
+        !isAtEnd && name != null;
         name = parser.nextName()) {
       presentNames.add(name);
       object.writeName(name);

@@ -10,6 +10,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,11 +62,17 @@ public record ConvertedField(FieldConverter<Object, Object> converter, Annotated
         .orElse(null);
   }
 
+  /** Returns whether the converter returns null as the wire value of a non-null component. */
+  public boolean canProduceNull() {
+    return NullableTypes.isNullable(wireType) && canProduce(null);
+  }
+
   /** Exact, because {@code fromWire} inverts {@code toWire}. */
-  private boolean canProduce(Object wireValue) {
+  @SuppressWarnings("NullAway") // wireValue is null only if the wire type is nullable.
+  private boolean canProduce(@Nullable Object wireValue) {
     try {
       Object value = converter.fromWire(wireValue);
-      return value != null && wireValue.equals(converter.toWire(value));
+      return value != null && Objects.equals(wireValue, converter.toWire(value));
     } catch (RuntimeException | AssertionError e) {
       return false;
     }

@@ -67,24 +67,13 @@ public final class CreatorParameters {
 
   /** Returns whether Jackson may create the record other than by its canonical constructor. */
   public static boolean hasCreator(Class<?> type) {
-    return listExecutables(type)
-        .anyMatch(
-            creator ->
-                bindsProperties(creator)
-                    || (!isCanonical(creator)
-                        && findAnnotation(creator, "JsonCreator").isPresent()));
-  }
-
-  /** Returns whether Jackson may refuse the record's creators as conflicting or as unnamed. */
-  public static boolean hasAmbiguousCreators(Class<?> type) {
-    return listCreators(type).count() > 1
-        || listCreators(type)
-            .filter(creator -> listBeanNames(creator).isEmpty())
-            .flatMap(creator -> Stream.of(creator.getParameters()))
+    return hidesCanonicalConstructor(type)
+        || listExecutables(type)
             .anyMatch(
-                parameter ->
-                    !parameter.isNamePresent()
-                        && readAttribute(parameter, "JsonProperty", "value").isEmpty());
+                creator ->
+                    bindsProperties(creator)
+                        || (!isCanonical(creator)
+                            && findAnnotation(creator, "JsonCreator").isPresent()));
   }
 
   /** Returns the constructors and methods for which {@link #bindsProperties} holds. */
@@ -155,7 +144,7 @@ public final class CreatorParameters {
         .orElse("");
   }
 
-  private static boolean isCanonical(Executable creator) {
+  public static boolean isCanonical(Executable creator) {
     return creator instanceof Constructor<?>
         && Arrays.equals(
             creator.getParameterTypes(),

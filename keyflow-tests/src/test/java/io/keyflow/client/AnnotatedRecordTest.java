@@ -39,6 +39,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.NullAndEmptySource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AnnotatedRecordTest {
   record Scan(@JsonProperty(required = true) @Nullable String note) {}
@@ -397,6 +399,20 @@ class AnnotatedRecordTest {
     assertRoundTripWithJobRecords(Cargo.class, new Crate(5));
   }
 
+  sealed interface Notice {}
+
+  record Delay(Optional<String> reason) implements Notice {
+    @JsonCreator
+    static Delay create(@JsonProperty("reason") Optional<String> reason) {
+      return new Delay(reason.or(() -> Optional.of("default")));
+    }
+  }
+
+  @Test
+  void ignoresTheCreatorIfTheObjectHasOnlyADiscriminator() {
+    assertRoundTripWithJobRecords(Notice.class, new Delay(Optional.empty()));
+  }
+
   record TwoCreators(long weight) {
     @JsonCreator
     static TwoCreators fromKilograms(@JsonProperty("weight") long kilograms) {
@@ -412,6 +428,62 @@ class AnnotatedRecordTest {
   @Test
   void readsARecordWhoseCreatorsJacksonRefuses() {
     assertRoundTripWithJobRecords(TwoCreators.class, new TwoCreators(5));
+  }
+
+  record CanonicalAndShort(String id, long weight) {
+    @JsonCreator
+    CanonicalAndShort {}
+
+    @JsonCreator
+    CanonicalAndShort(@JsonProperty("id") String id) {
+      this(id, 0);
+    }
+  }
+
+  record TwoDelegates(String id, long weight) {
+    @JsonCreator
+    static TwoDelegates fromMap(Map<String, Object> fields) {
+      return new TwoDelegates("", fields.size());
+    }
+
+    @JsonCreator
+    static TwoDelegates fromCrate(Crate crate) {
+      return new TwoDelegates("", crate.weight());
+    }
+  }
+
+  record CanonicalDelegating(String id, long weight) {
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    CanonicalDelegating {}
+  }
+
+  record DuplicateName(String id, long weight) {
+    @JsonCreator
+    static DuplicateName create(@JsonProperty("id") String id, @JsonProperty("id") String suffix) {
+      return new DuplicateName(id + suffix, 0);
+    }
+  }
+
+  record UnreadableParameter(String id, long weight) {
+    @JsonCreator
+    static UnreadableParameter create(@JsonProperty("weight") Map<DuplicateName, Long> weights) {
+      return new UnreadableParameter("", weights.size());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      classes = {
+        CanonicalAndShort.class,
+        TwoDelegates.class,
+        CanonicalDelegating.class,
+        DuplicateName.class,
+        UnreadableParameter.class
+      })
+  <T> void readsARecordWithAnInvalidCreatorDefinition(Class<T> type)
+      throws ReflectiveOperationException {
+    assertRoundTripWithJobRecords(
+        type, type.getDeclaredConstructor(String.class, long.class).newInstance("a", 5L));
   }
 
   static final class BlankAsNull implements FieldConverter<@Nullable String, String> {
@@ -431,6 +503,23 @@ class AnnotatedRecordTest {
   @Test
   void convertsANullWireValue() {
     assertRoundTrip(Remark.class, new Remark(""));
+  }
+
+  record NullableRemark(@ConvertWith(BlankAsNull.class) @Nullable String text) {}
+
+  record CreatedRemark(String id, @ConvertWith(BlankAsNull.class) @Nullable String text) {
+    @JsonCreator
+    static CreatedRemark create(@JsonProperty("id") String id) {
+      return new CreatedRemark(id, "default");
+    }
+  }
+
+  @ParameterizedTest
+  @NullAndEmptySource
+  @ValueSource(strings = "text")
+  void distinguishesANullWireValueFromANullComponent(@Nullable String text) {
+    assertRoundTrip(NullableRemark.class, new NullableRemark(text));
+    assertRoundTrip(CreatedRemark.class, new CreatedRemark("a", text));
   }
 
   record NestedOptionals(Optional<Omittable<String>> note, Optional<Optional<String>> label) {}
