@@ -59,6 +59,16 @@ public interface PositionVerifier extends Closeable {
   }
 
   /**
+   * Returns whether split {@code splitId} can be an edited copy of split {@code backupId}, if a
+   * rotation has renamed it from {@code formerId}. It is called while the position of {@code
+   * formerId} is about to move to {@code backupId}, and that position stays while it is so.
+   */
+  default boolean mayBeRotatedEdit(String splitId, String formerId, String backupId)
+      throws IOException {
+    return false;
+  }
+
+  /**
    * Returns whether records from {@code start} on can be removed, now or later, although the
    * split's first offset precedes them. A restore then does not rely on reading them again.
    */

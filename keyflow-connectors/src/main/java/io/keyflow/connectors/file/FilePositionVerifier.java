@@ -68,7 +68,7 @@ final class FilePositionVerifier implements PositionVerifier {
         return Optional.empty();
       }
       boolean isAhead = expected.endOffset() > offset;
-      OptionalLong lastLineEnd = isAhead ? OptionalLong.empty() : findLastLineEnd(expected, file);
+      OptionalLong lastLineEnd = findLastLineEnd(expected, file);
       if (lastLineEnd.isEmpty()
           && expected.findDifferentPrefix(readFirstBytes(file)).stream()
               .anyMatch(size -> size <= offset / 2)) {
@@ -77,6 +77,11 @@ final class FilePositionVerifier implements PositionVerifier {
                 position.withOffset(0),
                 "it was recreated with the same first line; any old input from offset %d is lost, and all %d bytes of the new file are read, even lines that the old one had"
                     .formatted(offset, file.getSize())));
+      }
+      if (isAhead && lastLineEnd.isPresent()) {
+        return Optional.of(
+            repairBlockedPosition(
+                position, expected, lastLineEnd.getAsLong() - expected.endOffset(), file));
       }
       long newOffset =
           lastLineEnd.isPresent() ? lastLineEnd.getAsLong() : findLineStart(file, offset);
@@ -100,6 +105,43 @@ final class FilePositionVerifier implements PositionVerifier {
                           ? "after the last line that was read"
                           : "because the last line that was read is gone")));
     }
+  }
+
+  /**
+   * Repairs a {@code position} that precedes the end of {@code expected}, whose last line has moved
+   * by {@code shiftBytes}. The position moves with it only if an edit before the position is
+   * evident.
+   */
+  private static Repair repairBlockedPosition(
+      SplitPosition position, FileFingerprint expected, long shiftBytes, JsonLinesFile file)
+      throws IOException {
+    long offset = position.offset();
+    long shiftedOffset = offset + shiftBytes;
+    long tailStart = expected.getTailStart();
+    boolean isEditedBeforeOffset =
+        findLineStart(file, offset) != offset
+            || expected.findDifferentPrefix(readFirstBytes(file)).stream()
+                .anyMatch(size -> size <= offset)
+            || (tailStart < offset
+                && tailStart + shiftBytes >= 0
+                && expected.matchesTail(
+                    file.readRange(tailStart + shiftBytes, expected.endOffset() + shiftBytes)));
+    boolean isShifted =
+        isEditedBeforeOffset
+            && shiftedOffset >= 0
+            && findLineStart(file, shiftedOffset) == shiftedOffset;
+    long newOffset = isShifted ? shiftedOffset : findLineStart(file, offset);
+    return new Repair(
+        position.withOffset(newOffset),
+        "it was changed while its lines at offsets %d to %d waited to be processed; reading continues with the present lines from offset %d%s"
+            .formatted(
+                offset,
+                expected.endOffset() - 1,
+                newOffset,
+                shiftBytes == 0
+                    ? ""
+                    : "; the last waiting line has moved by %d bytes, and if the edit was %s offset %d, lines are skipped or read again"
+                        .formatted(shiftBytes, isShifted ? "also after" : "before", offset)));
   }
 
   /** Compares the start and the tail. The reader finds an edit between them. */
@@ -167,8 +209,19 @@ final class FilePositionVerifier implements PositionVerifier {
         || isRotatedOriginal(splitId, otherId)
         || (sample.leadingBlankLineCount() == otherSample.leadingBlankLineCount()
             && (sample.sharesMostLines(otherSample)
-                || hasEventsOfBackup(splitId, otherId)
-                || hasEventsOfBackup(otherId, splitId)));
+                || (mayNameBackup(splitId, otherId) && hasEventsOfBackup(splitId, otherId))
+                || (mayNameBackup(otherId, splitId) && hasEventsOfBackup(otherId, splitId))));
+  }
+
+  @Override
+  public boolean mayBeRotatedEdit(String splitId, String formerId, String backupId)
+      throws IOException {
+    return (isBackupName(backupId, formerId)
+            && Files.exists(FileNames.resolveSplit(sourcePath, formerId)))
+        || (getSample(splitId).leadingBlankLineCount()
+                == getSample(backupId).leadingBlankLineCount()
+            && (getSample(splitId).sharesMostLines(getSample(backupId))
+                || (mayNameBackup(formerId, backupId) && hasEventsOfBackup(splitId, backupId))));
   }
 
   /** A rotation creates the former name again, unlike an operator who renames new input. */
@@ -208,9 +261,6 @@ final class FilePositionVerifier implements PositionVerifier {
   }
 
   private boolean hasEventsOfBackup(String editedId, String backupId) throws IOException {
-    if (!mayNameBackup(editedId, backupId)) {
-      return false;
-    }
     LineSequence backup = readLines(backupId, SAMPLE_BYTES, BACKUP_TAIL_BYTES);
     if (backup.uniqueLines().size() < LineSequence.MIN_RUN_LENGTH) {
       return false;

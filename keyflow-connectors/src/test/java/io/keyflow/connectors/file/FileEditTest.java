@@ -9,6 +9,7 @@ import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.connectors.CollectingHandler;
+import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -127,6 +128,52 @@ class FileEditTest {
     reader.assignSplits(List.of(findRepair().position()));
     assertThat(readToEnd())
         .isEqualTo(edited.substring(offset).lines().filter(line -> !line.isEmpty()).toList());
+  }
+
+  /** Only a prefix checksum, the tail checksum or a line boundary locates each of these edits. */
+  @ParameterizedTest
+  @CsvSource({
+    "5, '[7]', 1000",
+    "5, '', 1000",
+    "5, '[5]\\n[1234]', 1000",
+    "3000, '', 10",
+    "3000, '[3]', 3000"
+  })
+  void continuesAtABlockingRecordOnceAnEditOfAnEarlierLineIsAccepted(
+      int editedLineIndex, String replacement, int waitingCount) throws IOException {
+    String content = readNumberedLines(6000 + waitingCount);
+    ResumePosition end = reader.getResumePosition(0);
+    int offset = content.indexOf("[6000]");
+
+    Files.writeString(
+        file,
+        content.replace(
+            "[" + editedLineIndex + "]\n",
+            replacement.isEmpty() ? "" : replacement.translateEscapes() + "\n"));
+    Repair repair =
+        source
+            .createPositionVerifier()
+            .verifyPosition(
+                new ResumePosition(end.position().withOffset(offset), end.fingerprint()))
+            .orElseThrow();
+
+    assertThat(repair.position().offset()).isEqualTo(Files.readString(file).indexOf("[6000]"));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "blocked-file-edit-shifts-lines", message = "offset of the blocking line")
+  void continuesAtABlockingRecordOnceTheDeletionOfANearbyLineIsAccepted() throws IOException {
+    String content = readNumberedLines(6010);
+    ResumePosition end = reader.getResumePosition(0);
+    var blocked =
+        new ResumePosition(end.position().withOffset(content.indexOf("[6000]")), end.fingerprint());
+
+    Files.writeString(file, content.replace("[5990]\n", ""));
+    Repair repair = source.createPositionVerifier().verifyPosition(blocked).orElseThrow();
+
+    assertThat(repair.position().offset())
+        .as("offset of the blocking line")
+        .isEqualTo(Files.readString(file).indexOf("[6000]"));
   }
 
   @Test

@@ -37,9 +37,20 @@ public final class ContentMatch {
   /** {@code takesPosition} is whether the position of {@code split} matches {@code backup}. */
   private record EditCandidate(SplitId split, SplitId backup, boolean takesPosition) {}
 
+  /** Lists the splits that a source has now. */
+  @FunctionalInterface
+  public interface SplitLister {
+    List<SplitPosition> listSplits() throws IOException;
+  }
+
+  /** Limits the comparisons of one discovery if the splits change continuously. */
+  private static final int MAX_COMPARISON_COUNT = 3;
+
   private static final Pattern ROTATION_NUMBER = Pattern.compile("\\d{1,9}");
 
   private static final Pattern ROTATION_SUFFIX = Pattern.compile("[._-]\\d");
+
+  private static final Pattern EXTENSION = Pattern.compile("(?<=.)\\.\\p{Alpha}+$");
 
   private final String sourceName;
   private final List<SplitPosition> discovered;
@@ -108,6 +119,39 @@ public final class ContentMatch {
     match.findEditedSplits(
         source, positionsByDataId.values().stream().flatMap(List::stream).toList());
     return match;
+  }
+
+  /**
+   * Like {@link #compareSplits}, but repeats the comparison if a position would move and the splits
+   * have changed meanwhile. A split that was rotated after the listing may prevent that move.
+   */
+  public static ContentMatch compareCurrentSplits(
+      Map<String, Source> sources,
+      String sourceName,
+      List<SplitPosition> stored,
+      SplitLister lister)
+      throws IOException {
+    ContentMatch match = compareSplits(sources, sourceName, stored, lister.listSplits());
+    for (int count = 1; count < MAX_COMPARISON_COUNT && match.hasRenamedTarget(); count++) {
+      List<SplitPosition> current = lister.listSplits();
+      if (current.equals(match.discovered)) {
+        break;
+      }
+      match = compareSplits(sources, sourceName, stored, current);
+    }
+    return match;
+  }
+
+  private boolean hasRenamedTarget() {
+    return targetsByPosition.entrySet().stream()
+        .anyMatch(
+            entry ->
+                entry.getValue().stream()
+                    .anyMatch(target -> !target.getSplit().equals(entry.getKey().getSplit())));
+  }
+
+  List<SplitPosition> getDiscoveredSplits() {
+    return discovered;
   }
 
   /** Returns the discovered splits, except those that may or may not be new input. */
@@ -268,6 +312,73 @@ public final class ContentMatch {
         }
       }
     }
+    findRotatedEditsWithBackups(source, positions, continuedIds);
+  }
+
+  /**
+   * A position keeps its name while its edited split waits. If a rotation renames that split, the
+   * position still does not move to the backup, because only its name pairs the two.
+   */
+  private void findRotatedEditsWithBackups(
+      Source source, List<SplitPosition> positions, Set<SplitId> continuedIds) throws IOException {
+    List<SplitId> unreadIds =
+        discovered.stream()
+            .map(SplitPosition::getId)
+            .filter(split -> !continuedIds.contains(split))
+            .toList();
+    for (SplitPosition position : positions) {
+      SplitId namesake = getNamesake(position);
+      SplitId backup = findTarget(position).orElse(namesake);
+      if (backup.equals(namesake) || continuedIds.contains(namesake)) {
+        continue;
+      }
+      for (SplitId split : unreadIds) {
+        if (ambiguitiesBySplit.containsKey(split)
+            || !isRotatedName(split.getSplit(), namesake.getSplit())) {
+          continue;
+        }
+        try (PositionVerifier verifier = source.createPositionVerifier()) {
+          if (verifier == null
+              || !verifier.mayBeRotatedEdit(
+                  split.getSplit(), namesake.getSplit(), backup.getSplit())) {
+            continue;
+          }
+        }
+        editedSplitsByBackup.put(backup, split);
+        ambiguitiesBySplit.put(
+            split,
+            "Split %1$s of source %2$s is not read, because it may be an edited copy of split %3$s after a rotation. If it is new input, give it a name without a number or date. Otherwise replace it with %3$s."
+                .formatted(split.getSplit(), sourceName, backup.getSplit()));
+        if (unreadIds.contains(namesake)) {
+          ambiguitiesBySplit.putIfAbsent(
+              namesake,
+              "Split %s of source %s is not read while split %s, which may have had its name, is not read."
+                  .formatted(namesake.getSplit(), sourceName, split.getSplit()));
+        }
+      }
+    }
+  }
+
+  /**
+   * Returns whether {@code name} is {@code formerName} with a number or date at its end or before
+   * its extension.
+   */
+  private static boolean isRotatedName(String name, String formerName) {
+    String stem = removeExtension(formerName);
+    return hasRotationSuffix(name, formerName)
+        || (hasRotationSuffix(name, stem)
+            && name.length() > formerName.length()
+            && name.endsWith(formerName.substring(stem.length())));
+  }
+
+  private static boolean hasRotationSuffix(String name, String prefix) {
+    return name.startsWith(prefix)
+        && ROTATION_SUFFIX.matcher(name.substring(prefix.length())).lookingAt();
+  }
+
+  /** A rotation's number is no extension. */
+  private static String removeExtension(String name) {
+    return EXTENSION.matcher(name).replaceFirst("");
   }
 
   /**
@@ -289,10 +400,10 @@ public final class ContentMatch {
           || !position.getId().getSource().equals(sourceName)) {
         continue;
       }
-      for (SplitPosition split : splitsByName.subMap(name, name + Character.MAX_VALUE).values()) {
+      String stem = removeExtension(name);
+      for (SplitPosition split : splitsByName.subMap(stem, stem + Character.MAX_VALUE).values()) {
         String splitName = split.getId().getSplit();
-        if (!continuedIds.contains(split.getId())
-            && ROTATION_SUFFIX.matcher(splitName.substring(name.length())).lookingAt()) {
+        if (!continuedIds.contains(split.getId()) && isRotatedName(splitName, name)) {
           ambiguitiesBySplit.putIfAbsent(
               split.getId(),
               "Split %1$s of source %2$s is not read, because it may be the changed split %3$s after a rotation. If it is, give it that name again or remove it. Otherwise rename it, or run `keyflow restore --skip-missing-input`, after which it is read from its start."

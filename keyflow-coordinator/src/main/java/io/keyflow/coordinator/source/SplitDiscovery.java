@@ -257,14 +257,15 @@ public final class SplitDiscovery implements LeaderComponent {
   /** Blocks. */
   private Discovery discoverSplits(ClusterMetadata metadata, boolean isStoreOwner)
       throws IOException {
-    List<SplitPosition> splits =
-        enumerator.synchronizeSplits(metadata.getClusterId(), metadata.getInput(), isStoreOwner);
     ContentMatch contentMatch =
-        ContentMatch.compareSplits(
+        ContentMatch.compareCurrentSplits(
             context.getDeployment().sources(),
             sourceName,
             MetadataQueries.getRestorableInput(metadata).getSplitsList(),
-            splits);
+            () ->
+                enumerator.synchronizeSplits(
+                    metadata.getClusterId(), metadata.getInput(), isStoreOwner));
+    List<SplitPosition> splits = contentMatch.getDiscoveredSplits();
     List<String> omissions = new ArrayList<>(contentMatch.describeAmbiguities());
     omissions.addAll(enumerator.describeOmittedSplits());
     return new Discovery(

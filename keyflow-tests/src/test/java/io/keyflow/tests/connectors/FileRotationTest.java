@@ -643,9 +643,116 @@ class FileRotationTest implements RecordHandler {
   }
 
   @Test
-  @ExpectedFailure(bug = "edited-file-rotated", message = "events after the rotation")
   void doesNotReadAFileAgainThatIsRotatedAfterAnEditWithADatedBackup() throws IOException {
     assertEditedFileIsNotReadAgain("", "log.20270108");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "app.log.20270108, app.log.1",
+    "app.log.20270108, app.log.20270109",
+    "app.log.bak2, app.log.1",
+    "app.log.prev, app.log.1",
+    "app.log.1, app.log-20270109",
+    "app.log.bak, app.1.log",
+    "app.log.bak, app-2027-01-09.log"
+  })
+  void keepsThePositionOfARotatedEditedFileUntilItsBackupReplacesIt(
+      String backupName, String rotatedName) throws IOException {
+    for (String header : List.of("", HEADER)) {
+      String prefix = header.isEmpty() ? "plain." : "headed.";
+      writeFile(prefix + "app.log", header, 1000);
+      readDirectory();
+      int expectedCount = readEvents.size();
+      editFile(prefix + "app.log", prefix + backupName, ".*1\\d[0-4]\\d\\d.*\n", "");
+      readDirectory();
+      renameFile(prefix + "app.log", prefix + rotatedName);
+      readDirectory();
+      writeFile(prefix + "app.log", header, 1000);
+      readDirectory();
+      readDirectory();
+      assertThat(readEvents.size()).as("events of %sapp.log", prefix).isEqualTo(expectedCount);
+      assertThat(waitCauses).anyMatch(cause -> cause.startsWith("Split " + prefix + rotatedName));
+
+      renameFile(prefix + backupName, prefix + rotatedName);
+      assertEventsAreReadOnce();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"app.log.%d", "app.log-2027010%d", "app.%d.log", "app-2027-01-0%d.log"})
+  void readsFilesThatAreRotatedBetweenTwoDiscoveries(String nameFormat) throws IOException {
+    for (String header : List.of("", HEADER)) {
+      String prefix = header.isEmpty() ? "plain." : "headed.";
+      writeFile(prefix + "app.log", header, 200);
+      readDirectory();
+      for (int number = 1; number <= 3; number++) {
+        renameFile(prefix + "app.log", prefix + nameFormat.formatted(number));
+        writeFile(prefix + "app.log", header, 200);
+      }
+      assertEventsAreReadOnce();
+    }
+  }
+
+  @Test
+  void keepsThePositionOfAnEditedFileThatIsRotatedDuringADiscovery() throws IOException {
+    writeFile("log", "", 200);
+    readDirectory();
+    editFile("log", "log.prev", ".*1000\\d.*\n", "");
+    Source source = new JsonLinesSource(directory);
+
+    ContentMatch content =
+        ContentMatch.compareCurrentSplits(
+            Map.of("events", source),
+            "events",
+            input.getSplitsList(),
+            () -> {
+              var splits = SourceEnumerator.discoverSplits("events", source.createEnumerator());
+              if (!Files.exists(directory.resolve("log.1"))) {
+                renameFile("log", "log.1");
+                writeFile("log", "", 5);
+              }
+              return splits;
+            });
+
+    assertThat(content.listIdentifiedSplits()).isEmpty();
+  }
+
+  @Test
+  void readsAnEditedFileThatIsRenamedWithoutANumber() throws IOException {
+    writeFile("log", "", 200);
+    readDirectory();
+    editFile("log", "log.prev", ".*1000\\d.*\n", "");
+    renameFile("log", "log.1");
+    readDirectory();
+    renameFile("log.1", "next");
+    writtenEvents.addAll(Files.readAllLines(directory.resolve("next")));
+    assertEventsAreReadOnce();
+  }
+
+  @Test
+  void doesNotReadAFileWithoutABackupAgainThatGetsANumberBeforeItsExtension() throws IOException {
+    writeFile("app.log", "", 200);
+    readDirectory();
+    editFile("app.log", ".hidden", ".*1000\\d.*\n", "");
+    renameFile("app.log", "app.1.log");
+    readDirectory();
+    assertThat(readEvents.size()).as("events after the rotation").isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "edited-file-rotated", message = "events after the rotation")
+  void doesNotReadARotatedEditedFileAgainWhoseBackupAlreadyHasThePosition() throws IOException {
+    writeFile("log", "", 200);
+    readDirectory();
+    renameFile("log", "log.prev");
+    readDirectory();
+    Files.write(directory.resolve("log"), writtenEvents.subList(10, 200));
+    readDirectory();
+    assertThat(readEvents.size()).as("events after the edit").isEqualTo(200);
+    renameFile("log", "log.1");
+    readDirectory();
+    assertThat(readEvents.size()).as("events after the rotation").isEqualTo(200);
   }
 
   private void assertEditedFileIsNotReadAgain(String header, String backupName) throws IOException {
