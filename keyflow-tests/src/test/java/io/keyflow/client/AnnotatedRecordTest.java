@@ -539,7 +539,9 @@ class AnnotatedRecordTest {
 
   /** Both elements are written as null. */
   @Test
-  @ExpectedFailure(bug = "nested-optional-types", message = "Optional[Optional.empty]")
+  @ExpectedFailure(
+      bug = "nested-optional-types",
+      message = "but was: Notes[notes=[Optional[Optional.empty],")
   void distinguishesTheEmptyValuesOfNestedOptionalTypes() {
     assertRoundTrip(
         Notes.class, new Notes(List.of(Optional.empty(), Optional.of(Optional.empty()))));

@@ -613,7 +613,7 @@ class FileRotationTest implements RecordHandler {
   }
 
   @ParameterizedTest
-  @CsvSource({"1007, 0", "200000, 70000"})
+  @CsvSource({"1000, 0", "1007, 0", "200000, 70000"})
   void waitsForATrimmedFileWithARecurringLine(int lineCount, int appendedCount) throws IOException {
     List<String> lines =
         IntStream.range(0, lineCount)
