@@ -10,6 +10,6 @@
 
 **Cost.** The tester's fallback with 410,000 events before a TTL of 30 days took 6.1 and 8.9 s with that order, and 1.9 s without. That is part of [`fallback-slow-deferral`](bug-new-slow-deferral.md).
 
-**Still open** as `fallback-expires-renewed-key`: a task stops ordering at its size limit, and the same key then expires. Only a test shows that. Not tried: later stages could expire no key once any event has been overtaken. That would revive expired keys in jobs whose output does not depend on the order, which are now exact.
+**At the size limit** a task stops ordering, and a test showed the same loss. Later stages now expire no key before a replayed call once any event of such a task has been overtaken. More expired keys then keep their state, which is part of `fallback-unknown-times`. Six random runs beyond the limit had such keys both without and with that rule. This case was not run on real processes.
 
-**Tests.** `DataflowFallbackOrderTest.repeatsTheExpiriesOfATimeToLiveThatExceedsTheLostDuration`, and the expected failure `keepsARenewedKeyBeyondTheSizeLimit`.
+**Tests.** `DataflowFallbackOrderTest.repeatsTheExpiriesOfATimeToLiveThatExceedsTheLostDuration` and `keepsARenewedKeyBeyondTheSizeLimit`.

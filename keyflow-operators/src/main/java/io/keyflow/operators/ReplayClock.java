@@ -262,9 +262,11 @@ public final class ReplayClock {
             Math.max(previous.endIndex(), call.range.endIndex()),
             dependsOnTime,
             previous.hasEventOutput() || (hasOutput && call.timer == null));
+    // Without ordering, an overtaken call that emits may also have swapped outputs with a later
+    // one.
     hasPostponedOutput |=
         call.timer == null
-            && !hasOutput
+            && (!hasOutput || !isOrderingEnabled)
             && previous.hasEventOutput()
             && call.range.endIndex() < previous.endIndex();
     if (!times.equals(previous)) {

@@ -107,7 +107,6 @@ class DataflowFallbackOrderTest {
 
   /** The padding of the other keys' events ends the ordering before the late partition is read. */
   @Test
-  @ExpectedFailure(bug = "fallback-expires-renewed-key", message = "counts after the fallback")
   void keepsARenewedKeyBeyondTheSizeLimit() {
     startNumberingJob(1, Map.of("worker.held-events-size", "256KiB"));
     for (String key : KEYS.subList(3, KEYS.size())) {
