@@ -7,7 +7,11 @@ import static io.keyflow.worker.dataflow.DataflowFallbackLaterStageTimerTest.DEA
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.EventStream;
+import io.keyflow.api.function.KeyedContext;
+import io.keyflow.api.function.KeyedFunction;
+import io.keyflow.api.time.TimeDomain;
 import io.keyflow.protocol.id.CheckpointId;
+import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.dataflow.DataflowFallbackLaterStageTimerTest.TimeoutFunction;
 import java.util.Map;
@@ -67,6 +71,71 @@ class DataflowFallbackIdleTest {
     checkpoints.replicateCheckpoints(2);
 
     assertFallbackKeepsTimeoutCount(0);
+  }
+
+  /** The replay postpones the first stage's timer beyond the last barrier before an idle period. */
+  @Test
+  @ExpectedFailure(bug = "idle-fallback-omits-timeout", message = "timeouts after the fallback")
+  void repeatsATimeoutThatATimerStartedJustBeforeAnIdlePeriod() {
+    assertFallbackKeepsChainedTimeout(100);
+  }
+
+  @Test
+  void repeatsATimeoutThatATimerStartedABarrierIntervalBeforeAnIdlePeriod() {
+    assertFallbackKeepsChainedTimeout(250);
+  }
+
+  /** A barrier follows the first stage's timer after {@code barrierDelayMillis}. */
+  private void assertFallbackKeepsChainedTimeout(long barrierDelayMillis) {
+    cluster.startJob(
+        job ->
+            readEvents(job)
+                .keyBy(Event.class, Event::key)
+                .process("first", new DelayFunction())
+                .withState(COUNT)
+                .withView("first", COUNT)
+                .keyBy(Event.class, Event::key)
+                .process("timeouts", new TimeoutFunction())
+                .withState(COUNT, DEADLINE)
+                .withView("timeouts", COUNT),
+        2,
+        Map.of());
+    cluster.advanceMillis(1000);
+    checkpoints.saveCheckpoint();
+    appendEvent(2500);
+    cluster.advanceMillis(200);
+    checkpoints.replicateCheckpoint();
+    cluster.advanceMillis(2300 + barrierDelayMillis);
+    checkpoints.replicateCheckpoint();
+    cluster.advanceMillis(2200 - barrierDelayMillis);
+    checkpoints.replicateCheckpoint();
+    cluster.advanceMillis(500);
+    appendEvent(HOUR_MILLIS);
+    checkpoints.replicateCheckpoints(2);
+    assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
+
+    checkpoints.startFallback();
+    checkpoints.waitUntilRegained();
+
+    assertThat(cluster.readCount(1, KEY)).as("timeouts after the fallback").isEqualTo(1);
+  }
+
+  /** Forwards an event whose time is an hour. Any other time is the delay of a 2.1 s timeout. */
+  private static final class DelayFunction implements KeyedFunction<Event, Event> {
+    @Override
+    public void processEvent(Event event, KeyedContext<Event> context) {
+      if (event.time() == HOUR_MILLIS) {
+        context.emit(event);
+      } else {
+        context.registerTimer(
+            TimeDomain.PROCESSING_TIME, context.getProcessingTime() + event.time());
+      }
+    }
+
+    @Override
+    public void onTimer(TimeDomain domain, long timestamp, KeyedContext<Event> context) {
+      context.emit(new Event(KEY, "", 2100));
+    }
   }
 
   private void startJob(boolean hasEarlierStage) {
