@@ -40,6 +40,11 @@ class RandomSimulationTest {
   }
 
   @Test
+  void includesRestoredHeldKeysInTheLagWhileASourceFunctionHangs() {
+    assertThat(listFailures(5_023_459)).isEmpty();
+  }
+
+  @Test
   void lowersNoProtectionWithACheckpoint() {
     assertThat(listFailures(4_213_902)).isEmpty();
   }

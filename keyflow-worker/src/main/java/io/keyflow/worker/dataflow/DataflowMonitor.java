@@ -60,7 +60,8 @@ final class DataflowMonitor {
     }
     for (List<KeyedTask<?>> stageTasks : tasks.stages()) {
       for (KeyedTask<?> task : stageTasks) {
-        readUpToNanos = limitToKnownTime(readUpToNanos, task.getStatistics().getReadUpToNanos());
+        readUpToNanos =
+            limitToKnownTime(readUpToNanos, task.getStatistics().getReportedReadUpToNanos());
       }
     }
     return Progress.computeLagMillis(readUpToNanos, clock.getElapsedNanos());

@@ -643,6 +643,38 @@ class DataflowFallbackClockTest {
     assertThat(computeMaxLagMillis(1)).as("lag_ms after the fallback").isLessThan(60_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void reportsTheLagBehindARestoredHeldKeyBeforeAnyProgress(boolean hasSnapshotTimes) {
+    startJob(
+        1,
+        job ->
+            countEvents("second", forwardEvents(readEvents(job), _ -> true, _ -> {}), Event::key));
+    cluster.source.appendRecord(1, new Event(KEYS.getFirst(), "", 0).toJson());
+    checkpoints.replicateCheckpoints(80);
+    checkpoints.saveCheckpoint();
+    if (!hasSnapshotTimes) {
+      cluster.saved.clearSnapshotTimes();
+    }
+
+    cluster.members.getLast().setKeyedTasksPaused(true);
+    cluster.startAttempt(cluster.members);
+    cluster.advanceMillis(1000);
+
+    TestWorker worker = cluster.members.getFirst();
+    long nowNanos = worker.environment.getClock().getElapsedNanos();
+    for (int taskIndex = 0; taskIndex < TestWorker.TASK_COUNT; taskIndex++) {
+      long readUpToNanos = worker.dataflow.getReadUpToNanos(1, taskIndex);
+      assertThat(readUpToNanos).isNotEqualTo(Progress.UNKNOWN_TIME);
+      assertThat(Progress.computeLagMillis(readUpToNanos, nowNanos))
+          .isBetween(20_000L, hasSnapshotTimes ? 60_000L : Long.MAX_VALUE);
+    }
+    assertThat(worker.dataflow.getLagMillis())
+        .as("the worker's reported lag")
+        .isBetween(hasSnapshotTimes ? 20_000L : 0L, 60_000L);
+    cluster.members.getLast().setKeyedTasksPaused(false);
+  }
+
   @Test
   void reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterARecovery() {
     assertLagOfEventHeldAgain(() -> {});

@@ -296,8 +296,18 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
     operator.close();
   }
 
+  /** The restored state lacks what earlier stages hold, which the splits' times omit (Q3). */
+  private void limitRestoredReadUpTo(List<Long> readUpToMillisByStage) {
+    long limitMillis = readUpToMillisByStage.get(definition.stageIndex());
+    if (limitMillis < readUpToMillisByStage.getFirst()) {
+      statistics.setRestoredLimit(
+          definition.clock().convertToElapsedNanos(limitMillis), limitMillis != 0);
+    }
+  }
+
   private void rollBack(KeyedTaskPlan newPlan) {
     statistics.resetReadUpTo();
+    limitRestoredReadUpTo(newPlan.epoch().readUpToMillisByStage());
     discardHandoff();
     operator.rollBack(newPlan.restoreCheckpointId().value(), newPlan.durableCheckpointId().value());
     retainKeyGroups(newPlan.keyGroups());

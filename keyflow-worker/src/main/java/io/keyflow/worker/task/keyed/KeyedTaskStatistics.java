@@ -48,13 +48,32 @@ public final class KeyedTaskStatistics {
   private volatile StateStatistics stateStatistics = new StateStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0);
 
   private volatile long readUpToNanos = Progress.UNKNOWN_TIME;
+  private volatile long restoredLimitNanos = Progress.UNKNOWN_TIME;
+  private volatile boolean isRestoredLimitRecorded;
   private volatile boolean isReadUpToFrozen;
   private volatile @Nullable TimerWaits timerWaits;
   private volatile long barrierLagMillis = Long.MAX_VALUE;
 
   /** Returns the {@link Progress#readUpToNanos} that the task's state reflects. */
   public long getReadUpToNanos() {
-    return readUpToNanos;
+    long timeNanos = readUpToNanos;
+    return timeNanos == Progress.UNKNOWN_TIME ? restoredLimitNanos : timeNanos;
+  }
+
+  /** Like {@link #getReadUpToNanos}, but omits a limit that the checkpoint has not recorded. */
+  public long getReportedReadUpToNanos() {
+    return isRestoredLimitRecorded ? getReadUpToNanos() : readUpToNanos;
+  }
+
+  /**
+   * Sets the result of {@link #getReadUpToNanos} until the input's time is known.
+   *
+   * @param isRecorded false if {@code timeNanos} stands for the Unix epoch, because the checkpoint
+   *     does not say what earlier stages hold
+   */
+  void setRestoredLimit(long timeNanos, boolean isRecorded) {
+    isRestoredLimitRecorded = isRecorded;
+    restoredLimitNanos = timeNanos;
   }
 
   private volatile HeldEvents.Summary heldSummary = HeldEvents.Summary.NONE;
@@ -127,6 +146,7 @@ public final class KeyedTaskStatistics {
     timerWaits = null;
     barrierLagMillis = Long.MAX_VALUE;
     isReadUpToFrozen = false;
+    setRestoredLimit(Progress.UNKNOWN_TIME, false);
     readUpToNanos = Progress.UNKNOWN_TIME;
   }
 
