@@ -11,3 +11,6 @@ The lag pointed to 4,250 ms, which is right: a new partition counts from when th
 **Fix:** An event below the restored offset, whose first-stage key was held when the attempt started, keeps its date from the previous attempt. All other events are checked as before. The product is unchanged.
 
 **Test:** `HeldEventScenarioTest.reportsTheLagOfAHeldEventOfAnAddedSplitAfterARecovery` fails with the previous checker, with and without backups. The seed passes.
+
+**Later.** A date is inherited only from an attempt that knew the split, so that no event is exempt from the check. That lost the date at a stop, because a stopped job's attempt has no splits.
+Seed 5028456 showed it: a held event of a split that was added at 3,947 ms counted from 3,138 ms. The checker now skips such attempts, and the seed is a test.

@@ -45,6 +45,11 @@ class RandomSimulationTest {
   }
 
   @Test
+  void givesNoAnswerThatIsStalerThanItsLagAfterAResume() {
+    assertThat(listFailures(5_028_456)).isEmpty();
+  }
+
+  @Test
   void lowersNoProtectionWithACheckpoint() {
     assertThat(listFailures(4_213_902)).isEmpty();
   }

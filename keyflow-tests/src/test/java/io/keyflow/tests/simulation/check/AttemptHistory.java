@@ -89,7 +89,8 @@ final class AttemptHistory {
    * call fails.
    */
   void inheritInputTimes(AttemptHistory previous) {
-    predecessor = previous;
+    // The attempt of a stopped job has no splits.
+    predecessor = previous.splitStartMillis.isEmpty() ? previous.predecessor : previous;
     restoredHeldKeys = Set.copyOf(failedKeys);
   }
 
