@@ -11,3 +11,7 @@
 **Rerun.** On real processes, 12 of the tester's 13 cases pass. The insertion of 50 lines still gives 1,150.
 
 **Open.** Without such evidence, the fingerprint cannot tell an edit before the position from one of the waiting lines, and the offset stays. Edits on both sides can give a wrong offset too. `FileEditTest.continuesAtABlockingRecordOnceTheDeletionOfANearbyLineIsAccepted` is an expected failure. The fix left to try is to store a checksum of the line before the blocking one. The reader does not know which record blocks, so that changes the worker too. It was not written.
+
+**A trimmed file.** A further tester (a model) deleted the applied lines and the blocking one. The old offset was then beyond the file's end, and all 99 waiting lines were skipped.
+A position that no longer starts a line now moves with the last waiting line, to the next start of a line. `FileEditTest.skipsNoWaitingLineOnceTheDeletionOfAppliedLinesAndTheBlockingOneIsAccepted` fails without that.
+If the deleted blocking line was longer than the lines before it, those are read again, which belongs to the open bug.

@@ -15,3 +15,6 @@
 **Tests.** In `FileRotationTest`, nine cases of `keepsThePositionOfARotatedEditedFileUntilItsBackupReplacesIt`, `doesNotReadAFileAgainThatIsRotatedAfterAnEditWithADatedBackup` and `doesNotReadAFileWithoutABackupAgainThatGetsANumberBeforeItsExtension` fail without the fix. `keepsThePositionOfAnEditedFileThatIsRotatedDuringADiscovery` fails with a single comparison. `readsFilesThatAreRotatedBetweenTwoDiscoveries` checks that rotations without an edit do not wait.
 
 **Open.** If the position has moved to the backup before the edited file appears (`mv`, a discovery, then `sed ... > NAME`), nothing stored has the former name. `doesNotReadARotatedEditedFileAgainWhoseBackupAlreadyHasThePosition` is an expected failure. The fix left to try is to store the waiting file's own fingerprint, which needs a new field in the coordinators' log. It was not written.
+
+**Also open.** A further tester (a model) edited `app.log.1` without a backup, and rotated it to `app.log.2`: 399 events instead of 200. The new name does not extend the old one, so the rule for rotated names misses it.
+No fix was tried for this case. `FileRotationTest.doesNotReadARotatedFileAgainThatIsEditedAndRotatedOnceMore` is an expected failure. Storing the waiting file's own fingerprint remains to be tried.

@@ -15,4 +15,4 @@
 **Rerun.** No answer changed in three runs.
 
 **After the fix.** A tester (a model) ran a job with two stages and gaps of 1.55 to 5.5 s between events. In one of six runs with the same seed, six keys of the second stage lacked a timeout that had been due 0.6 s before their next event. The build before the fix changed 39 answers in one run.
-A guess is that the first stage's postponed timer falls after its barrier, with the next barrier over 1 s later. A script for that case passed nine of nine rounds, so the cause is unknown, and no test shows it.
+A guess is that the first stage's postponed timer falls after its barrier, with the next barrier over 1 s later. A script for that case passed nine of nine rounds, but `DataflowFallbackIdleTest` shows it as the open bug `idle-fallback-omits-timeout`.

@@ -271,6 +271,8 @@ final class AvroWriter<T> implements ValueEncoder<T> {
                   && number.toDouble() != ((Float) datum).doubleValue()
               ? 1
               : 0;
+      case DOUBLE ->
+          value instanceof JsonNumber number && isRoundedAsDouble(number, (Double) datum) ? 1 : 0;
       case ARRAY ->
           sumLosses(
               schema.getElementType(), type.getElementType(), (List<?>) value, (List<?>) datum);
@@ -283,6 +285,11 @@ final class AvroWriter<T> implements ValueEncoder<T> {
       case RECORD -> measureRecordLoss(type, (Map<?, ?>) value, (GenericData.Record) datum);
       default -> 0;
     };
+  }
+
+  private static boolean isRoundedAsDouble(JsonNumber number, double datum) {
+    return Double.isFinite(datum)
+        && number.toBigDecimal().compareTo(BigDecimal.valueOf(datum)) != 0;
   }
 
   /** Requires that {@code datums} has the iteration order of {@code values}. */

@@ -360,6 +360,33 @@ class AvroFormatsTest {
     assertWritesField(new ObjectField(Map.of("x", "B")), union, "{'Point':{'x':'B'}}");
   }
 
+  @Test
+  void selectsTheRecordBranchIfTheMapBranchRoundsADecimal() throws IOException {
+    record Decimals(Map<String, BigDecimal> value) {}
+    String digits = "0.12345678901234567891";
+    String decimalUnion =
+        formatRecordAndMap(
+            "{'type':'bytes','logicalType':'decimal','precision':20,'scale':20}", "'double'");
+
+    assertThat(writeField(new Decimals(Map.of("x", new BigDecimal(digits))), decimalUnion)[0])
+        .as("index of the branch")
+        .isZero();
+    assertWritesField(
+        new Decimals(Map.of("x", new BigDecimal("0.1"))), decimalUnion, "{'map':{'x':0.1}}");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "avro-union-rounds-record", message = "index of the branch")
+  void selectsTheMapBranchIfTheRecordBranchRoundsAComponent() throws IOException {
+    record Precise(double x) {}
+    record Holder(Precise value) {}
+
+    assertThat(
+            writeField(new Holder(new Precise(0.1)), formatRecordAndMap("'float'", "'double'"))[0])
+        .as("index of the branch")
+        .isNotZero();
+  }
+
   private static String formatRecordAndMap(String fieldType, String mapValueType) {
     return "[{'type':'record','name':'Point','fields':[{'name':'x','type':%s}]},{'type':'map','values':%s}]"
         .formatted(fieldType, mapValueType);

@@ -118,19 +118,19 @@ final class FilePositionVerifier implements PositionVerifier {
     long offset = position.offset();
     long shiftedOffset = offset + shiftBytes;
     long tailStart = expected.getTailStart();
+    boolean isLineStart = findLineStart(file, offset) == offset;
     boolean isEditedBeforeOffset =
-        findLineStart(file, offset) != offset
-            || expected.findDifferentPrefix(readFirstBytes(file)).stream()
-                .anyMatch(size -> size <= offset)
+        expected.findDifferentPrefix(readFirstBytes(file)).stream().anyMatch(size -> size <= offset)
             || (tailStart < offset
                 && tailStart + shiftBytes >= 0
                 && expected.matchesTail(
                     file.readRange(tailStart + shiftBytes, expected.endOffset() + shiftBytes)));
     boolean isShifted =
-        isEditedBeforeOffset
-            && shiftedOffset >= 0
-            && findLineStart(file, shiftedOffset) == shiftedOffset;
-    long newOffset = isShifted ? shiftedOffset : findLineStart(file, offset);
+        !isLineStart
+            || (isEditedBeforeOffset
+                && shiftedOffset >= 0
+                && findLineStart(file, shiftedOffset) == shiftedOffset);
+    long newOffset = isShifted ? findLineStart(file, Math.max(0, shiftedOffset)) : offset;
     return new Repair(
         position.withOffset(newOffset),
         "it was changed while its lines at offsets %d to %d waited to be processed; reading continues with the present lines from offset %d%s"

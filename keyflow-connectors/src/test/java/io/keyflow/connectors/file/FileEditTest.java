@@ -160,6 +160,25 @@ class FileEditTest {
     assertThat(repair.position().offset()).isEqualTo(Files.readString(file).indexOf("[6000]"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "3000"})
+  void skipsNoWaitingLineOnceTheDeletionOfAppliedLinesAndTheBlockingOneIsAccepted(int keptCount)
+      throws IOException {
+    String content = readNumberedLines(6100);
+    ResumePosition end = reader.getResumePosition(0);
+    var blocked =
+        new ResumePosition(end.position().withOffset(content.indexOf("[6000]")), end.fingerprint());
+    String keptLines =
+        content.substring(0, content.indexOf("[" + keptCount + "]"))
+            + "[12345678]\n".repeat(keptCount / 3000);
+
+    Files.writeString(file, keptLines + content.substring(content.indexOf("[6001]")));
+    Repair repair = source.createPositionVerifier().verifyPosition(blocked).orElseThrow();
+
+    assertThat(repair.position().offset())
+        .isBetween(keptLines.length() - 11L, (long) keptLines.length());
+  }
+
   @Test
   @ExpectedFailure(bug = "blocked-file-edit-shifts-lines", message = "offset of the blocking line")
   void continuesAtABlockingRecordOnceTheDeletionOfANearbyLineIsAccepted() throws IOException {

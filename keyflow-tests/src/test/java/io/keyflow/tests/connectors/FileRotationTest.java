@@ -755,6 +755,33 @@ class FileRotationTest implements RecordHandler {
     assertThat(readEvents.size()).as("events after the rotation").isEqualTo(200);
   }
 
+  @Test
+  @ExpectedFailure(bug = "edited-file-rotated", message = "events after the rotation")
+  void doesNotReadARotatedFileAgainThatIsEditedAndRotatedOnceMore() throws IOException {
+    writeFile("log.1", "", 200);
+    readDirectory();
+    Files.write(
+        directory.resolve("log.1"),
+        writtenEvents.stream().filter(event -> !event.equals(writtenEvents.get(19))).toList());
+    readDirectory();
+    assertThat(readEvents.size()).as("events after the edit").isEqualTo(200);
+    renameFile("log.1", "log.2");
+    readDirectory();
+    assertThat(readEvents.size()).as("events after the rotation").isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "deleted-file-stops-dated-files", message = "events with the dated file")
+  void readsADatedFileAfterItsBaseNameIsDeleted() throws IOException {
+    writeFile("orders.jsonl", "", 100);
+    readDirectory();
+    Files.delete(directory.resolve("orders.jsonl"));
+    readDirectory();
+    writeFile("orders-2027-01-09.jsonl", "", 100);
+    readDirectory();
+    assertThat(readEvents.size()).as("events with the dated file").isEqualTo(200);
+  }
+
   private void assertEditedFileIsNotReadAgain(String header, String backupName) throws IOException {
     writeFile("log", header, 200);
     readDirectory();
