@@ -8,6 +8,6 @@
 
 **Fix:** A number that a double changes counts as a loss. The second case is open as `avro-union-rounds-record`; no fix was tried.
 
-**Tests:** `AvroFormatsTest.selectsTheRecordBranchIfTheMapBranchRoundsADecimal` fails without the fix. `selectsTheMapBranchIfTheRecordBranchRoundsAComponent` is an expected failure.
+**Tests:** `AvroFormatsTest.selectsTheRecordBranchIfTheMapBranchRoundsADecimal` fails without the fix, and that case passes on real processes. `selectsTheMapBranchIfTheRecordBranchRoundsAComponent` is an expected failure.
 
 **Cost:** Two `BigDecimal`s for each double within a union that has a map branch.

@@ -15,3 +15,4 @@
 **A trimmed file.** A further tester (a model) deleted the applied lines and the blocking one. The old offset was then beyond the file's end, and all 99 waiting lines were skipped.
 A position that no longer starts a line now moves with the last waiting line, to the next start of a line. `FileEditTest.skipsNoWaitingLineOnceTheDeletionOfAppliedLinesAndTheBlockingOneIsAccepted` fails without that.
 If the deleted blocking line was longer than the lines before it, those are read again, which belongs to the open bug.
+On real processes, the tester's first case is now exact. Deleting 499 applied lines and the blocking one gives 1,100 events instead of 1,099 (before: 1,000). A file that is created again with the same header and last line still skips 200 of its 300 lines (before: all).
