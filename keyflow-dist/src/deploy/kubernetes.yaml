@@ -54,7 +54,7 @@ spec:
           labelSelector: {matchLabels: {app: keyflow, role: coordinator}}
       containers:
         - name: keyflow
-          image: keyflow:0.2.1
+          image: keyflow:0.3.0
           args: [coordinator, --config, /etc/keyflow/keyflow.yaml]
           env:
             - {name: KEYFLOW_NODE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
@@ -107,7 +107,7 @@ spec:
           labelSelector: {matchLabels: {app: keyflow, role: worker}}
       containers:
         - name: keyflow
-          image: keyflow:0.2.1
+          image: keyflow:0.3.0
           args: [worker, --config, /etc/keyflow/keyflow.yaml]
           env:
             - {name: KEYFLOW_NODE_NAME, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

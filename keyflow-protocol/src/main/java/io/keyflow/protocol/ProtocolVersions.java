@@ -6,13 +6,13 @@ package io.keyflow.protocol;
  */
 public final class ProtocolVersions {
   /** {@code Hello.protocol_version}; covers control messages and shuffle frames. */
-  public static final int WIRE_PROTOCOL = 3;
+  public static final int WIRE_PROTOCOL = 4;
 
   /** {@code Manifest.format_version}; covers the objects that a manifest lists. */
   public static final int MANIFEST_FORMAT = 4;
 
   /** {@code ClusterMetadata.format_version}, and the version of a log entry. */
-  public static final int METADATA_FORMAT = 4;
+  public static final int METADATA_FORMAT = 5;
 
   private ProtocolVersions() {}
 }
