@@ -2,7 +2,9 @@ package io.keyflow.api.connector;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** Compares stored positions with what a source has now. One thread calls it, and it may block. */
 public interface PositionVerifier extends Closeable {
@@ -27,6 +29,34 @@ public interface PositionVerifier extends Closeable {
 
   /** Returns empty if reading can continue at {@code resumePosition} without loss or repetition. */
   Optional<Repair> verifyPosition(ResumePosition resumePosition) throws IOException;
+
+  /**
+   * Returns the position, with its fingerprint, from which a split is read if an operator gives
+   * {@code offset} as its next offset. By default, {@link #verifyPosition} decides whether the
+   * split has that offset.
+   *
+   * @param discovered the split as {@link SplitEnumerator#discoverSplits} returns it now
+   * @throws SplitUnavailableException if reading cannot start there. The message states the cause,
+   *     such as the valid range, and need not name the split
+   */
+  default ResumePosition resolveOffset(SplitPosition discovered, long offset) throws IOException {
+    ResumePosition position = ResumePosition.of(discovered.withOffset(offset));
+    Optional<Repair> repair = verifyPosition(position);
+    if (repair.isPresent()) {
+      throw new SplitUnavailableException(repair.get().description());
+    }
+    return position;
+  }
+
+  /**
+   * Returns the offset of the split's first record whose timestamp is at least {@code time}, or its
+   * end offset if there is none. Returns empty if the source's records have no timestamps.
+   *
+   * @param discovered the split as {@link SplitEnumerator#discoverSplits} returns it now
+   */
+  default OptionalLong findOffsetAt(SplitPosition discovered, Instant time) throws IOException {
+    return OptionalLong.empty();
+  }
 
   /**
    * Compares the records before {@code read} with split {@code splitId}, for which {@link
