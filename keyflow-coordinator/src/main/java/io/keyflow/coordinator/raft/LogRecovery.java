@@ -1,17 +1,18 @@
 package io.keyflow.coordinator.raft;
 
+import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,7 +66,7 @@ final class LogRecovery {
         LogSegment.readSegmentFile(
             segment.getPath().toFile(),
             segment.getStartEnd(),
-            RaftServerConfigKeys.Log.Appender.BUFFER_BYTE_LIMIT_DEFAULT,
+            SizeInBytes.valueOf(ReplicatedLog.MAX_ENTRY_BYTES),
             CorruptionPolicy.EXCEPTION,
             null,
             entry -> termsByIndex.put(entry.getIndex(), entry.getTerm()));

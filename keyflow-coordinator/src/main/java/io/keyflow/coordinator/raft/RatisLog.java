@@ -59,6 +59,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   /** A term's first entry also waits for connections, and for a follower to catch up. */
   private static final int STEP_DOWN_TIMEOUTS_PER_FIRST_ENTRY = 2;
 
+  /** A transfer itself times out after one. */
+  private static final int STEP_DOWN_TIMEOUTS_PER_TRANSFER = 3;
+
   private static final int STEP_DOWN_TIMEOUTS_PER_FOLLOWER_STALL = 10;
 
   private static final long ROLE_CHECK_INTERVAL_MILLIS = 100;
@@ -76,6 +79,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final AtomicLong lastCallId = new AtomicLong();
   private final ProgressTimer newLeaderProgress = new ProgressTimer();
   private final ProgressTimer followerProgress = new ProgressTimer();
+  private final ProgressTimer transferProgress = new ProgressTimer();
   private final RaftMember member;
   private final RaftServer.Division division;
   private final CommandSizes commandSizes;
@@ -90,6 +94,9 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** Written by the monitor thread. */
   private volatile boolean isFollowerStalled;
+
+  /** Whether Ratis refused the latest write because a transfer of the leadership is pending. */
+  private volatile boolean isTransferPending;
 
   /**
    * Loads the latest snapshot into {@code stateMachine} and joins the group, without waiting for
@@ -141,6 +148,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     scheduleCheck(this::requestSnapshotIfDue, 0, SNAPSHOT_CHECK_INTERVAL_MILLIS);
     if (config.isReplicated()) {
       scheduleCheck(this::stepDownIfNeverReady, 0, ROLE_CHECK_INTERVAL_MILLIS);
+      scheduleCheck(this::stepDownIfTransferStalls, 0, ROLE_CHECK_INTERVAL_MILLIS);
       scheduleCheck(this::checkFollowerProgress, 0, ROLE_CHECK_INTERVAL_MILLIS);
     }
   }
@@ -161,10 +169,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     CompletableFuture<Void> commit;
     try {
       commit =
-          division
-              .getRaftServer()
-              .submitClientRequestAsync(request)
-              .thenAccept(RatisLog::checkReply);
+          division.getRaftServer().submitClientRequestAsync(request).thenAccept(this::checkReply);
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -212,7 +217,8 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     member.close();
   }
 
-  private static void checkReply(RaftClientReply reply) {
+  private void checkReply(RaftClientReply reply) {
+    isTransferPending = reply.getLeaderSteppingDownException() != null;
     if (!reply.isSuccess()) {
       throw new CompletionException(reply.getException());
     }
@@ -243,6 +249,17 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         newLeaderProgress.measureStallMillis(
             info.isLeader() && !info.isLeaderReady(), info.getLastAppliedIndex());
     if (stallMillis >= STEP_DOWN_TIMEOUTS_PER_FIRST_ENTRY * getStepDownTimeoutMillis()) {
+      stepDown(info.getCurrentTerm(), stallMillis);
+    }
+  }
+
+  /** A transfer that fails at once stays pending until the next election (RATIS-2834). */
+  private void stepDownIfTransferStalls() {
+    DivisionInfo info = division.getInfo();
+    long stallMillis =
+        transferProgress.measureStallMillis(
+            isTransferPending && info.isLeaderReady(), info.getLastAppliedIndex());
+    if (stallMillis >= STEP_DOWN_TIMEOUTS_PER_TRANSFER * getStepDownTimeoutMillis()) {
       stepDown(info.getCurrentTerm(), stallMillis);
     }
   }
@@ -347,7 +364,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   }
 
   /** Without {@code successor}, the leader only steps down. */
-  private void requestTransfer(@Nullable RaftPeerId successor, long timeoutMillis) {
+  void requestTransfer(@Nullable RaftPeerId successor, long timeoutMillis) {
     var request =
         new TransferLeadershipRequest(
             clientId,

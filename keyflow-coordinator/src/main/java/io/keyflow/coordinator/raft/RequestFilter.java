@@ -36,7 +36,7 @@ record RequestFilter(StartupGate gate, ClusterIdentity identity, LogDirectory lo
 
   RaftServer filterInbound(RaftServer server) {
     return createProxy(
-        RaftServer.class, server, this::checkSender, new RequestSequencer()::deliverRequest);
+        RaftServer.class, server, this::checkSender, new RequestSequencer(server)::deliverRequest);
   }
 
   RaftServerRpc filterOutbound(RaftServerRpc transport) {

@@ -1,11 +1,14 @@
 package io.keyflow.coordinator.raft;
 
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +22,12 @@ import org.jspecify.annotations.Nullable;
 final class RequestSequencer {
   private static final CompletableFuture<?> NO_APPENDS = CompletableFuture.completedFuture(true);
 
+  private final RaftServer server;
   private CompletableFuture<?> earlierAppends = NO_APPENDS;
+
+  RequestSequencer(RaftServer server) {
+    this.server = server;
+  }
 
   /** Returns the result of {@code delivery}, which passes {@code request} to Ratis. */
   @Nullable Object deliverRequest(@Nullable Object request, Callable<@Nullable Object> delivery)
@@ -39,19 +47,30 @@ final class RequestSequencer {
   @SuppressWarnings("FutureReturnValueIgnored") // The proxy returns it to Ratis as a future.
   private synchronized @Nullable Object deliverExclusively(
       @Nullable Object request, Callable<@Nullable Object> delivery) throws Exception {
-    if (request instanceof InstallSnapshotRequestProto) {
-      // An installation discards the queued writes, and never completes their futures.
-      earlierAppends = NO_APPENDS;
+    if (request instanceof InstallSnapshotRequestProto
+        && (!earlierAppends.isDone() || getLog().hasQueuedEntries())) {
+      // An installation would discard these writes, but keep their entries in memory (RATIS-2902).
+      throw new IOException("The follower is writing entries, and installs a snapshot afterwards");
     }
     Object result = delivery.call();
     if (request instanceof AppendEntriesRequestProto append
         && append.getEntriesCount() > 0
         && result instanceof CompletableFuture<?> reply) {
       // Ratis acknowledges a repeated entry at once, even if its first copy is not flushed yet.
-      CompletableFuture<?> orderedReply = earlierAppends.thenCompose(_ -> reply);
+      FollowerLog log = getLog();
+      CompletableFuture<?> orderedReply =
+          earlierAppends
+              .thenCompose(_ -> reply)
+              .thenCompose(
+                  message ->
+                      log.confirmReply(append.getLeaderTerm(), (AppendEntriesReplyProto) message));
       earlierAppends = orderedReply.handle((_, _) -> true);
       return orderedReply;
     }
     return result;
+  }
+
+  private FollowerLog getLog() throws IOException {
+    return new FollowerLog(server.getDivision(RaftMemberConfig.GROUP_ID));
   }
 }

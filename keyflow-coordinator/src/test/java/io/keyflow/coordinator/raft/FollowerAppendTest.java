@@ -1,9 +1,11 @@
 package io.keyflow.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -12,7 +14,9 @@ import java.util.concurrent.FutureTask;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -33,15 +37,17 @@ class FollowerAppendTest extends RaftGroupFixture {
   private static final int CANDIDATE_INDEX = 2;
   private static final MemberPosition EMPTY_LOG = new MemberPosition(0, TermIndex.INITIAL_VALUE);
 
-  private final CompletableFuture<Boolean> flushPermit = new CompletableFuture<>();
+  private volatile CompletableFuture<Boolean> flushPermit = new CompletableFuture<>();
   private final ClusterIdentity identity = new ClusterIdentity(() -> "cluster-a");
+  private Path storageDirectory;
   private RaftMember member;
   private RaftServer follower;
 
   @BeforeEach
   void startFollower() throws IOException {
     RaftMemberConfig config = createConfig(findFreeEndpoints(3), 0);
-    var logDirectory = new LogDirectory(config.storageDirectory());
+    storageDirectory = config.storageDirectory();
+    var logDirectory = new LogDirectory(storageDirectory);
     var stateMachine =
         new RatisStateMachine(new TestMember(config), new byte[0], logDirectory, () -> {}, _ -> {});
     var stallingStateMachine =
@@ -79,8 +85,55 @@ class FollowerAppendTest extends RaftGroupFixture {
     boolean isGranted = follower.requestVote(createVoteRequest()).getServerReply().getSuccess();
 
     flushPermit.complete(true);
-    assertThat(lastReply.join().getMatchIndex()).isEqualTo(1);
-    assertThat(isGranted).as("a vote for a candidate without an acknowledged entry").isFalse();
+    assertThat(isGranted).as("a vote for a candidate that lacks an accepted entry").isFalse();
+    assertThat(lastReply.join().getResult()).isEqualTo(AppendResult.NOT_LEADER);
+    assertThat(lastReply.join().getTerm()).isEqualTo(2);
+  }
+
+  @Test
+  void acknowledgesEntriesAfterATruncationOnlyAfterTheirFlush() throws IOException {
+    flushPermit.complete(true);
+    appendEntries(0, 5).join();
+    flushPermit = new CompletableFuture<>();
+
+    var reply = appendEntries(2, 1, 2);
+
+    assertThat(reply).failsWithin(Duration.ofMillis(500));
+    flushPermit.complete(true);
+    assertThat(reply.join().getMatchIndex()).isEqualTo(2);
+  }
+
+  @Test
+  void installsNoSnapshotWhileEntriesAreQueued() throws IOException {
+    var reply = appendEntries(0, 0);
+    var request =
+        InstallSnapshotRequestProto.newBuilder()
+            .setServerRequest(createHeader(LEADER_INDEX))
+            .setLeaderTerm(1)
+            .build();
+
+    assertThatThrownBy(() -> follower.installSnapshot(request))
+        .hasMessageContaining("is writing entries");
+
+    flushPermit.complete(true);
+    assertThat(reply.join().getMatchIndex()).isZero();
+  }
+
+  @Test
+  void stopsInsteadOfAcknowledgingInATermThatItCouldNotStore() throws IOException {
+    flushPermit.complete(true);
+    Path temporaryFile =
+        storageDirectory.resolve(RaftMemberConfig.GROUP_ID.getUuid() + "/current/raft-meta.tmp");
+    Files.createDirectories(temporaryFile.resolve("obstacle"));
+    assertThat(appendEntries(0, 0)).failsWithin(TIMEOUT);
+
+    var repeatedReply = appendEntries(0, 0);
+
+    assertThat(repeatedReply)
+        .failsWithin(TIMEOUT)
+        .withThrowableThat()
+        .withMessageContaining("raft-meta has term 0, expected 1");
+    await().atMost(TIMEOUT).until(() -> !member.getDivision().getInfo().isAlive());
   }
 
   @Test
@@ -96,7 +149,7 @@ class FollowerAppendTest extends RaftGroupFixture {
 
   @Test
   void voteWaitsUntilRatisHasAddedAnAcceptedAppendToItsLog() throws Exception {
-    var sequencer = new RequestSequencer();
+    var sequencer = new RequestSequencer(follower);
     var vote = new FutureTask<>(() -> sequencer.deliverRequest(createVoteRequest(), () -> "reply"));
 
     Object hasVotedDuringAppend =
@@ -136,10 +189,16 @@ class FollowerAppendTest extends RaftGroupFixture {
 
   private CompletableFuture<AppendEntriesReplyProto> appendEntries(long firstIndex, long lastIndex)
       throws IOException {
+    return appendEntries(1, firstIndex, lastIndex);
+  }
+
+  /** The entry before {@code firstIndex} has term 1. */
+  private CompletableFuture<AppendEntriesReplyProto> appendEntries(
+      long term, long firstIndex, long lastIndex) throws IOException {
     var request =
         AppendEntriesRequestProto.newBuilder()
             .setServerRequest(createHeader(LEADER_INDEX))
-            .setLeaderTerm(1)
+            .setLeaderTerm(term)
             .setLeaderCommit(-1);
     if (firstIndex > 0) {
       request.setPreviousLog(TermIndex.valueOf(1, firstIndex - 1).toProto());
@@ -147,7 +206,7 @@ class FollowerAppendTest extends RaftGroupFixture {
     for (long index = firstIndex; index <= lastIndex; index++) {
       request.addEntries(
           LogEntryProto.newBuilder()
-              .setTerm(1)
+              .setTerm(term)
               .setIndex(index)
               .setStateMachineLogEntry(
                   StateMachineLogEntryProto.newBuilder()

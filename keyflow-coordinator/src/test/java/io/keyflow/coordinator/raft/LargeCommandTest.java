@@ -59,6 +59,26 @@ class LargeCommandTest extends RaftGroupFixture {
   }
 
   @Test
+  void restartsWithALargeCommandRightAfterItsSnapshot() throws IOException {
+    startGroup(1);
+    TestMember member = members.getFirst();
+    for (int index = 0; index < RatisLog.SNAPSHOT_INTERVAL_BYTES / LARGE_VALUE.length(); index++) {
+      appendLargeValue();
+    }
+    await()
+        .atMost(TIMEOUT)
+        .ignoreExceptions()
+        .until(() -> !findFiles(member, "snapshot.*md5").isEmpty());
+    appendLargeValue();
+    appendValues(3);
+
+    member.stopMember();
+    member.startMember();
+
+    awaitAllCommittedValues();
+  }
+
+  @Test
   void leaderToleratesASlowWriteAfterALargeCommand() throws IOException {
     startGroup(3);
     appendLargeValue();

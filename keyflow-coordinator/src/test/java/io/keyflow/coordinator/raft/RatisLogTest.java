@@ -163,6 +163,25 @@ class RatisLogTest extends RaftGroupFixture {
   }
 
   @Test
+  void writesContinueAfterATransferThatStaysPending() throws IOException {
+    startGroup(3);
+    awaitAllCommittedValues();
+    TestMember leader = awaitLeader();
+    TestMember successor = awaitFollower();
+    successor.stopMember();
+    appendValues(1);
+
+    leader
+        .getLog()
+        .requestTransfer(
+            RaftMemberConfig.getPeerId(members.indexOf(successor)),
+            TIMEOUT.multipliedBy(10).toMillis());
+
+    assertThat(leader.tryAppend("")).as("a write during the transfer commits").isFalse();
+    appendValues(5);
+  }
+
+  @Test
   void formerLeaderCatchesUpAfterTheLogWasPurged() throws IOException {
     startGroup(3);
     appendValues(5);
