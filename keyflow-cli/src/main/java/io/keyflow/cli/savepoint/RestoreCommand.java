@@ -2,7 +2,7 @@ package io.keyflow.cli.savepoint;
 
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.admin.ClusterOptions;
-import io.keyflow.coordinator.savepoint.RestoreRequest;
+import io.keyflow.coordinator.restore.RestoreRequest;
 import io.keyflow.runtime.SafeText;
 import io.keyflow.runtime.config.ConfigException;
 import java.io.Console;

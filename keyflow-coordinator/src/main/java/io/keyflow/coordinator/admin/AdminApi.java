@@ -1,8 +1,8 @@
 package io.keyflow.coordinator.admin;
 
 import io.keyflow.coordinator.operation.CoordinatorOperations;
-import io.keyflow.coordinator.savepoint.RestoreProcedure;
-import io.keyflow.coordinator.savepoint.RestoreRequest;
+import io.keyflow.coordinator.restore.RestoreProcedure;
+import io.keyflow.coordinator.restore.RestoreRequest;
 import io.keyflow.coordinator.savepoint.SavepointProcedure;
 import io.keyflow.coordinator.savepoint.SavepointRequest;
 import io.keyflow.http.ApiRequest;

@@ -1,7 +1,7 @@
 package io.keyflow.coordinator.admin;
 
 import io.keyflow.coordinator.operation.OperationException;
-import io.keyflow.coordinator.savepoint.OperationProgress;
+import io.keyflow.coordinator.operation.OperationProgress;
 import io.keyflow.runtime.Failures;
 import java.io.IOException;
 import java.util.LinkedHashMap;

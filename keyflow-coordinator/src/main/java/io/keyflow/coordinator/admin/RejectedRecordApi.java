@@ -1,10 +1,10 @@
 package io.keyflow.coordinator.admin;
 
 import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.coordinator.operation.OperationProgress;
 import io.keyflow.coordinator.rejected.LatestRecordReader;
 import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.coordinator.rejected.RejectedRecordService;
-import io.keyflow.coordinator.savepoint.OperationProgress;
 import io.keyflow.http.ApiRequest;
 import io.keyflow.http.HttpRoute;
 import io.keyflow.runtime.security.Permission;

@@ -7,7 +7,7 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.coordinator.operation.MetadataWaiter;
-import io.keyflow.coordinator.savepoint.OperationProgress;
+import io.keyflow.coordinator.operation.OperationProgress;
 import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;

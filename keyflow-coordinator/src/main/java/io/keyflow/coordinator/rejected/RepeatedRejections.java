@@ -2,7 +2,7 @@ package io.keyflow.coordinator.rejected;
 
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.Replays;
-import io.keyflow.coordinator.savepoint.SkippedInput;
+import io.keyflow.coordinator.restore.SkippedInput;
 import io.keyflow.protocol.rejected.ReplayPosition;
 import io.keyflow.protocol.rejected.ReplayRecord;
 import java.util.HashMap;

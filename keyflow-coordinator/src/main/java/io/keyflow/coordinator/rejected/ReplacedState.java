@@ -3,7 +3,7 @@ package io.keyflow.coordinator.rejected;
 import io.keyflow.checkpoint.HeldEventReader;
 import io.keyflow.checkpoint.RejectedRecordJson;
 import io.keyflow.coordinator.output.SplitIdentities;
-import io.keyflow.coordinator.savepoint.SkippedInput;
+import io.keyflow.coordinator.restore.SkippedInput;
 import io.keyflow.protocol.manifest.HeldRecord;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;

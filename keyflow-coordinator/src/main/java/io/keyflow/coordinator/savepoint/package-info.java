@@ -1,7 +1,4 @@
-/**
- * Savepoints and the restores that an operator requests. These procedures block, and run outside
- * the control thread.
- */
+/** Writes savepoints. The procedure blocks, and runs outside the control thread. */
 @NullMarked
 package io.keyflow.coordinator.savepoint;
 

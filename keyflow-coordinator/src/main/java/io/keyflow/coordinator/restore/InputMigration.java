@@ -1,0 +1,226 @@
+package io.keyflow.coordinator.restore;
+
+import io.keyflow.api.connector.Source;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.source.ContentMatch;
+import io.keyflow.coordinator.source.SourceEnumerator;
+import io.keyflow.coordinator.source.SplitMatch;
+import io.keyflow.protocol.manifest.InputPosition;
+import io.keyflow.protocol.manifest.Manifest;
+import io.keyflow.protocol.manifest.SplitId;
+import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.metadata.SplitChanges;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Gives a restored manifest's positions to the sources that read their data now (R3). */
+final class InputMigration {
+  private InputMigration() {}
+
+  /**
+   * Moves the positions, and then repairs those of the job's sources. Blocks.
+   *
+   * @param previous the positions that the restore replaces
+   */
+  static InputRepair planInput(
+      Manifest manifest, InputPosition previous, Map<String, Source> sources) throws IOException {
+    List<SplitPosition> stored = manifest.getInput().getSplitsList();
+    List<SplitPosition> discovered = discoverSplits(sources);
+    List<ContentMatch> contentMatches = compareSources(stored, discovered, sources);
+    SplitMatch match = matchSplits(stored, contentMatches, sources);
+    Set<SplitId> conflictingIds = match.getConflictingIds();
+    List<SplitPosition> kept =
+        stored.stream().filter(position -> !conflictingIds.contains(position.getId())).toList();
+    SplitChanges changes = match.getChanges();
+    InputPosition moved =
+        MetadataQueries.applySplitChanges(
+            replaceSplits(manifest, kept).getInput(),
+            changes.toBuilder()
+                .clearAdded()
+                .addAllAdded(listIncompleteSplits(match, previous, sources))
+                .build());
+    Map<Boolean, List<SplitPosition>> positionsByIsRead =
+        moved.getSplitsList().stream()
+            .collect(
+                Collectors.partitioningBy(
+                    position -> sources.containsKey(position.getId().getSource())));
+
+    InputRepair repair =
+        InputRepair.planRepair(
+            replaceSplits(manifest, positionsByIsRead.getOrDefault(true, List.of())), sources);
+    List<SplitPosition> positions = new ArrayList<>(repair.manifest().getInput().getSplitsList());
+
+    List<String> descriptions = new ArrayList<>(match.getConflicts());
+    contentMatches.forEach(content -> descriptions.addAll(content.describeBackups()));
+    List<SplitPosition> droppedSplits = new ArrayList<>(repair.droppedSplits());
+    stored.stream()
+        .filter(position -> conflictingIds.contains(position.getId()))
+        .forEach(droppedSplits::add);
+    descriptions.addAll(repair.skippedInput());
+    Map<SplitId, SplitPosition> previousById = MetadataQueries.indexBySplit(previous);
+    for (SplitPosition unread : positionsByIsRead.getOrDefault(false, List.of())) {
+      positions.add(unread.toBuilder().clearHeldRecords().clearRetryProgress().build());
+      if (unread.getHeldRecordsCount() > 0) {
+        droppedSplits.add(unread);
+      }
+      long endOffset = previousById.getOrDefault(unread.getId(), unread).getNextOffset();
+      if (endOffset > unread.getNextOffset()) {
+        descriptions.add(
+            "source %s, split %s: offsets %d to %d are not read again, because the job no longer has that source"
+                .formatted(
+                    unread.getId().getSource(),
+                    unread.getId().getSplit(),
+                    unread.getNextOffset(),
+                    endOffset - 1));
+      }
+    }
+    descriptions.addAll(
+        describeDeletedSplits(previous, moved.getSplitsList(), discovered, sources));
+    if (!match.describeReboundSources().isEmpty()) {
+      changes.getAddedList().forEach(split -> descriptions.add(describeStart(split)));
+    }
+    return new InputRepair(
+        replaceSplits(repair.manifest(), positions), descriptions, droppedSplits);
+  }
+
+  /** Gives the positions of {@code input} the present names of their splits. Blocks. */
+  static InputPosition movePositions(InputPosition input, Map<String, Source> sources)
+      throws IOException {
+    List<SplitPosition> stored = input.getSplitsList();
+    SplitMatch match =
+        matchSplits(stored, compareSources(stored, discoverSplits(sources), sources), sources);
+    return MetadataQueries.applySplitChanges(
+        input, match.getChanges().toBuilder().clearAdded().build());
+  }
+
+  private static List<ContentMatch> compareSources(
+      List<SplitPosition> stored, List<SplitPosition> discovered, Map<String, Source> sources)
+      throws IOException {
+    List<ContentMatch> contentMatches = new ArrayList<>();
+    for (String sourceName : sources.keySet()) {
+      contentMatches.add(
+          ContentMatch.compareSplits(
+              sources, sourceName, stored, selectSource(discovered, sourceName)));
+    }
+    return contentMatches;
+  }
+
+  private static SplitMatch matchSplits(
+      List<SplitPosition> stored, List<ContentMatch> contentMatches, Map<String, Source> sources) {
+    List<SplitPosition> identified =
+        contentMatches.stream()
+            .flatMap(content -> content.listRestorableSplits().stream())
+            .toList();
+    return new SplitMatch(stored, sources, identified, contentMatches);
+  }
+
+  /** Returns the splits of all sources, with their start offsets. Blocks. */
+  static List<SplitPosition> discoverSplits(Map<String, Source> sources) throws IOException {
+    List<SplitPosition> discovered = new ArrayList<>();
+    for (var source : sources.entrySet()) {
+      try (var enumerator = source.getValue().createEnumerator()) {
+        discovered.addAll(SourceEnumerator.discoverSplits(source.getKey(), enumerator));
+      }
+    }
+    return discovered;
+  }
+
+  /**
+   * Returns, at its first offset, each split that was added after the checkpoint and has lost
+   * records. A source that the job has never read starts at its earliest offsets instead.
+   */
+  private static List<SplitPosition> listIncompleteSplits(
+      SplitMatch match, InputPosition previous, Map<String, Source> sources) throws IOException {
+    List<SplitPosition> added = match.getChanges().getAddedList();
+    Map<SplitId, Long> firstOffsets = new HashMap<>();
+    for (var source : sources.entrySet()) {
+      try (var enumerator = source.getValue().createEnumerator()) {
+        firstOffsets.putAll(
+            SourceEnumerator.getFirstOffsets(
+                SourceEnumerator.discoverSplits(source.getKey(), enumerator), enumerator));
+      }
+    }
+    Set<SplitPosition> unaffected = Set.copyOf(match.getChanges(firstOffsets).getAddedList());
+    Map<SplitId, SplitPosition> previousById = MetadataQueries.indexBySplit(previous);
+    List<SplitPosition> incomplete = new ArrayList<>();
+    for (SplitPosition split : added) {
+      long firstOffset = firstOffsets.getOrDefault(split.getId(), split.getNextOffset());
+      SplitPosition read = previousById.get(split.getId());
+      boolean wasRead = read != null && read.getIdentity().equals(split.getIdentity());
+      if (firstOffset < split.getNextOffset() && (wasRead || !unaffected.contains(split))) {
+        incomplete.add(split.toBuilder().setNextOffset(firstOffset).build());
+      }
+    }
+    return incomplete;
+  }
+
+  /**
+   * Describes the splits of a continued source that were added, read and deleted after the
+   * checkpoint.
+   */
+  private static List<String> describeDeletedSplits(
+      InputPosition previous,
+      List<SplitPosition> stored,
+      List<SplitPosition> discovered,
+      Map<String, Source> sources)
+      throws IOException {
+    Set<String> identities =
+        Stream.concat(stored.stream(), discovered.stream())
+            .map(SplitPosition::getIdentity)
+            .collect(Collectors.toSet());
+    Set<String> continuedSources =
+        previous.getSplitsList().stream()
+            .filter(split -> identities.contains(split.getIdentity()))
+            .map(split -> split.getId().getSource())
+            .collect(Collectors.toSet());
+    Set<SplitId> storedIds = stored.stream().map(SplitPosition::getId).collect(Collectors.toSet());
+    if (previous.getSplitsList().stream()
+        .allMatch(
+            split ->
+                storedIds.contains(split.getId()) && identities.contains(split.getIdentity()))) {
+      return List.of();
+    }
+    Set<String> storedSources =
+        storedIds.stream().map(SplitId::getSource).collect(Collectors.toSet());
+    Set<SplitId> droppedIds = new HashSet<>(ReplacedPositions.listDroppedIds(previous, sources));
+    droppedIds.removeAll(storedIds);
+    return previous.getSplitsList().stream()
+        .filter(
+            split ->
+                split.getNextOffset() > 0
+                    && (!identities.contains(split.getIdentity())
+                        || droppedIds.contains(split.getId())))
+        .filter(
+            split ->
+                continuedSources.contains(split.getId().getSource())
+                    || (droppedIds.contains(split.getId())
+                        && !storedSources.contains(split.getId().getSource())))
+        .map(
+            split ->
+                "source %s, split %s: it was read after the checkpoint, and no longer exists"
+                    .formatted(split.getId().getSource(), split.getId().getSplit()))
+        .toList();
+  }
+
+  private static List<SplitPosition> selectSource(List<SplitPosition> splits, String sourceName) {
+    return splits.stream().filter(split -> split.getId().getSource().equals(sourceName)).toList();
+  }
+
+  private static String describeStart(SplitPosition split) {
+    return "source %s, split %s: it is new, and is read from offset %d"
+        .formatted(split.getId().getSource(), split.getId().getSplit(), split.getNextOffset());
+  }
+
+  private static Manifest replaceSplits(Manifest manifest, List<SplitPosition> positions) {
+    return manifest.toBuilder()
+        .setInput(manifest.getInput().toBuilder().clearSplits().addAllSplits(positions))
+        .build();
+  }
+}

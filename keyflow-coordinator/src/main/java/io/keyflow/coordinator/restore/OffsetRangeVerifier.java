@@ -1,0 +1,58 @@
+package io.keyflow.coordinator.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.connector.PositionVerifier;
+import io.keyflow.api.connector.ResumePosition;
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitPosition;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Verifies the positions of a source that has no verifier, by its splits' identities and ends. */
+final class OffsetRangeVerifier implements PositionVerifier {
+  private record AvailableRange(SplitPosition start, long endOffset) {}
+
+  private final Map<String, AvailableRange> rangesBySplitId = new HashMap<>();
+
+  /** Fetches the end offsets of {@code starts}, which are all splits that may be verified. */
+  OffsetRangeVerifier(Source source, List<SplitPosition> starts) throws IOException {
+    try (SourceReader reader = source.createReader()) {
+      reader.assignSplits(starts);
+      long[] endOffsets = reader.fetchEndOffsets();
+      for (int index = 0; index < endOffsets.length; index++) {
+        SplitPosition start = starts.get(index);
+        rangesBySplitId.put(start.splitId(), new AvailableRange(start, endOffsets[index]));
+      }
+    }
+  }
+
+  @Override
+  public Optional<Repair> verifyPosition(ResumePosition stored) {
+    long offset = stored.position().offset();
+    AvailableRange range = requireNonNull(rangesBySplitId.get(stored.position().splitId()));
+    SplitPosition start = range.start();
+    if (!start.identity().equals(stored.position().identity())) {
+      return Optional.of(
+          new Repair(
+              start,
+              "it was recreated; any old input from offset %d is lost, and the new input starts at offset %d"
+                  .formatted(offset, start.offset())));
+    }
+    if (offset < start.offset()) {
+      return Optional.of(
+          new Repair(start, "offsets %d to %d were deleted".formatted(offset, start.offset() - 1)));
+    }
+    if (offset > range.endOffset()) {
+      return Optional.of(
+          new Repair(
+              start.withOffset(range.endOffset()),
+              "it was truncated from offset %d to %d".formatted(offset, range.endOffset())));
+    }
+    return Optional.empty();
+  }
+}

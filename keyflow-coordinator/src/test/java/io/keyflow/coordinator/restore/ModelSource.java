@@ -1,0 +1,118 @@
+package io.keyflow.coordinator.restore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.connector.PositionVerifier;
+import io.keyflow.api.connector.ResumePosition;
+import io.keyflow.api.connector.Source;
+import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitEnumerator;
+import io.keyflow.api.connector.SplitPosition;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Files or a topic's partitions, which a test renames, deletes and recreates. */
+final class ModelSource implements Source {
+  /** An event's offset is its index. */
+  static final class Split {
+    final String identity;
+    final List<Integer> eventIds = new ArrayList<>();
+    final Set<Long> compactedOffsets = new HashSet<>();
+    int startOffset;
+
+    Split(String identity) {
+      this.identity = identity;
+    }
+  }
+
+  final Map<String, Split> splitsByName = new TreeMap<>();
+  final boolean hasFiles;
+
+  /** Whether the length of a completely read file stands in for its fingerprint. */
+  boolean matchesFilesByLength;
+
+  boolean hasCompactPolicy;
+
+  ModelSource(boolean hasFiles) {
+    this.hasFiles = hasFiles;
+  }
+
+  Split getSplit(String name) {
+    return requireNonNull(splitsByName.get(name), name);
+  }
+
+  @Override
+  public Optional<String> identifyData(String splitId, String identity) {
+    return Optional.of(hasFiles ? identity : splitId);
+  }
+
+  @Override
+  public SplitEnumerator createEnumerator() {
+    return new SplitEnumerator() {
+      @Override
+      public List<SplitPosition> discoverSplits() {
+        return splitsByName.keySet().stream().map(name -> getStart(name)).toList();
+      }
+
+      @Override
+      public long getFirstOffset(SplitPosition discovered) {
+        return 0;
+      }
+    };
+  }
+
+  @Override
+  public PositionVerifier createPositionVerifier() {
+    return new PositionVerifier() {
+      @Override
+      public Match matchSplit(ResumePosition read, String splitId) throws IOException {
+        return matchesFilesByLength && read.position().offset() != getSplit(splitId).eventIds.size()
+            ? Match.NONE
+            : PositionVerifier.super.matchSplit(read, splitId);
+      }
+
+      @Override
+      public boolean mayBeCompacted(ResumePosition start) {
+        return hasCompactPolicy;
+      }
+
+      @Override
+      public long[] findCompactedOffsets(ResumePosition start, long[] offsets) {
+        return Arrays.stream(offsets)
+            .filter(getSplit(start.position().splitId()).compactedOffsets::contains)
+            .toArray();
+      }
+
+      @Override
+      public Optional<Repair> verifyPosition(ResumePosition resume) {
+        SplitPosition start = getStart(resume.position().splitId());
+        int endOffset = getSplit(start.splitId()).eventIds.size();
+        if (start.identity().equals(resume.position().identity())
+            && resume.position().offset() > endOffset) {
+          return Optional.of(
+              new PositionVerifier.Repair(start.withOffset(endOffset), "it was truncated"));
+        }
+        return start.identity().equals(resume.position().identity())
+                && start.offset() <= resume.position().offset()
+            ? Optional.empty()
+            : Optional.of(new PositionVerifier.Repair(start, "its input is gone"));
+      }
+    };
+  }
+
+  @Override
+  public SourceReader createReader() {
+    throw new UnsupportedOperationException("ModelJob reads splitsByName directly");
+  }
+
+  private SplitPosition getStart(String name) {
+    return new SplitPosition(name, getSplit(name).identity, getSplit(name).startOffset);
+  }
+}
