@@ -13,14 +13,22 @@ public record CheckpointConfig(
     @Setting(
             defaultValue = "10s",
             description =
-                "Time between the starts of two durable checkpoints, which go to the store.")
+                "Time between the starts of two snapshots, which compact the checkpoint log in the store.")
         Duration interval,
+    @Setting(
+            defaultValue = "1s",
+            description =
+                "Time between two saved checkpoints, whose changes and output go to the checkpoint log. Unless it is below `checkpoint.interval`, only snapshots are saved.")
+        Duration saveInterval,
     @Setting(
             defaultValue = "60s",
             description =
                 "A checkpoint that makes no progress for this long is aborted. An unhealthy worker is removed much sooner.")
         Duration timeout,
-    @Setting(defaultValue = "3", description = "Durable checkpoints to keep.") int retainedCount,
+    @Setting(
+            defaultValue = "3",
+            description = "Snapshots to keep, with the saved checkpoints that follow the oldest.")
+        int retainedCount,
     @Setting(defaultValue = "5s", description = "Time between checks for new source partitions.")
         Duration splitDiscoveryInterval,
     @Setting(
@@ -46,6 +54,8 @@ public record CheckpointConfig(
         replicationInterval,
         "at least " + MIN_REPLICATION_INTERVAL.toMillis() + "ms");
     checkSetting(interval.isPositive(), "checkpoint.interval", interval, "a positive duration");
+    checkSetting(
+        saveInterval.isPositive(), "checkpoint.save-interval", saveInterval, "a positive duration");
     checkSetting(timeout.isPositive(), "checkpoint.timeout", timeout, "a positive duration");
     checkSetting(retainedCount >= 1, "checkpoint.retained-count", retainedCount, "at least 1");
     checkSetting(
@@ -53,5 +63,10 @@ public record CheckpointConfig(
         "checkpoint.split-discovery-interval",
         splitDiscoveryInterval,
         "a positive duration");
+  }
+
+  /** Returns whether checkpoints are saved between the snapshots. */
+  public boolean isLogEnabled() {
+    return saveInterval.compareTo(interval) < 0;
   }
 }
