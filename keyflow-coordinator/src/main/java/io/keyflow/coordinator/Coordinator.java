@@ -23,8 +23,10 @@ import io.keyflow.coordinator.operation.Takeover;
 import io.keyflow.coordinator.session.LeaderSession;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.OutputCommand;
@@ -227,6 +229,16 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
   @Override
   public CompletableFuture<List<HeldEvent>> submitHeldEventsRequest(HeldEventsRequest request) {
     return callLeader(leader -> leader.getHeldEvents().submitRequest(request));
+  }
+
+  /** Completes once the addition has started. It ends when the configuration has no change. */
+  public CompletableFuture<CoordinatorConfiguration> addCoordinator(NodeAddress address) {
+    return callLeader(leader -> leader.getReconfiguration().addMember(address));
+  }
+
+  /** Completes once the removal has started. It ends when the configuration has no change. */
+  public CompletableFuture<CoordinatorConfiguration> removeCoordinator(NodeAddress address) {
+    return callLeader(leader -> leader.getReconfiguration().removeMember(address));
   }
 
   private void requestStep() {

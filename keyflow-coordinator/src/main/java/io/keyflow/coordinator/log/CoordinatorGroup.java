@@ -1,5 +1,9 @@
 package io.keyflow.coordinator.log;
 
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.coordinators.CoordinatorReport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -9,13 +13,22 @@ import java.util.function.Supplier;
  * leader that can commit also gets replies from a majority. Thread-safe; no method blocks.
  */
 public interface CoordinatorGroup {
-  /** Returns the names of the other members. */
+  /** Returns empty text while this node has an empty disk and is no member. */
+  String getMemberName();
+
+  /**
+   * Returns the newest configuration that this member knows, with the addresses and disk IDs that
+   * it has observed. Where they differ from those in the log, the leader records them.
+   */
+  CoordinatorConfiguration getConfiguration();
+
+  /** Returns the present names of the other members, including one that is no voter. */
   List<String> getPeerNames();
 
   /** Sets the source of this member's replies to {@link #fetchView}. Any thread may call it. */
   void setViewSupplier(Supplier<CompletableFuture<byte[]>> supplier);
 
-  /** Requests a member's view. The result completes in bounded time, on any thread. */
+  /** Requests any member's view, also this one's. Completes in bounded time, on any thread. */
   CompletableFuture<byte[]> fetchView(String peerName);
 
   /**
@@ -23,4 +36,21 @@ public interface CoordinatorGroup {
    * transfer fails, this member remains the leader.
    */
   void transferLeadership(String peerName);
+
+  /**
+   * On the leader, gives the votes in Raft to one of the applied configuration's {@link
+   * CoordinatorConfigurations#listRaftVoterSets voter sets}. A new member first follows without a
+   * vote until it has caught up. Calls take effect in their order.
+   *
+   * @return a future that completes once these voters are committed. Failure means that the outcome
+   *     is unknown.
+   */
+  default CompletableFuture<?> setVoters(List<String> names) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException("Fixed members"));
+  }
+
+  /** Asks the node at {@code address}, which need not be a member. Completes in bounded time. */
+  default CompletableFuture<CoordinatorReport> fetchReport(NodeAddress address) {
+    return CompletableFuture.failedFuture(new UnsupportedOperationException("Fixed members"));
+  }
 }

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.log;
 
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import java.io.IOException;
 
 /**
@@ -18,4 +19,9 @@ public interface ReplicatedStateMachine {
 
   /** Returns the cluster ID in the state, or empty text. Any thread may call it at any time. */
   String getClusterId();
+
+  /** Returns the coordinators in the state. Any thread may call it at any time. */
+  default CoordinatorConfiguration getConfiguration() {
+    return CoordinatorConfiguration.getDefaultInstance();
+  }
 }

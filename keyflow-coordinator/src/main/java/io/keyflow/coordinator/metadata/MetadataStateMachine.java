@@ -2,6 +2,7 @@ package io.keyflow.coordinator.metadata;
 
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
 import io.keyflow.protocol.ProtocolVersions;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import java.io.IOException;
@@ -33,6 +34,11 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
   @Override
   public String getClusterId() {
     return metadata.getClusterId();
+  }
+
+  @Override
+  public CoordinatorConfiguration getConfiguration() {
+    return metadata.getCoordinators();
   }
 
   /** Calls {@code listener} on the log's thread after each change. It must not block. */

@@ -1,6 +1,9 @@
 package io.keyflow.coordinator.raft;
 
 import io.keyflow.coordinator.log.CoordinatorGroup;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +22,13 @@ final class RatisGroup implements CoordinatorGroup, AutoCloseable {
   private final Map<String, Integer> peerIndexesByName = new LinkedHashMap<>();
   private final PeerChannels channels;
   private final ViewService viewService;
+  private final RaftMemberConfig config;
+
   private final Consumer<RaftPeerId> transferAction;
 
   RatisGroup(
       RaftMemberConfig config, ViewService viewService, Consumer<RaftPeerId> transferAction) {
+    this.config = config;
     this.channels = new PeerChannels(config);
     this.viewService = viewService;
     this.transferAction = transferAction;
@@ -31,6 +37,19 @@ final class RatisGroup implements CoordinatorGroup, AutoCloseable {
         peerIndexesByName.put(RaftMemberConfig.getPeerId(index).toString(), index);
       }
     }
+  }
+
+  @Override
+  public String getMemberName() {
+    return CoordinatorConfigurations.getMemberName(config.memberIndex());
+  }
+
+  @Override
+  public CoordinatorConfiguration getConfiguration() {
+    return CoordinatorConfigurations.createInitial(
+        config.members().stream()
+            .map(raft -> new NodeAddress(raft.host(), raft.port() - 3))
+            .toList());
   }
 
   @Override

@@ -30,6 +30,7 @@ import io.keyflow.coordinator.ownership.AssignmentSender;
 import io.keyflow.coordinator.ownership.LocationRegistrar;
 import io.keyflow.coordinator.ownership.PreviewSender;
 import io.keyflow.coordinator.ownership.WorkerNotifier;
+import io.keyflow.coordinator.reconfiguration.Reconfiguration;
 import io.keyflow.coordinator.rejected.RejectionRateMonitor;
 import io.keyflow.coordinator.replication.BackupController;
 import io.keyflow.coordinator.source.SplitDiscovery;
@@ -69,6 +70,7 @@ public final class LeaderSession implements ControlServer.Listener {
   private final OperatorCommands commands;
   private final StoreOwnership storeOwnership;
   private final HeldEventController heldEvents;
+  private final Reconfiguration reconfiguration;
   private final StatusReporter statusReporter;
   private final List<LeaderComponent> components = new ArrayList<>();
   private Set<WaitReason.Code> reportedWaitCodes = Set.of();
@@ -92,6 +94,7 @@ public final class LeaderSession implements ControlServer.Listener {
     CheckpointRetention retention = new CheckpointRetention(context);
     commands = new OperatorCommands(context, membership, load, checkpoints, retention);
     heldEvents = new HeldEventController(context, membership);
+    reconfiguration = new Reconfiguration(context, group);
     var followerViews = new FollowerViews(context, membership, group, reachability);
     HealthMonitor health = new HealthMonitor(context, membership, checkpoints, followerViews);
     RecoveryTracker tracker = new RecoveryTracker(context, membership, leases);
@@ -156,6 +159,7 @@ public final class LeaderSession implements ControlServer.Listener {
             attempts,
             retention,
             heldEvents,
+            reconfiguration,
             new OptionalHandoffGuard(context, membership, handoffs),
             new RejectionRateMonitor(context, membership),
             new ClusterBootstrap(context, discoveries)));
@@ -202,6 +206,10 @@ public final class LeaderSession implements ControlServer.Listener {
 
   public HeldEventController getHeldEvents() {
     return heldEvents;
+  }
+
+  public Reconfiguration getReconfiguration() {
+    return reconfiguration;
   }
 
   public StoreOwnership getStoreOwnership() {

@@ -49,6 +49,7 @@ public record WaitReason(Code code, @Nullable String worker, String message) {
     UNHEALTHY_WORKER,
     DEGRADED_MACHINE,
     UNHEALTHY_COORDINATOR,
+    COORDINATOR_CHANGE,
     PLANNED_MOVE
   }
 }

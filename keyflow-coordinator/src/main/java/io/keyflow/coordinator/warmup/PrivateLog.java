@@ -3,6 +3,9 @@ package io.keyflow.coordinator.warmup;
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -36,8 +39,19 @@ final class PrivateLog implements ReplicatedLog, CoordinatorGroup {
   }
 
   @Override
+  public String getMemberName() {
+    return CoordinatorConfigurations.getMemberName(0);
+  }
+
+  @Override
+  public CoordinatorConfiguration getConfiguration() {
+    return CoordinatorConfigurations.createInitial(
+        List.of(new NodeAddress("leader", 7000), new NodeAddress("follower", 7000)));
+  }
+
+  @Override
   public List<String> getPeerNames() {
-    return List.of("follower");
+    return List.of(CoordinatorConfigurations.getMemberName(1));
   }
 
   @Override

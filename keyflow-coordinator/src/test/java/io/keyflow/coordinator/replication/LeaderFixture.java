@@ -14,6 +14,9 @@ import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.coordinator.operation.LeaderService;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.routing.Endpoint;
@@ -153,6 +156,17 @@ final class LeaderFixture implements ReplicatedLog, CoordinatorGroup, LeaderServ
   @Override
   public boolean isCaughtUp() {
     return true;
+  }
+
+  @Override
+  public String getMemberName() {
+    return CoordinatorConfigurations.getMemberName(0);
+  }
+
+  @Override
+  public CoordinatorConfiguration getConfiguration() {
+    return CoordinatorConfigurations.createInitial(
+        List.of(new NodeAddress(CONTROL_ENDPOINT.host(), 7000)));
   }
 
   @Override

@@ -38,6 +38,9 @@ import io.keyflow.coordinator.output.RefusedOutput;
 import io.keyflow.coordinator.rejected.RejectedRecordService;
 import io.keyflow.coordinator.savepoint.SavepointProcedure;
 import io.keyflow.coordinator.savepoint.SavepointRequest;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.AllocateCheckpoint;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -402,6 +405,16 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
   @Override
   public boolean isCaughtUp() {
     return true;
+  }
+
+  @Override
+  public String getMemberName() {
+    return CoordinatorConfigurations.getMemberName(0);
+  }
+
+  @Override
+  public CoordinatorConfiguration getConfiguration() {
+    return CoordinatorConfigurations.createInitial(List.of(new NodeAddress("coordinator-0", 7000)));
   }
 
   @Override

@@ -7,6 +7,9 @@ import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
 import io.keyflow.coordinator.metadata.LogEntries;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.testsupport.runtime.EventQueue;
@@ -188,6 +191,17 @@ public final class SimulatedConsensus {
           getEarliestAppendNanos(decoded) + events.drawMillis(1, failsEarly ? 400 : 8).toNanos(),
           () -> finishAppend(entry, result));
       return result;
+    }
+
+    @Override
+    public String getMemberName() {
+      return process.getHost();
+    }
+
+    @Override
+    public CoordinatorConfiguration getConfiguration() {
+      return CoordinatorConfigurations.createInitial(
+          members.keySet().stream().map(host -> new NodeAddress(host, 7000)).toList());
     }
 
     @Override
