@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.cli.admin.CheckpointsCommand;
 import io.keyflow.cli.admin.DrainCommand;
+import io.keyflow.cli.admin.FeatureLevelCommand;
 import io.keyflow.cli.admin.StatusCommand;
 import io.keyflow.cli.admin.WaitCommand;
 import io.keyflow.cli.data.GetCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
       CheckpointsCommand.class,
       DrainCommand.class,
       WaitCommand.class,
+      FeatureLevelCommand.class,
       RejectedCommand.class,
       SavepointCommand.class,
       RestoreCommand.class,

@@ -9,6 +9,7 @@ import io.keyflow.coordinator.health.CoordinatorReachability;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.lease.HeartbeatServer;
 import io.keyflow.coordinator.lease.LeaseGrantor;
+import io.keyflow.coordinator.level.FeatureLevelStatus;
 import io.keyflow.coordinator.liveness.FailureDetector;
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.log.LeadershipListener;
@@ -27,6 +28,7 @@ import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.OutputCommand;
@@ -129,6 +131,7 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
                     reachability.createView().toBuilder()
                         .setNode(config.node())
                         .setReady(isReady())
+                        .setVersion(FeatureLevels.getLocalVersion())
                         .build()
                         .toByteArray(),
                 scheduler));
@@ -201,6 +204,16 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
   @Override
   public CompletableFuture<Void> takeOverStore(Takeover takeover) {
     return callLeader(leader -> leader.getStoreOwnership().claimStore(true, takeover));
+  }
+
+  @Override
+  public CompletableFuture<FeatureLevelStatus> getFeatureLevel() {
+    return callLeader(leader -> leader.getFeatureLevels().fetchStatus());
+  }
+
+  @Override
+  public CompletableFuture<FeatureLevelStatus> raiseFeatureLevel() {
+    return callLeader(leader -> leader.getFeatureLevels().raiseLevel());
   }
 
   @Override

@@ -24,6 +24,8 @@ public record AdminApi(
         routes.createGetRoute("/v1/status", _ -> coordinator.getStatus()),
         routes.createGetRoute("/v1/checkpoints", _ -> getCheckpoints()),
         routes.createGetRoute("/v1/operations/{id}", this::getOperation),
+        routes.createGetRoute("/v1/feature-level", _ -> coordinator.getFeatureLevel()),
+        routes.createPostRoute("/v1/feature-level/raise", _ -> coordinator.raiseFeatureLevel()),
         routes.createPostRoute("/v1/workers/{name}/drain", this::drainWorker),
         routes.createPostRoute("/v1/machines/{name}/drain", this::drainMachine),
         routes.createPostRoute("/v1/savepoints", this::startSavepoint),

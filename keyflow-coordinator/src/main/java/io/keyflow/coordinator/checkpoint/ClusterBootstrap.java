@@ -10,6 +10,7 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.source.SplitDiscovery;
 import io.keyflow.coordinator.status.WaitReason;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
@@ -65,6 +66,7 @@ public final class ClusterBootstrap implements LeaderComponent {
               .setInitializeCluster(
                   InitializeCluster.newBuilder()
                       .setClusterId(clusterId)
+                      .setFeatureLevel(FeatureLevels.getHighestLevel().number())
                       .setJob(context.getDeployment().describeJob())));
     } else if (context.isStoreOwner()) {
       createFirstCheckpoint(metadata);

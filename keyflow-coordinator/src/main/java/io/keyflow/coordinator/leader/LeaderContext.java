@@ -8,6 +8,7 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.runtime.NodeEnvironment;
@@ -156,7 +157,8 @@ public final class LeaderContext {
   }
 
   CompletableFuture<Void> appendCommand(MetadataCommand.Builder command) {
-    byte[] entry = LogEntries.encodeCommand(command.setTerm(term).build());
+    byte[] entry =
+        LogEntries.encodeCommand(command.setTerm(term).build(), FeatureLevels.getLevel(metadata));
     if (entry.length <= ReplicatedLog.MAX_COMMAND_BYTES) {
       return log.appendCommand(entry);
     }

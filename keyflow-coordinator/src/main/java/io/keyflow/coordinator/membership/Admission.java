@@ -2,6 +2,7 @@ package io.keyflow.coordinator.membership;
 
 import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.control.Hello;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.routing.Endpoint;
 import java.util.Optional;
@@ -18,8 +19,13 @@ final class Admission {
       Hello hello, ClusterMetadata metadata, String leaderFingerprint) {
     if (hello.getProtocolVersion() != ProtocolVersions.WIRE_PROTOCOL) {
       return Optional.of(
-          "The worker's protocol version is %d, expected %d. Run the same Keyflow version on every node."
+          "The worker's protocol version is %d, expected %d. Versions before 0.3.0 do not mix with later ones: start it with the version that the coordinators run."
               .formatted(hello.getProtocolVersion(), ProtocolVersions.WIRE_PROTOCOL));
+    }
+    Optional<String> levelMismatch =
+        FeatureLevels.findMismatch(hello.getVersion(), FeatureLevels.getLevelNumber(metadata));
+    if (levelMismatch.isPresent()) {
+      return levelMismatch;
     }
     if (!hello.getClusterId().isEmpty() && !hello.getClusterId().equals(metadata.getClusterId())) {
       return Optional.of(

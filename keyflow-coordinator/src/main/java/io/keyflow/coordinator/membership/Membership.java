@@ -18,6 +18,7 @@ import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.AttemptId;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.Handoff;
@@ -69,10 +70,12 @@ public final class Membership implements LeaderComponent {
   private Set<WorkerSession> suspects = new LinkedHashSet<>();
   private Set<Long> drainedIncarnations = Set.of();
   private AttemptId attempt = AttemptId.NONE;
+  private int featureLevel;
 
   public Membership(LeaderContext context, FailureDetector detector) {
     this.context = context;
     this.detector = detector;
+    this.featureLevel = FeatureLevels.getLevelNumber(context.getMetadata());
     this.storeProofs = new StoreProofs(context);
     this.needlessRollbacks = new NeedlessRollbacks(context);
   }
@@ -281,6 +284,12 @@ public final class Membership implements LeaderComponent {
       unansweredConnections.stream().filter(WorkerConnection::isOpen).forEach(this::answerHello);
       unansweredConnections.clear();
     }
+    if (featureLevel != FeatureLevels.getLevelNumber(metadata)) {
+      featureLevel = FeatureLevels.getLevelNumber(metadata);
+      sessions
+          .values()
+          .forEach(worker -> worker.findConnection().ifPresent(this::rejectIfInadmissible));
+    }
     updateStandbys();
     storeProofs.advance(
         standbys,
@@ -356,9 +365,9 @@ public final class Membership implements LeaderComponent {
         _ -> new WorkerSession(context, detector, descriptor, jobFingerprint));
   }
 
-  private void answerHello(WorkerConnection connection) {
+  /** Returns whether {@link Admission} refuses the worker, which then exits. */
+  private boolean rejectIfInadmissible(WorkerConnection connection) {
     Hello hello = connection.getHello();
-    CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder().setTerm(context.getTerm());
     Optional<String> rejection =
         Admission.findRejectionCause(
             hello, context.getMetadata(), context.getDeployment().fingerprint());
@@ -367,9 +376,19 @@ public final class Membership implements LeaderComponent {
           "worker_rejected",
           Map.of("worker", hello.getWorker().getName(), "cause", rejection.get()));
       connection.sendMessage(
-          reply.setRejection(Rejection.newBuilder().setMessage(rejection.get())).build());
+          CoordinatorMessage.newBuilder()
+              .setTerm(context.getTerm())
+              .setRejection(Rejection.newBuilder().setMessage(rejection.get()))
+              .build());
+    }
+    return rejection.isPresent();
+  }
+
+  private void answerHello(WorkerConnection connection) {
+    if (rejectIfInadmissible(connection)) {
       return;
     }
+    Hello hello = connection.getHello();
     WorkerSession worker = getOrCreateSession(hello.getWorker(), hello.getJobFingerprint());
     if (worker.getConnectionCount() == 0) {
       worker.attachConnection(connection);
@@ -384,7 +403,8 @@ public final class Membership implements LeaderComponent {
               worker.getAddress()));
     }
     connection.sendMessage(
-        reply
+        CoordinatorMessage.newBuilder()
+            .setTerm(context.getTerm())
             .setLeaderAnnouncement(
                 LeaderAnnouncement.newBuilder()
                     .setClusterId(context.getMetadata().getClusterId())

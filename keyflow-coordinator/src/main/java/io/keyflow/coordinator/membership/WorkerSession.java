@@ -12,6 +12,7 @@ import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.control.WorkerStatistics;
+import io.keyflow.protocol.health.NodeVersion;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import java.time.Duration;
@@ -266,6 +267,17 @@ public final class WorkerSession {
 
   long getDrainRequestNanos() {
     return drainRequestNanos;
+  }
+
+  /** Returns the default instance if the worker has not connected to this leader. */
+  public NodeVersion getVersion() {
+    return connection == null
+        ? NodeVersion.getDefaultInstance()
+        : connection.getHello().getVersion();
+  }
+
+  Optional<WorkerConnection> findConnection() {
+    return Optional.ofNullable(connection).filter(WorkerConnection::isOpen);
   }
 
   void attachConnection(WorkerConnection newConnection) {

@@ -1,7 +1,8 @@
 package io.keyflow.coordinator.metadata;
 
 import com.google.protobuf.ByteString;
-import io.keyflow.protocol.ProtocolVersions;
+import io.keyflow.protocol.level.FeatureLevel;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import java.io.IOException;
 
@@ -13,27 +14,29 @@ public final class LogEntries {
    */
   private static final byte VERSION_MARKER = 0;
 
-  private static final byte[] HEADER = {VERSION_MARKER, ProtocolVersions.METADATA_FORMAT};
+  private static final int HEADER_BYTES = 2;
 
   private LogEntries() {}
 
-  public static byte[] encodeCommand(MetadataCommand command) {
-    return ByteString.copyFrom(HEADER).concat(command.toByteString()).toByteArray();
+  public static byte[] encodeCommand(MetadataCommand command, FeatureLevel level) {
+    byte[] header = {VERSION_MARKER, (byte) level.metadataFormat()};
+    return ByteString.copyFrom(header).concat(command.toByteString()).toByteArray();
   }
 
   public static MetadataCommand decodeCommand(byte[] entry) throws IOException {
-    if (entry.length < HEADER.length || entry[0] != VERSION_MARKER) {
+    if (entry.length < HEADER_BYTES || entry[0] != VERSION_MARKER) {
       return MetadataCommand.parseFrom(entry);
     }
     checkFormatVersion("A log entry", Byte.toUnsignedInt(entry[1]));
-    return MetadataCommand.parser().parseFrom(entry, HEADER.length, entry.length - HEADER.length);
+    return MetadataCommand.parser().parseFrom(entry, HEADER_BYTES, entry.length - HEADER_BYTES);
   }
 
   static void checkFormatVersion(String subject, int version) throws IOException {
-    if (version < 1 || version > ProtocolVersions.METADATA_FORMAT) {
+    int maxVersion = FeatureLevels.getHighestLevel().metadataFormat();
+    if (version < 1 || version > maxVersion) {
       throw new IOException(
           "%s has format version %d, expected 1 to %d. Run the Keyflow version that wrote it."
-              .formatted(subject, version, ProtocolVersions.METADATA_FORMAT));
+              .formatted(subject, version, maxVersion));
     }
   }
 }

@@ -1,12 +1,13 @@
 package io.keyflow.coordinator.metadata;
 
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
-import io.keyflow.protocol.ProtocolVersions;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
@@ -20,7 +21,7 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
   private volatile ClusterMetadata metadata;
 
   public MetadataStateMachine() {
-    this(ClusterMetadata.newBuilder().setFormatVersion(ProtocolVersions.METADATA_FORMAT).build());
+    this(ClusterMetadata.getDefaultInstance());
   }
 
   public MetadataStateMachine(ClusterMetadata initial) {
@@ -48,12 +49,16 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
 
   @Override
   public void applyCommand(long entryTerm, byte[] command) {
-    MetadataCommand parsed;
     try {
-      parsed = LogEntries.decodeCommand(command);
+      applyParsedCommand(entryTerm, LogEntries.decodeCommand(command));
     } catch (IOException e) {
-      throw new IllegalStateException("Cannot parse a committed command of term " + entryTerm, e);
+      throw new IllegalStateException(
+          "Cannot apply a committed command of term %d. %s".formatted(entryTerm, e.getMessage()),
+          e);
     }
+  }
+
+  private void applyParsedCommand(long entryTerm, MetadataCommand parsed) throws IOException {
     if (parsed.getTerm() != entryTerm) {
       // A member that was elected again appended a decision from its earlier term.
       return;
@@ -61,25 +66,42 @@ public final class MetadataStateMachine implements ReplicatedStateMachine {
     if (metadata.getTerm() != entryTerm) {
       publishMetadata(metadata.toBuilder().setTerm(entryTerm).build());
     }
-    MetadataTransitions.applyCommand(metadata, parsed).ifPresent(this::publishMetadata);
+    Optional<ClusterMetadata> updated = MetadataTransitions.applyCommand(metadata, parsed);
+    if (updated.isPresent()) {
+      checkFeatureLevel(updated.get());
+      publishMetadata(updated.get());
+    }
   }
 
   @Override
   public byte[] createSnapshot() {
-    return metadata.toByteArray();
+    ClusterMetadata current = metadata;
+    return current.toBuilder()
+        .setFormatVersion(FeatureLevels.getLevel(current).metadataFormat())
+        .build()
+        .toByteArray();
   }
 
   @Override
   public void restoreSnapshot(byte[] snapshot) throws IOException {
     ClusterMetadata restored = ClusterMetadata.parseFrom(snapshot);
+    checkFeatureLevel(restored);
     LogEntries.checkFormatVersion("Metadata snapshot", restored.getFormatVersion());
     if (restored.getFormatVersion() < 3) {
       // Only the store's owner allocated IDs in these versions.
       restored =
           restored.toBuilder().setLastUploadCheckpointId(restored.getLastCheckpointId()).build();
     }
-    publishMetadata(
-        restored.toBuilder().setFormatVersion(ProtocolVersions.METADATA_FORMAT).build());
+    publishMetadata(restored.toBuilder().clearFormatVersion().build());
+  }
+
+  /** A lower level is no reason to stop, because a later entry can raise it. */
+  private static void checkFeatureLevel(ClusterMetadata updated) throws IOException {
+    int level = FeatureLevels.getLevelNumber(updated);
+    if (level > FeatureLevels.getHighestLevel().number()) {
+      throw new IOException(
+          FeatureLevels.findMismatch(FeatureLevels.getLocalVersion(), level).orElseThrow());
+    }
   }
 
   private void publishMetadata(ClusterMetadata updated) {

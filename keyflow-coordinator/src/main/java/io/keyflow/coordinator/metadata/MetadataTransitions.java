@@ -66,6 +66,7 @@ final class MetadataTransitions {
       case DRAIN_WORKERS -> drainWorkers(command.getDrainWorkers().getIncarnationsList());
       case RECORD_RECOVERY -> recordRecovery(command.getRecordRecovery());
       case PUBLISHED_CHECKPOINT_ID -> markPublished(command.getPublishedCheckpointId());
+      case RAISE_FEATURE_LEVEL -> raiseFeatureLevel(command.getRaiseFeatureLevel());
       case SUSPENDED -> setSuspended(command.getSuspended());
       case OUTPUT -> OutputTransitions.applyCommand(current, command.getOutput(), next);
       case LOCATION -> setLocation(command.getLocation());
@@ -83,8 +84,15 @@ final class MetadataTransitions {
     if (!current.getClusterId().isEmpty()) {
       return false;
     }
-    next.setClusterId(command.getClusterId()).setJob(command.getJob());
+    next.setClusterId(command.getClusterId())
+        .setJob(command.getJob())
+        .setFeatureLevel(command.getFeatureLevel());
     return true;
+  }
+
+  private boolean raiseFeatureLevel(int level) {
+    next.setFeatureLevel(level);
+    return level > current.getFeatureLevel();
   }
 
   private boolean allocateCheckpoint(AllocateCheckpoint command) {

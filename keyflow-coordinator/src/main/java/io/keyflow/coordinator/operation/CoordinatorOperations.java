@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.operation;
 
+import io.keyflow.coordinator.level.FeatureLevelStatus;
 import io.keyflow.coordinator.status.CheckpointStatus;
 import io.keyflow.coordinator.status.ClusterStatus;
 import io.keyflow.protocol.control.HeldEvent;
@@ -50,6 +51,11 @@ public interface CoordinatorOperations {
    * the result is cancelled before that checkpoint, the job keeps running.
    */
   CompletableFuture<PinnedCheckpoint> suspendJob();
+
+  CompletableFuture<FeatureLevelStatus> getFeatureLevel();
+
+  /** Raises the feature level to the highest that a node supports, or fails if another lacks it. */
+  CompletableFuture<FeatureLevelStatus> raiseFeatureLevel();
 
   /** Restarts a suspended job from the latest completed checkpoint. */
   CompletableFuture<Void> resumeJob();

@@ -116,7 +116,12 @@ final class RatisStateMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] command = entry.getStateMachineLogEntry().getLogData().toByteArray();
     commandSizes.recordAppliedCommand(command.length);
-    delegate.applyCommand(entry.getTerm(), command);
+    try {
+      delegate.applyCommand(entry.getTerm(), command);
+    } catch (RuntimeException e) {
+      logFailureHandler.accept(e);
+      throw e;
+    }
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }

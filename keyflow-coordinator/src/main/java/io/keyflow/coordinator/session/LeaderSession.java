@@ -21,6 +21,7 @@ import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.leader.LogKeepAlive;
 import io.keyflow.coordinator.leader.StepPhase;
 import io.keyflow.coordinator.lease.LeaseMonitor;
+import io.keyflow.coordinator.level.FeatureLevelController;
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
@@ -71,6 +72,7 @@ public final class LeaderSession implements ControlServer.Listener {
   private final StoreOwnership storeOwnership;
   private final HeldEventController heldEvents;
   private final Reconfiguration reconfiguration;
+  private final FeatureLevelController featureLevels;
   private final StatusReporter statusReporter;
   private final List<LeaderComponent> components = new ArrayList<>();
   private Set<WaitReason.Code> reportedWaitCodes = Set.of();
@@ -95,6 +97,7 @@ public final class LeaderSession implements ControlServer.Listener {
     commands = new OperatorCommands(context, membership, load, checkpoints, retention);
     heldEvents = new HeldEventController(context, membership);
     reconfiguration = new Reconfiguration(context, group);
+    featureLevels = new FeatureLevelController(context, membership, group);
     var followerViews = new FollowerViews(context, membership, group, reachability);
     HealthMonitor health = new HealthMonitor(context, membership, checkpoints, followerViews);
     RecoveryTracker tracker = new RecoveryTracker(context, membership, leases);
@@ -160,6 +163,7 @@ public final class LeaderSession implements ControlServer.Listener {
             retention,
             heldEvents,
             reconfiguration,
+            featureLevels,
             new OptionalHandoffGuard(context, membership, handoffs),
             new RejectionRateMonitor(context, membership),
             new ClusterBootstrap(context, discoveries)));
@@ -210,6 +214,10 @@ public final class LeaderSession implements ControlServer.Listener {
 
   public Reconfiguration getReconfiguration() {
     return reconfiguration;
+  }
+
+  public FeatureLevelController getFeatureLevels() {
+    return featureLevels;
   }
 
   public StoreOwnership getStoreOwnership() {

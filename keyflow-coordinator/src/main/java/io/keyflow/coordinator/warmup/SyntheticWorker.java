@@ -6,6 +6,7 @@ import io.keyflow.protocol.control.LeaseRequest;
 import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.control.WorkerReport;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
 import io.netty.buffer.ByteBuf;
@@ -27,6 +28,7 @@ final class SyntheticWorker implements Connection {
             .setHello(
                 Hello.newBuilder()
                     .setProtocolVersion(ProtocolVersions.WIRE_PROTOCOL)
+                    .setVersion(FeatureLevels.getLocalVersion())
                     .setWorker(descriptor)
                     .setJobFingerprint(jobFingerprint)));
   }

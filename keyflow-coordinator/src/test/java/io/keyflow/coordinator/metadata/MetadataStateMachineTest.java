@@ -3,6 +3,7 @@ package io.keyflow.coordinator.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.JobDescriptor;
 import io.keyflow.protocol.manifest.SplitId;
@@ -174,7 +175,7 @@ class MetadataStateMachineTest {
             () ->
                 restored.restoreSnapshot(
                     ClusterMetadata.newBuilder().setFormatVersion(99).build().toByteArray()))
-        .hasMessageContaining("format version 99, expected 1 to 4");
+        .hasMessageContaining("format version 99, expected 1 to 5");
   }
 
   @Test
@@ -182,20 +183,42 @@ class MetadataStateMachineTest {
     stateMachine.restoreSnapshot(
         ClusterMetadata.newBuilder().setFormatVersion(1).build().toByteArray());
     MetadataCommand command = MetadataCommand.newBuilder().setTerm(TERM).setSuspended(true).build();
-    byte[] entry = LogEntries.encodeCommand(command);
+    byte[] entry = LogEntries.encodeCommand(command, FeatureLevels.getLowestLevel());
 
     assertThat(ClusterMetadata.parseFrom(stateMachine.createSnapshot()).getFormatVersion())
-        .isEqualTo(4);
+        .isEqualTo(5);
     assertThatThrownBy(() -> MetadataCommand.parseFrom(entry)).isInstanceOf(IOException.class);
     assertThat(LogEntries.decodeCommand(entry)).isEqualTo(command);
     assertThat(LogEntries.decodeCommand(command.toByteArray())).isEqualTo(command);
   }
 
   @Test
+  void refusesAFeatureLevelThatThisBuildLacks() {
+    int level = FeatureLevels.getHighestLevel().number() + 1;
+    byte[] entry =
+        LogEntries.encodeCommand(
+            MetadataCommand.newBuilder().setTerm(TERM).setRaiseFeatureLevel(level).build(),
+            FeatureLevels.getLowestLevel());
+    byte[] snapshot =
+        ClusterMetadata.newBuilder()
+            .setFormatVersion(1)
+            .setFeatureLevel(level)
+            .build()
+            .toByteArray();
+
+    assertThatThrownBy(() -> stateMachine.applyCommand(TERM, entry))
+        .hasMessageContaining("the cluster is at level " + level);
+    assertThatThrownBy(() -> stateMachine.restoreSnapshot(snapshot))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("the cluster is at level " + level);
+    assertThat(stateMachine.getMetadata().getFeatureLevel()).isLessThan(level);
+  }
+
+  @Test
   void refusesAnEntryOfALaterFormatVersion() {
     assertThatThrownBy(() -> stateMachine.applyCommand(TERM, new byte[] {0, 99}))
         .rootCause()
-        .hasMessageContaining("format version 99, expected 1 to 4");
+        .hasMessageContaining("format version 99, expected 1 to 5");
   }
 
   @Test

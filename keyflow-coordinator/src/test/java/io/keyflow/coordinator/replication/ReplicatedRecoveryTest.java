@@ -12,6 +12,7 @@ import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.control.AttemptPreview;
 import io.keyflow.protocol.control.CoordinatorMessage;
 import io.keyflow.protocol.control.WorkerPhase;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.metadata.StartAttempt;
@@ -285,7 +286,8 @@ class ReplicatedRecoveryTest {
                             .setAssignment(
                                 AssignmentUpdates.createFullUpdate(
                                     metadata.getAttempt().getAssignment())))
-                    .build()));
+                    .build(),
+                FeatureLevels.getLevel(metadata)));
   }
 
   /**

@@ -21,6 +21,7 @@ import io.keyflow.protocol.control.WorkerDescriptor;
 import io.keyflow.protocol.control.WorkerMessage;
 import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.control.WorkerReport;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.routing.Endpoint;
@@ -94,6 +95,7 @@ final class ScriptedWorker implements ConnectionHandler {
             .setHello(
                 Hello.newBuilder()
                     .setProtocolVersion(ProtocolVersions.WIRE_PROTOCOL)
+                    .setVersion(FeatureLevels.getLocalVersion())
                     .setWorker(descriptor)
                     .setJobFingerprint(LeaderFixture.FINGERPRINT)));
     sendHeartbeats();

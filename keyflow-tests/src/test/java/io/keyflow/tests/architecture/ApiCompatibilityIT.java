@@ -42,6 +42,7 @@ class ApiCompatibilityIT {
     assertThat(listBreaks("c92d8e4", jars))
         .containsExactlyInAnyOrderElementsOf(ACCEPTED_BREAKS_SINCE_C92D8E4);
     assertThat(listBreaks("../release-0.2.0/472c5287", jars)).isEmpty();
+    assertThat(listBreaks("../release-0.2.1/084e2116", jars)).isEmpty();
   }
 
   /**

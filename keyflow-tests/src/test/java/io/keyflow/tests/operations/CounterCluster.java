@@ -72,6 +72,11 @@ final class CounterCluster implements AutoCloseable {
                   }
 
                   @Override
+                  public Path getHome(LocalNode node) {
+                    return customizer.getHome(node);
+                  }
+
+                  @Override
                   public List<String> getJvmOptions(LocalNode node) {
                     return customizer.getJvmOptions(node);
                   }

@@ -32,7 +32,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Continues the clusters that {@code release-0.1.0/README.md} describes. */
 @ParameterizedClass
-@ValueSource(strings = {"0.1.0/4909ef5", "0.1.0/c92d8e4", "0.2.0/472c5287"})
+@ValueSource(strings = {"0.1.0/4909ef5", "0.1.0/c92d8e4", "0.2.0/472c5287", "0.2.1/084e2116"})
 @Tag("long")
 class ReleaseCompatibilityIT {
   private static final int KEY_COUNT = 50;

@@ -18,6 +18,7 @@ import io.keyflow.protocol.control.WorkerPhase;
 import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.OwnershipEpoch;
+import io.keyflow.protocol.level.FeatureLevels;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
@@ -110,6 +111,7 @@ public final class WorkerController {
     Hello hello =
         Hello.newBuilder()
             .setProtocolVersion(ProtocolVersions.WIRE_PROTOCOL)
+            .setVersion(FeatureLevels.getLocalVersion())
             .setWorker(settings.descriptor())
             .setJobFingerprint(settings.jobFingerprint())
             .build();

@@ -1,0 +1,146 @@
+package io.keyflow.tests.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.keyflow.cli.CommandException;
+import io.keyflow.cli.Installation;
+import io.keyflow.cli.local.LocalCluster;
+import io.keyflow.cli.local.LocalNode;
+import io.keyflow.cli.local.NodeCustomizer;
+import io.keyflow.cli.local.NodeRole;
+import io.keyflow.tests.process.KeyflowProgram;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * V1: changes a cluster under load, node by node, between this build and {@link NextLevelBuild}.
+ */
+@Tag("long")
+class RollingUpgradeIT {
+  private static final int PRESENT_LEVEL = NextLevelBuild.PRESENT_LEVEL.number();
+  private static final int NEXT_LEVEL = NextLevelBuild.NEXT_LEVEL.number();
+  private static final List<String> COORDINATORS =
+      List.of("coordinator-0", "coordinator-1", "coordinator-2");
+  private static final List<String> WORKERS = List.of("worker-0", "worker-1", "worker-2");
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private final Map<String, Path> homesByNode = new HashMap<>();
+  private final Path presentBuild = Installation.getHome();
+  private CounterCluster cluster;
+  private LocalCluster processes;
+
+  @Test
+  void upgradesWithoutARollbackAndCanBeUndoneUntilTheLevelIsRaised() throws Exception {
+    Path nextBuild = NextLevelBuild.createDistribution(directory);
+    try (var _ = startCluster();
+        var traffic = new CounterTraffic(cluster.getBootstrapServers());
+        var client = cluster.createClient()) {
+      try (var _ = traffic.startLoad();
+          var reader = CounterReader.create(client)) {
+        reader.start(processes.getAdminClient().getStatus().path("attempt").asLong());
+
+        COORDINATORS.forEach(name -> replaceNode(name, nextBuild));
+        replaceNode("worker-0", nextBuild);
+        assertThat(cluster.runCommand("feature-level", "--raise").assertFailure())
+            .contains("The feature level stays " + PRESENT_LEVEL, "worker-1", "worker-2")
+            .doesNotContain("worker-0");
+
+        writeSavepoint("before");
+        KeyflowProgram.runKeyflow("inspect", directory.resolve("before")).assertSuccess();
+        replaceNode("coordinator-1", presentBuild);
+        WORKERS.subList(1, 3).forEach(name -> replaceNode(name, nextBuild));
+        assertThat(cluster.runCommand("feature-level", "--raise").assertFailure())
+            .contains("coordinator-1")
+            .doesNotContain("worker-");
+
+        replaceNode("coordinator-1", nextBuild);
+        assertThat(cluster.runCommand("feature-level", "--raise").assertSuccess())
+            .contains("The cluster is at feature level " + NEXT_LEVEL);
+
+        assertRefusesPresentBuild("worker-0");
+        assertRefusesPresentBuild("coordinator-1");
+        replaceNode("coordinator-1", nextBuild);
+        reader.waitForCount(traffic.getEventCount() / CounterTraffic.KEY_COUNT);
+      }
+      traffic.awaitExactState(cluster);
+      traffic.awaitExactOutput();
+    }
+  }
+
+  private CounterCluster startCluster() throws IOException {
+    var customizer =
+        new NodeCustomizer() {
+          @Override
+          public Path getHome(LocalNode node) {
+            return homesByNode.getOrDefault(node.name(), presentBuild);
+          }
+        };
+    cluster =
+        new CounterCluster(
+            directory.resolve("cluster"),
+            COORDINATORS.size(),
+            WORKERS.size(),
+            Map.of(),
+            customizer);
+    processes = cluster.getProcesses();
+    processes.waitUntilReady(CounterCluster.TIMEOUT);
+    return cluster;
+  }
+
+  private void writeSavepoint(String name) throws Exception {
+    cluster.runCommand("savepoint", directory.resolve(name).toUri()).assertSuccess();
+  }
+
+  /**
+   * Follows docs/operations.md: stops the node with SIGTERM, starts it and waits until it is ready.
+   */
+  private void replaceNode(String name, Path home) {
+    restartNode(name, home);
+    LocalNode node = processes.getNode(name);
+    await(name + " is ready")
+        .atMost(CounterCluster.TIMEOUT)
+        .ignoreException(CommandException.class)
+        .until(
+            () ->
+                processes.getAdminClient().getText(node.getAddress().getHttpEndpoint(), "/readyz"),
+            _ -> true);
+    if (node.role() == NodeRole.WORKER) {
+      processes.waitUntilReady(CounterCluster.TIMEOUT);
+    }
+  }
+
+  private void restartNode(String name, Path home) {
+    if (processes.getNode(name).findProcess().isPresent()) {
+      processes.sendSignal(name, "TERM");
+      waitForExit(name);
+    }
+    homesByNode.put(name, home);
+    processes.restartNode(name);
+  }
+
+  private void assertRefusesPresentBuild(String name) throws IOException {
+    restartNode(name, presentBuild);
+    waitForExit(name);
+    assertThat(Files.readString(processes.getNode(name).getLogFile()))
+        .contains(
+            "supports feature levels up to %d, but the cluster is at level %d"
+                .formatted(PRESENT_LEVEL, NEXT_LEVEL));
+  }
+
+  private void waitForExit(String name) {
+    await(name + " exits")
+        .atMost(CounterCluster.TIMEOUT)
+        .until(() -> processes.getNode(name).findProcess().isEmpty());
+  }
+}
