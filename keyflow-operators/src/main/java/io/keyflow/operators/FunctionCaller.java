@@ -16,16 +16,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: the thread of its {@link CallGuard}.
  */
 final class FunctionCaller<O> {
-  /**
-   * The result of a call that was undone because its key must be one of the {@link DeferredKeys}.
-   */
-  static final class DeferredCallException extends Exception {
-    private static final long serialVersionUID = 1;
-
-    DeferredCallException() {
-      super(null, null, false, false);
-    }
-  }
 
   private final StageNode<O> stage;
   private final OperatorOutput<O> output;
@@ -36,22 +26,19 @@ final class FunctionCaller<O> {
   private final RecordMetadata metadata = new RecordMetadata();
   private final FunctionContext<O> context;
   private boolean isOutputIdle;
-  private long encodedOutputRange;
-  private long changeTimestamp;
 
   FunctionCaller(
       StageNode<O> stage,
       KeyedStore store,
       OperatorOutput<O> output,
       CallGuard guard,
-      TimerLoopDetector timerLoops,
-      ProcessingTimeUsage timeUsage) {
+      TimerLoopDetector timerLoops) {
     this.timerLoops = timerLoops;
     this.stage = stage;
     this.output = output;
     this.guard = guard;
     transaction = store.replaceTransaction(guard::checkActive);
-    context = new FunctionContext<>(stage, transaction, output, guard, event, metadata, timeUsage);
+    context = new FunctionContext<>(stage, transaction, output, guard, event, metadata);
   }
 
   /** Returns whether {@code failure} may have left a caller's buffers inconsistent or large. */
@@ -84,7 +71,7 @@ final class FunctionCaller<O> {
 
   /** Applies an event, for which the caller has set the metadata. Returns its failure, if any. */
   @Nullable Throwable processEvent(int inputIndex, byte[] array, int offset, int length) {
-    selectTimestamps();
+
     Throwable failure = null;
     guard.beginCall();
     try {
@@ -104,7 +91,7 @@ final class FunctionCaller<O> {
         sourceTimestamp,
         RecordLayout.NO_SPLIT,
         0);
-    selectTimestamps();
+
     Throwable failure = null;
     guard.beginCall();
     try {
@@ -120,30 +107,11 @@ final class FunctionCaller<O> {
     this.isOutputIdle = isOutputIdle;
   }
 
-  /**
-   * Sets the {@link ReplayTimeline#encodeRange} of the output of calls that are not replayed, or 0.
-   */
-  void setEncodedOutputRange(long encodedOutputRange) {
-    this.encodedOutputRange = encodedOutputRange;
-  }
-
-  /** Selects the source timestamps of the call's changes and of its output. */
-  private void selectTimestamps() {
-    changeTimestamp = metadata.getSourceTimestamp();
-    ReplayedCall call = context.getReplayedCall();
-    if (call != null) {
-      changeTimestamp = Math.min(changeTimestamp, call.getMaxJobMillis());
-      metadata.setSourceTimestamp(call.encodeOutputRange());
-    } else if (encodedOutputRange != 0) {
-      metadata.setSourceTimestamp(encodedOutputRange);
-    }
-  }
-
   /** Without a watermark that later stages wait for, the present is the best event time. */
   private long computeProcessingTimerTimestamp() {
     long afterWatermark = Math.min(context.getWatermark(), Long.MAX_VALUE - 1) + 1;
     return isOutputIdle || context.getWatermark() == Long.MIN_VALUE
-        ? Math.max(afterWatermark, context.getWallMillis())
+        ? Math.max(afterWatermark, context.getProcessingTime())
         : afterWatermark;
   }
 
@@ -153,25 +121,14 @@ final class FunctionCaller<O> {
 
   private @Nullable Throwable finishCall(@Nullable Throwable thrown) {
     Throwable failure = thrown;
-    ReplayedCall call = context.getReplayedCall();
-    if (call != null && (failure == null ? call.needsDeferral() : call.prepareRetry(failure))) {
-      failure = new DeferredCallException();
-    }
     if (failure == null) {
       try {
-        transaction.commit(changeTimestamp);
+        transaction.commit(metadata.getSourceTimestamp());
       } catch (StateLimitException e) {
         failure = e;
       }
     }
-    boolean hasOutput = context.takeOutputFlag();
-    if (call != null) {
-      context.setReplayedCall(null);
-      if (failure == null) {
-        call.recordCommit(hasOutput);
-      }
-    }
-    if (hasOutput) {
+    if (context.takeOutputFlag()) {
       if (failure == null) {
         output.commitOutput();
       } else {

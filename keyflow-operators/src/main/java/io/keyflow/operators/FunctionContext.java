@@ -33,13 +33,11 @@ final class FunctionContext<O> implements StageContext<O> {
   private final CallGuard guard;
   private final CurrentEvent event;
   private final RecordMetadata metadata;
-  private final ProcessingTimeUsage timeUsage;
   private final ByteWriter keyScratch = new ByteWriter();
   private final long[] minRegisteredTimestamps = new long[2];
   private long watermark = Long.MIN_VALUE;
   private long processingTime;
   private boolean hasOutput;
-  private @Nullable ReplayedCall replayedCall;
 
   FunctionContext(
       StageNode<O> stage,
@@ -47,8 +45,7 @@ final class FunctionContext<O> implements StageContext<O> {
       OperatorOutput<O> output,
       CallGuard guard,
       CurrentEvent event,
-      RecordMetadata metadata,
-      ProcessingTimeUsage timeUsage) {
+      RecordMetadata metadata) {
     this.slots = new StateSlots(stage);
     var inputs = new InputMatcher(stage);
     this.inputNames = inputs.getInputNames();
@@ -58,7 +55,6 @@ final class FunctionContext<O> implements StageContext<O> {
     this.guard = guard;
     this.event = event;
     this.metadata = metadata;
-    this.timeUsage = timeUsage;
   }
 
   /** Returns the number under which checkpoints store the timers of {@code domain}. */
@@ -144,37 +140,14 @@ final class FunctionContext<O> implements StageContext<O> {
 
   @Override
   public long getProcessingTime() {
-    timeUsage.recordRead();
-    return replayedCall == null ? processingTime : replayedCall.readProcessingMillis();
-  }
-
-  /** Returns the present processing time, also in a replayed call. */
-  long getWallMillis() {
     return processingTime;
-  }
-
-  @Nullable ReplayedCall getReplayedCall() {
-    return replayedCall;
-  }
-
-  void setReplayedCall(@Nullable ReplayedCall replayedCall) {
-    this.replayedCall = replayedCall;
   }
 
   @Override
   public void registerTimer(TimeDomain domain, long timestamp) {
     int domainId = getDomainId(domain);
     transaction.registerTimer(domainId, timestamp);
-    if (domain == TimeDomain.PROCESSING_TIME) {
-      timeUsage.recordTimer(
-          timestamp,
-          replayedCall == null ? processingTime : replayedCall.processingMillis,
-          processingTime);
-    }
     minRegisteredTimestamps[domainId] = Math.min(minRegisteredTimestamps[domainId], timestamp);
-    if (replayedCall != null) {
-      replayedCall.recordTimer(domain, timestamp);
-    }
   }
 
   @Override

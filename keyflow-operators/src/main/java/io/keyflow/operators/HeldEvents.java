@@ -1,6 +1,5 @@
 package io.keyflow.operators;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 
@@ -46,40 +45,10 @@ public interface HeldEvents {
   long getWatermarkLimit();
 
   /**
-   * Treats each key's held events as if they had arrived at the greatest watermark so far at which
-   * none becomes late and none of its timers is due. A replay outruns its watermarks, so it would
-   * otherwise hold later stages below the watermark of a lost checkpoint (R2).
+   * Returns whether keys are held that have not failed. Only a checkpoint of release 0.2.1 has such
+   * keys, and their events are due at once.
    */
-  void raiseWatermarkLimits();
-
-  /**
-   * Returns the {@link #getWatermarkLimit} of the keys for which later stages wait in a fallback.
-   * {@link #raiseWatermarkLimits} selects them. Any other key's output was missing, or late, when
-   * those stages reached their lost watermarks.
-   */
-  long getAwaitedWatermarkLimit();
-
-  /**
-   * Returns and forgets the hashes of items that the stage's policy has rejected after retries.
-   * Their number is limited.
-   */
-  List<Integer> takeRejectedItemHashes();
-
-  /** Starts an epoch, in which the items that lost checkpoints had rejected skip their retries. */
-  void setLostRejections(Collection<Integer> itemHashes);
-
-  /** Returns whether a fallback holds keys that have not failed, to restore their events' order. */
-  default boolean hasDeferredKeys() {
-    return getDeferredKeyCount() > 0;
-  }
-
-  int getDeferredKeyCount();
-
-  /** Returns whether {@link #applyNextItem} has items of such keys. */
-  boolean hasReleasedDeferredKeys();
-
-  /** Releases the deferred keys that may wait no longer: all if {@code isAtHeldLimit}. */
-  void releaseDeferredKeys(boolean isAtHeldLimit);
+  boolean hasDeferredKeys();
 
   /**
    * Sets the time up to which the stage has received all input. {@code wallMillis} is 0 if it is

@@ -43,8 +43,7 @@ sealed interface HeldItem {
    * An event with all that is needed to apply it later as it would have been applied on arrival.
    *
    * @param inputNames see {@link InputMatcher#getInputNames}; empty before release 0.2.1
-   * @param sourceTimestamp a job time or, if a fallback has deferred the event, a {@link
-   *     ReplayTimeline#encodeRange}
+   * @param sourceTimestamp the job time of its arrival, if it {@link #hasJobTime}
    * @param origin null if the event derives from a timer
    * @param schema the stored form of the payload's schema
    */
@@ -73,22 +72,9 @@ sealed interface HeldItem {
       output.writeBytes(payload);
     }
 
-    Event withWatermark(long watermark) {
-      return withTimes(
-          new Clocks(watermark, clocks.sourceTime, clocks.processingTime), sourceTimestamp);
-    }
-
-    Event withTimes(Clocks newClocks, long newSourceTimestamp) {
-      return new Event(
-          newClocks,
-          inputIndex,
-          inputNames,
-          timestamp,
-          newSourceTimestamp,
-          origin,
-          sourceOffset,
-          schema,
-          payload);
+    /** A fallback of release 0.2.1 stored checkpoint IDs instead, after this prefix. */
+    boolean hasJobTime() {
+      return sourceTimestamp >>> 48 != 0x8001;
     }
 
     byte[] toBytes() {

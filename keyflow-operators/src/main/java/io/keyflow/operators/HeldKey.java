@@ -40,7 +40,7 @@ final class HeldKey {
   /** Of the latest failure, also after its item has been resolved. */
   String cause = "";
 
-  /** Names the item that failed last. Empty for one of the {@link DeferredKeys}. */
+  /** Names the item that failed last. Empty if the key {@link #isDeferred}. */
   String id = "";
 
   FailureKind failureKind = FailureKind.EXCEPTION;
@@ -77,8 +77,10 @@ final class HeldKey {
   /** The job time at which the failed item is retried, by whichever worker owns the key (S2). */
   long retryJobMillis = UNSCHEDULED;
 
-  /** See {@link HeldEvents#getAwaitedWatermarkLimit}. */
-  boolean isAwaited;
+  /** Returns whether a fallback of release 0.2.1 has held the key without a failure. */
+  boolean isDeferred() {
+    return id.isEmpty();
+  }
 
   long getEventCount() {
     return nextSequence - firstSequence;
@@ -111,7 +113,7 @@ final class HeldKey {
     output.writeLong(readUpToMillis);
     output.writeLong(sourceTime);
     output.writeLong(retryJobMillis);
-    output.writeBoolean(isAwaited);
+    output.writeBoolean(false); // Unused since release 0.3.0.
     return output.toByteArray();
   }
 
@@ -138,7 +140,7 @@ final class HeldKey {
     header.readUpToMillis = input.readLong();
     header.sourceTime = input.readLong();
     header.retryJobMillis = version == 1 ? UNSCHEDULED : input.readLong();
-    header.isAwaited = input.hasRemaining() && input.readBoolean();
+
     return header;
   }
 

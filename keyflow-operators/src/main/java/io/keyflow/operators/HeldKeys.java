@@ -12,23 +12,17 @@ import io.keyflow.api.time.TimeDomain;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.HeldEntries;
 import io.keyflow.state.store.KeyedStore;
-import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,15 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class HeldKeys<O> implements HeldEvents {
   private static final int MAX_ABANDONED_ITEM_COUNT = 16;
-  private static final int MAX_REJECTED_HASH_COUNT = 256;
 
   /** A held item whose call is in progress. */
-  private record Call(
-      GroupedKey key,
-      HeldKey header,
-      HeldItem item,
-      HeldItem.@Nullable Event nextEvent,
-      @Nullable ReplayedCall replayed) {}
+  private record Call(GroupedKey key, HeldKey header, HeldItem item) {}
 
   private final StageNode<O> stage;
   private final StageOperator<O> operator;
@@ -63,19 +51,13 @@ final class HeldKeys<O> implements HeldEvents {
   private final RetrySchedule schedule = new RetrySchedule();
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
   private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
-  private final NavigableMap<Long, Integer> awaitedKeyCountsByWatermarkLimit = new TreeMap<>();
 
-  /** The keys of a fallback that were not held before the catch-up marker. */
-  private final Set<GroupedKey> keysWithOnlyNewEvents = new HashSet<>();
-
-  private final List<Integer> rejectedItemHashes = new ArrayList<>();
-  private Set<Integer> lostRejectedItemHashes = new HashSet<>();
   private final FailureBurst burst = new FailureBurst();
   private final HeldInputTimes inputTimes = new HeldInputTimes();
-  private final DeferredKeys deferredKeys;
   private final List<String> abandonedItemIds = new ArrayList<>();
   private List<String> returnedItemIds = List.of();
   private int keyCount;
+  private int deferredKeyCount;
   private boolean areIndexesValid;
   private long nowNanos;
   private @Nullable Call call;
@@ -85,7 +67,7 @@ final class HeldKeys<O> implements HeldEvents {
     this.operator = operator;
     this.store = store;
     this.jobFingerprint = jobFingerprint;
-    deferredKeys = new DeferredKeys(stage);
+
     inputMatcher = new InputMatcher(stage);
     inputSchemas = inputMatcher.encodeSchemas();
   }
@@ -115,55 +97,16 @@ final class HeldKeys<O> implements HeldEvents {
   }
 
   /** Queues an event, or a timer that has become due, behind the items of a held key. */
-  void appendItem(
-      GroupedKey key, HeldItem item, @Nullable ReplayedCall replayed, boolean needsAllInput) {
+  void appendItem(GroupedKey key, HeldItem item) {
     HeldKey header = readHeader(key);
-    storeItem(
-        key,
-        header,
-        replayed == null ? item : deferredKeys.addItem(key, item, replayed, needsAllInput));
+    storeItem(key, header, item);
     getEntries().writeHeader(key, header.toBytes());
-    if (replayed != null) {
-      releaseDeferredKeys(false);
-    }
-  }
-
-  /** Makes a key that was not held one of the {@link DeferredKeys}. */
-  void deferKey(GroupedKey key, HeldItem item, ReplayedCall replayed, boolean needsAllInput) {
-    HeldKey header = createHeader();
-    rebuildIndexesIfInvalid();
-    deferredKeys.addKey(key, replayed, needsAllInput);
-    storeItem(key, header, deferredKeys.addItem(key, item, replayed, needsAllInput));
-    getEntries().writeHeader(key, header.toBytes());
-    indexKey(key, header);
-    inputTimes.retainPresentTime();
-    releaseDeferredKeys(false);
-  }
-
-  boolean canDeferKeysWithTimers() {
-    return deferredKeys.acceptsKeysWithTimers();
   }
 
   @Override
-  public int getDeferredKeyCount() {
+  public boolean hasDeferredKeys() {
     rebuildIndexesIfInvalid();
-    return deferredKeys.getKeyCount();
-  }
-
-  @Override
-  public boolean hasReleasedDeferredKeys() {
-    return hasDeferredKeys() && deferredKeys.hasReleasedKeys();
-  }
-
-  @Override
-  public void releaseDeferredKeys(boolean isAtHeldLimit) {
-    rebuildIndexesIfInvalid();
-    ReplayClock replayClock = requireNonNull(operator.getReplayClock());
-    boolean releasesAll = isAtHeldLimit || !replayClock.areTimersSuspended();
-    if (!replayClock.isInputComplete() && (releasesAll || !canDeferKeysWithTimers())) {
-      replayClock.advanceAllKeysToPresent();
-    }
-    deferredKeys.releaseKeys(releasesAll, replayClock, schedule::markReady);
+    return deferredKeyCount > 0;
   }
 
   private HeldKey createHeader() {
@@ -182,13 +125,9 @@ final class HeldKeys<O> implements HeldEvents {
   void holdKey(GroupedKey key, HeldItem item, Throwable failure) {
     HeldKey header = createHeader();
     recordFailure(key, header, item, failure);
-    if (applyFailurePolicy(header)) {
+    if (stage.failurePolicy().rejectsAfter(header.failureCount)) {
       writeRejection(key, header, item);
       return;
-    }
-    ReplayClock replayClock = operator.getReplayClock();
-    if (replayClock != null && replayClock.isInputComplete()) {
-      keysWithOnlyNewEvents.add(key);
     }
     storeItem(key, header, item);
     if (header.failureKind == HeldKey.FailureKind.EXCEPTION && burst.recordFailure(nowNanos)) {
@@ -200,35 +139,6 @@ final class HeldKeys<O> implements HeldEvents {
       indexKey(key, header);
     }
     inputTimes.retainPresentTime();
-  }
-
-  /**
-   * Returns whether the stage's policy rejects the failed item. A fallback does not repeat its
-   * retries, during which a later stage could not regain its watermark (R2).
-   */
-  private boolean applyFailurePolicy(HeldKey header) {
-    int hash = header.id.hashCode();
-    boolean wasRejected = lostRejectedItemHashes.remove(hash);
-    boolean isRejected = wasRejected || stage.failurePolicy().rejectsAfter(header.failureCount);
-    if (isRejected
-        && !stage.failurePolicy().rejectsAfter(1)
-        && rejectedItemHashes.size() < MAX_REJECTED_HASH_COUNT) {
-      rejectedItemHashes.add(hash);
-    }
-    return isRejected;
-  }
-
-  @Override
-  public List<Integer> takeRejectedItemHashes() {
-    List<Integer> hashes = List.copyOf(rejectedItemHashes);
-    rejectedItemHashes.clear();
-    return hashes;
-  }
-
-  @Override
-  public void setLostRejections(Collection<Integer> itemHashes) {
-    lostRejectedItemHashes = new HashSet<>(itemHashes);
-    rejectedItemHashes.clear();
   }
 
   /** Indexes and schedules up to {@code maxCount} keys of a {@link FailureBurst}. */
@@ -267,32 +177,10 @@ final class HeldKeys<O> implements HeldEvents {
       return Outcome.PROGRESS;
     }
     GroupedKey key = requireNonNull(schedule.pollDueKey(nowNanos));
-    SystemClockProbe probe = deferredKeys.findProbe(key);
-    if (probe != null && !probe.startCall(nowNanos)) {
-      schedule.markReady(key); // A scheduled retry could be deferred by other keys' failures.
-      return Outcome.PROGRESS;
-    }
     // A timer that the previous item registered in the past must join its key's held timers first.
     operator.holdDueTimers(key);
     HeldKey header = readHeader(key);
-    ReplayClock replayClock = operator.getReplayClock();
-    if (replayClock != null && deferredKeys.isUnsorted(key)) {
-      deferredKeys.sortEvents(
-          key,
-          header,
-          readEvents(key, header),
-          getEntries(),
-          replayClock,
-          operator.getClocks().watermark());
-    }
     HeldItem.Event nextEvent = readFirstEvent(key, header);
-    if (operator.areProcessingTimersSuspended()) {
-      NavigableSet<Long> timers =
-          getEntries().getTimers(key, FunctionContext.getDomainId(TimeDomain.PROCESSING_TIME));
-      long lastTimerMillis = timers.isEmpty() ? Long.MIN_VALUE : timers.last();
-      operator.holdDueTimers(
-          key, nextEvent == null ? lastTimerMillis : nextEvent.clocks().processingTime());
-    }
     HeldItem.Clocks clocks = nextEvent == null ? operator.getClocks() : nextEvent.clocks();
     HeldItem item = header.failureCount > 0 ? header.failedTimer : findDueTimer(key, nextEvent);
     item = item == null ? nextEvent : item;
@@ -303,9 +191,7 @@ final class HeldKeys<O> implements HeldEvents {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
-    ReplayedCall replayed =
-        replayClock == null ? null : deferredKeys.createCall(key, item, replayClock);
-    Call started = new Call(key, header, item, nextEvent, replayed);
+    Call started = new Call(key, header, item);
     call = started;
     return finishCall(started, callFunction(started, clocks));
   }
@@ -325,90 +211,6 @@ final class HeldKeys<O> implements HeldEvents {
   public long getWatermarkLimit() {
     rebuildIndexesIfInvalid();
     return keyCount == 0 ? Long.MAX_VALUE : keyCountsByWatermarkLimit.firstKey();
-  }
-
-  @Override
-  public void raiseWatermarkLimits() {
-    ReplayTimeline timeline = requireNonNull(operator.getReplayClock()).getTimeline();
-    rebuildIndexesIfInvalid();
-    awaitedKeyCountsByWatermarkLimit.clear();
-    for (GroupedKey key : getEntries().scanKeys()) {
-      raiseWatermarkLimit(key);
-      HeldKey header = readHeader(key);
-      boolean isAwaited =
-          timeline.getMaxOutputWatermarkMillis(findFirstBarrierIndex(key, header, timeline))
-              > header.watermarkLimit;
-      if (isAwaited != header.isAwaited) {
-        header.isAwaited = isAwaited;
-        getEntries().writeHeader(key, header.toBytes());
-      }
-      countAwaitedKey(header);
-    }
-    keysWithOnlyNewEvents.clear();
-  }
-
-  /** Returns the first barrier that can have followed a call of one of the key's held items. */
-  private int findFirstBarrierIndex(GroupedKey key, HeldKey header, ReplayTimeline timeline) {
-    HeldItem.Event event = readFirstEvent(key, header);
-    int index =
-        event == null || keysWithOnlyNewEvents.contains(key)
-            ? timeline.getBarrierCount()
-            : timeline.decodeRange(event.sourceTimestamp()).startIndex() + 1;
-    for (TimeDomain domain : TimeDomain.values()) {
-      NavigableSet<Long> timers = getEntries().getTimers(key, FunctionContext.getDomainId(domain));
-      if (!timers.isEmpty()) {
-        index =
-            Math.min(
-                index,
-                timeline.findBarrierIndex(
-                    domain == TimeDomain.EVENT_TIME
-                        ? ReplayTimeline.Barrier::watermarkMillis
-                        : ReplayTimeline.Barrier::minProcessingMillis,
-                    timers.first()));
-      }
-    }
-    return index;
-  }
-
-  @Override
-  public long getAwaitedWatermarkLimit() {
-    rebuildIndexesIfInvalid();
-    return awaitedKeyCountsByWatermarkLimit.isEmpty()
-        ? Long.MAX_VALUE
-        : awaitedKeyCountsByWatermarkLimit.firstKey();
-  }
-
-  private void raiseWatermarkLimit(GroupedKey key) {
-    operator.holdDueTimers(key);
-    HeldKey header = readHeader(key);
-    List<HeldItem.Event> events = readEvents(key, header);
-    long limit =
-        LongStream.concat(
-                events.stream()
-                    .mapToLong(
-                        event ->
-                            Math.max(
-                                event.clocks().watermark(),
-                                Math.max(event.timestamp(), Long.MIN_VALUE + 1) - 1)),
-                getEntries()
-                    .getTimers(key, FunctionContext.getDomainId(TimeDomain.EVENT_TIME))
-                    .stream()
-                    .mapToLong(timestamp -> Math.max(timestamp, Long.MIN_VALUE + 1) - 1))
-            .reduce(operator.getClocks().watermark(), Math::min);
-    if (limit <= header.watermarkLimit) {
-      return;
-    }
-    for (int index = 0; index < events.size(); index++) {
-      HeldItem.Event event = events.get(index);
-      if (event.clocks().watermark() < limit) {
-        getEntries()
-            .writeEvent(key, header.firstSequence + index, event.withWatermark(limit).toBytes());
-      }
-    }
-    decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);
-    keyCountsByWatermarkLimit.merge(limit, 1, Integer::sum);
-    header.watermarkLimit = limit;
-    getEntries().writeHeader(key, header.toBytes());
   }
 
   @Override
@@ -467,9 +269,9 @@ final class HeldKeys<O> implements HeldEvents {
     long sizeBytes = getSizeBytes();
     Map.Entry<String, GroupedKey> first = keysByFailedItemId.firstEntry();
     return first == null
-        ? new Summary(keyCount - deferredKeys.getKeyCount(), sizeBytes, "", returnedItemIds)
+        ? new Summary(keyCount - deferredKeyCount, sizeBytes, "", returnedItemIds)
         : new Summary(
-            keyCount - deferredKeys.getKeyCount(),
+            keyCount - deferredKeyCount,
             sizeBytes,
             "key '%.200s' of stage '%s': %s"
                 .formatted(
@@ -551,27 +353,9 @@ final class HeldKeys<O> implements HeldEvents {
     if (header.failureCount > 0) {
       caller.getGuard().markNextCallAsRetry();
     }
-    ReplayedCall replayed = started.replayed();
-    long replayedSourceTime = Long.MIN_VALUE;
-    if (replayed != null) {
-      ReplayClock replayClock = requireNonNull(operator.getReplayClock());
-      replayed.probe = deferredKeys.findProbe(started.key());
-      replayed.isDeferrable = deferredKeys.isOnlyForOrdering(started.key());
-      if (replayed.isDeferrable
-          && replayClock.areTimersSuspended()
-          && needsAllInput(started.key(), header, replayed)) {
-        return new FunctionCaller.DeferredCallException();
-      }
-      caller.getContext().setReplayedCall(replayed);
-      if (stage.timeToLive() != null) {
-        replayedSourceTime =
-            deferredKeys.findSourceTime(
-                started.key(), replayed, started.nextEvent(), replayClock, store);
-      }
-    }
     return switch (started.item()) {
       case HeldItem.Timer(TimeDomain domain, long timestamp) -> {
-        store.beginHeldTransaction(started.key(), Math.max(header.sourceTime, replayedSourceTime));
+        store.beginHeldTransaction(started.key(), header.sourceTime);
         caller.getTransaction().deleteTimer(FunctionContext.getDomainId(domain), timestamp);
         // The timer may have become due at any time since the failure.
         yield caller.fireTimer(
@@ -588,18 +372,11 @@ final class HeldKeys<O> implements HeldEvents {
         } catch (RuntimeException e) {
           yield e;
         }
-        store.beginHeldTransaction(started.key(), Math.max(header.sourceTime, replayedSourceTime));
+        store.beginHeldTransaction(started.key(), header.sourceTime);
         caller.getMetadata().setInputIndex(inputIndex);
         yield caller.processEvent(inputIndex, payload, 0, payload.length);
       }
     };
-  }
-
-  /** Returns whether an event that has not arrived may delete the call's timer or renew its key. */
-  private boolean needsAllInput(GroupedKey key, HeldKey header, ReplayedCall replayed) {
-    store.beginHeldTransaction(key, header.sourceTime);
-    return operator.mayHaveExpired(replayed)
-        || (replayed.timer != null && replayed.timer.domain() == TimeDomain.PROCESSING_TIME);
   }
 
   private Outcome finishCall(Call finished, @Nullable Throwable failure) {
@@ -611,24 +388,14 @@ final class HeldKeys<O> implements HeldEvents {
     if (failure == null) {
       return resolveItem(key, header, item);
     }
-    boolean isUndone = failure instanceof FunctionCaller.DeferredCallException;
-    if (deferredKeys.isOnlyForOrdering(key) && (isUndone || operator.defersFailedKey(failure))) {
-      ReplayedCall replayed = requireNonNull(finished.replayed());
-      deferredKeys.deferKeyAgain(key, header, replayed, !isUndone || !replayed.hasShortTimer());
-      releaseDeferredKeys(false);
-      return Outcome.PROGRESS;
-    }
-    if (isUndone) {
-      schedule.markReady(key);
-      return Outcome.PROGRESS;
-    }
+    deferredKeyCount -= header.isDeferred() ? 1 : 0;
     recordFailure(key, header, item, failure);
     long rejectionEnd = header.rejectionEndSequence + (item instanceof HeldItem.Timer ? 1 : 0);
-    if (header.firstSequence < rejectionEnd || applyFailurePolicy(header)) {
+    if (header.firstSequence < rejectionEnd
+        || stage.failurePolicy().rejectsAfter(header.failureCount)) {
       writeRejection(key, header, item);
       return resolveItem(key, header, item);
     }
-    deferredKeys.removeKey(key);
     scheduleRetry(key, header);
     if (header.failureCount == 1) {
       keysByFailedItemId.put(header.id, key);
@@ -676,13 +443,10 @@ final class HeldKeys<O> implements HeldEvents {
 
   private Outcome releaseKey(GroupedKey key, HeldKey header) {
     getEntries().deleteHeader(key);
-    deferredKeys.removeKey(key);
     keyCount--;
+    deferredKeyCount -= header.isDeferred() ? 1 : 0;
     decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);
-    if (header.isAwaited) {
-      decrementCount(awaitedKeyCountsByWatermarkLimit, header.watermarkLimit);
-    }
-    keysWithOnlyNewEvents.remove(key);
+
     inputTimes.removeKey(header.readUpToMillis);
     return Outcome.PROGRESS;
   }
@@ -827,10 +591,7 @@ final class HeldKeys<O> implements HeldEvents {
   private void setMetadata(HeldItem.Event event, RecordMetadata metadata) {
     int split =
         event.origin() == null ? RecordLayout.NO_SPLIT : getOutput().findSplit(event.origin());
-    long jobMillis =
-        ReplayTimeline.isEncodedRange(event.sourceTimestamp())
-            ? operator.getJobTimeMillis()
-            : event.sourceTimestamp();
+    long jobMillis = event.hasJobTime() ? event.sourceTimestamp() : operator.getJobTimeMillis();
     metadata.set(event.timestamp(), jobMillis, split, event.sourceOffset());
     metadata.setInputIndex(event.inputIndex());
   }
@@ -848,22 +609,6 @@ final class HeldKeys<O> implements HeldEvents {
 
   private HeldItem.@Nullable Event readFirstEvent(GroupedKey key, HeldKey header) {
     return header.getEventCount() == 0 ? null : readEvent(key, header.firstSequence);
-  }
-
-  /** Returns a view of the store, because a key's events need not fit in the heap. */
-  private List<HeldItem.Event> readEvents(GroupedKey key, HeldKey header) {
-    return new AbstractList<>() {
-      @Override
-      public HeldItem.Event get(int index) {
-        Objects.checkIndex(index, size());
-        return requireNonNull(readEvent(key, header.firstSequence + index));
-      }
-
-      @Override
-      public int size() {
-        return Math.toIntExact(header.getEventCount());
-      }
-    };
   }
 
   private HeldItem.@Nullable Event readEvent(GroupedKey key, long sequence) {
@@ -895,23 +640,16 @@ final class HeldKeys<O> implements HeldEvents {
     areIndexesValid = true;
     schedule.clear();
     burst.clearKeys();
-    deferredKeys.clearKeys();
+    deferredKeyCount = 0;
     keysByFailedItemId.clear();
     keyCountsByWatermarkLimit.clear();
-    awaitedKeyCountsByWatermarkLimit.clear();
-    keysWithOnlyNewEvents.clear();
+
     inputTimes.clearKeys();
     keyCount = 0;
     for (GroupedKey key : store.getHeldEntries().scanKeys()) {
       HeldKey header = readHeader(key);
       indexKey(key, header);
-      ReplayClock replayClock = operator.getReplayClock();
-      if (replayClock != null && header.id.isEmpty()) {
-        deferredKeys.restoreKey(key, readEvents(key, header), replayClock.getTimeline());
-      } else if (header.id.isEmpty()) {
-        deferredKeys.restoreReleasedKey(key);
-        schedule.markReady(key);
-      } else if (header.failureCount == 0
+      if (header.failureCount == 0
           || header.isFailedItemRejected
           || header.retryJobMillis == HeldKey.RETRY_NOW) {
         schedule.markReady(key);
@@ -929,13 +667,7 @@ final class HeldKeys<O> implements HeldEvents {
     keyCount++;
     inputTimes.addKey(header.readUpToMillis);
     keyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
-    countAwaitedKey(header);
-  }
-
-  private void countAwaitedKey(HeldKey header) {
-    if (header.isAwaited) {
-      awaitedKeyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
-    }
+    deferredKeyCount += header.isDeferred() ? 1 : 0;
   }
 
   private void indexKey(GroupedKey key, HeldKey header) {

@@ -9,7 +9,6 @@ import io.keyflow.state.StateStatistics;
 import io.keyflow.state.store.KeyedStore;
 import java.util.ArrayList;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One stage's user function and state for the key groups of one keyed task. {@link
@@ -32,14 +31,6 @@ public interface KeyedOperator extends AutoCloseable {
   int processBatch(byte[] batch, int start, int end);
 
   HeldEvents getHeldEvents();
-
-  /** Starts an epoch, whose calls take their times from {@code replayClock} unless it is null. */
-  void setReplayClock(@Nullable ReplayClock replayClock);
-
-  ProcessingTimeUsage getProcessingTimeUsage();
-
-  /** Returns to the present times. Requires that no key is deferred. */
-  void finishReplay();
 
   /**
    * Completes an abandoned call as a failed one, on the thread that takes over.

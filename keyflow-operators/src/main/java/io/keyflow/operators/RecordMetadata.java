@@ -40,10 +40,6 @@ public final class RecordMetadata {
     sourceTimestamp = Math.max(sourceTimestamp, minTimestamp);
   }
 
-  void setSourceTimestamp(long sourceTimestamp) {
-    this.sourceTimestamp = sourceTimestamp;
-  }
-
   public long getTimestamp() {
     return timestamp;
   }

@@ -1,20 +1,15 @@
 package io.keyflow.operators;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.keyflow.api.graph.KeyedEdge;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
-import io.keyflow.operators.FunctionCaller.DeferredCallException;
 import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotRequest;
 import io.keyflow.state.StateStatistics;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.KeyedStore;
-import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +32,6 @@ final class StageOperator<O> implements KeyedOperator {
   private final @Nullable MapLookahead mapLookahead;
   private final int[] keyHashes = new int[KeyedStore.PREFETCH_BATCH_SIZE];
   private final TimerLoopDetector timerLoops = new TimerLoopDetector();
-  private final ProcessingTimeUsage timeUsage = new ProcessingTimeUsage();
-  private final RecordMetadata replayedMetadata = new RecordMetadata();
-  private @Nullable ReplayClock replayClock;
-
-  /** Outlasts the replay, because that of a later stage ends later. */
-  private long encodedNewInputRange;
 
   private FunctionCaller<O> caller;
   private boolean isOutputIdle;
@@ -65,7 +54,7 @@ final class StageOperator<O> implements KeyedOperator {
       String jobFingerprint) {
     this.stage = stage;
     this.store = store;
-    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops, timeUsage);
+    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops);
     resetCaller(null);
     mapLookahead = MapLookahead.createIfNeeded(stage, store);
     heldKeys = new HeldKeys<>(stage, this, store, jobFingerprint);
@@ -85,33 +74,11 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
-  public void setReplayClock(@Nullable ReplayClock clock) {
-    replayClock = clock;
-    encodedNewInputRange =
-        clock == null ? 0 : clock.getTimeline().encodeRange(clock.getTimeline().getNewInputRange());
-    resetCaller(null);
-  }
-
-  @Override
-  public ProcessingTimeUsage getProcessingTimeUsage() {
-    return timeUsage;
-  }
-
-  @Override
-  public void finishReplay() {
-    replayClock = null;
-  }
-
-  @Nullable ReplayClock getReplayClock() {
-    return replayClock;
-  }
-
-  @Override
   public int recoverFromAbandonedCall(CallTimeoutException failure, CallGuard newGuard) {
     GroupedKey key = getCurrentKey();
     caller =
         new FunctionCaller<>(
-            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops, timeUsage);
+            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops);
     resetCaller(null);
     byte[] batch = currentBatch;
     currentBatch = null;
@@ -129,8 +96,7 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   private int processRecords(byte[] batch, int start, int end) {
-    // A replayed record can register a timer that is due before the next one.
-    boolean hasDueTimers = replayClock != null || findDueDomain() != null;
+    boolean hasDueTimers = findDueDomain() != null;
     int position = start;
     while (position < end) {
       int recordCount = prefetchRecords(batch, position, end);
@@ -235,7 +201,7 @@ final class StageOperator<O> implements KeyedOperator {
   public boolean rollBack(long checkpointId, long durableCheckpointId) {
     watermark = Long.MIN_VALUE;
     timerLoops.clear();
-    setReplayClock(null);
+
     heldKeys.invalidateIndexes();
     return store.rollBack(checkpointId, durableCheckpointId);
   }
@@ -331,61 +297,17 @@ final class StageOperator<O> implements KeyedOperator {
         keyLength,
         keyHashes[keyIndex],
         store.getProbeHint(keyIndex));
-    ReplayedCall call =
-        replayClock == null ? null : createEventCall(replayClock, getCurrentKey(), batch, start);
-    boolean mayHaveExpired = call != null && mayHaveExpired(call);
     if (caller.getTransaction().isKeyHeld()) {
-      heldKeys.appendItem(getCurrentKey(), heldKeys.copyEvent(batch, start), call, mayHaveExpired);
+      heldKeys.appendItem(getCurrentKey(), heldKeys.copyEvent(batch, start));
       return;
     }
     currentRecordStart = start;
     Throwable failure =
-        call != null && !beginReplayedCall(call, mayHaveExpired)
-            ? new DeferredCallException()
-            : caller.processEvent(
-                RecordLayout.getInputIndex(batch, start),
-                batch,
-                keyOffset + keyLength,
-                payloadLength);
+        caller.processEvent(
+            RecordLayout.getInputIndex(batch, start), batch, keyOffset + keyLength, payloadLength);
     if (failure != null) {
-      holdCurrentKey(heldKeys.copyEvent(batch, start), failure, call, mayHaveExpired);
+      holdCurrentKey(heldKeys.copyEvent(batch, start), failure);
     }
-  }
-
-  private ReplayedCall createEventCall(ReplayClock clock, GroupedKey key, byte[] batch, int start) {
-    RecordLayout.readMetadata(batch, start, replayedMetadata);
-    return clock.createEventCall(key, clock.findRecordRange(replayedMetadata));
-  }
-
-  /** Returns whether the open transaction's key may have expired before {@code call} first ran. */
-  boolean mayHaveExpired(ReplayedCall call) {
-    ReplayClock clock = requireNonNull(replayClock);
-    Duration timeToLive = stage.timeToLive();
-    if (timeToLive == null) {
-      return false;
-    }
-    // An event that has not arrived yet may have created an absent key.
-    long minCreationMillis =
-        clock.isInputComplete() ? Long.MAX_VALUE : clock.getTimeline().getBarrier(0).maxJobMillis();
-    long changeMillis = caller.getTransaction().getChangeTimestamp(minCreationMillis);
-    long sourceMillis = clock.getTimeline().getBarrier(call.range.startIndex()).sourceMillis();
-    return sourceMillis > changeMillis
-        && sourceMillis - changeMillis >= MILLISECONDS.convert(timeToLive);
-  }
-
-  /** Gives the next call its times. Returns false if its key must be deferred instead. */
-  private boolean beginReplayedCall(ReplayedCall call, boolean mayHaveExpired) {
-    ReplayClock clock = requireNonNull(replayClock);
-    call.isDeferrable = clock.areTimersSuspended() && heldKeys.canDeferKeysWithTimers();
-    boolean isProcessingTimer =
-        call.timer != null && call.timer.domain() == TimeDomain.PROCESSING_TIME;
-    call.needsOrdering = call.timer == null && clock.ordersAllKeys();
-    if ((mayHaveExpired && (clock.areTimersSuspended() || clock.isInputComplete()))
-        || (isProcessingTimer && call.isDeferrable)) {
-      return false;
-    }
-    caller.getContext().setReplayedCall(call);
-    return true;
   }
 
   /** A source that does not know its epoch's job time yet leaves the stamp to this task (K6). */
@@ -396,11 +318,6 @@ final class StageOperator<O> implements KeyedOperator {
 
   /** Fires the due timers of a record's key. Returns false if the record must wait for more. */
   private boolean fireTimersBeforeRecord(byte[] batch, int start) {
-    if (replayClock != null
-        && findDueDomain() == null
-        && getNextProcessingTimerMillis() > processingTime) {
-      return true;
-    }
     currentRecordStart = start;
     var key =
         new GroupedKey(
@@ -410,15 +327,9 @@ final class StageOperator<O> implements KeyedOperator {
                 start + RecordLayout.HEADER_BYTES,
                 RecordLayout.getKeyLength(batch, start),
                 UTF_8));
-    long recordMillis = processingTime;
-    long replayedMillis = Long.MIN_VALUE;
-    if (replayClock != null) {
-      recordMillis = createEventCall(replayClock, key, batch, start).processingMillis;
-      replayedMillis = Math.min(recordMillis, replayClock.getTimeline().getEndMillis());
-    }
     for (int firedCount = 0; firedCount < MAX_TIMERS_PER_CALL; firedCount++) {
       long dueMillis =
-          firedCount < MAX_PROCESSING_TIMERS_PER_RECORD ? recordMillis : replayedMillis;
+          firedCount < MAX_PROCESSING_TIMERS_PER_RECORD ? processingTime : Long.MIN_VALUE;
       if (!fireDueTimer(key, dueMillis)) {
         return true;
       }
@@ -428,20 +339,10 @@ final class StageOperator<O> implements KeyedOperator {
 
   /** Moves the due timers of a held key to its held items. */
   void holdDueTimers(GroupedKey key) {
-    holdDueTimers(key, areProcessingTimersSuspended() ? Long.MIN_VALUE : processingTime);
-  }
-
-  void holdDueTimers(GroupedKey key, long processingMillis) {
     boolean hasHeldTimer;
     do {
-      hasHeldTimer = fireDueTimer(key, processingMillis);
+      hasHeldTimer = fireDueTimer(key, processingTime);
     } while (hasHeldTimer);
-  }
-
-  /** Periodic timers that kept becoming due would keep a released deferred key held. */
-  boolean areProcessingTimersSuspended() {
-    return replayClock != null
-        && (replayClock.areTimersSuspended() || heldKeys.hasReleasedDeferredKeys());
   }
 
   /** No processing-time timer is due if {@code processingMillis} is {@code Long.MIN_VALUE}. */
@@ -466,7 +367,7 @@ final class StageOperator<O> implements KeyedOperator {
     if (isDue(getFirstTimerTimestamp(TimeDomain.EVENT_TIME), watermark)) {
       return TimeDomain.EVENT_TIME;
     }
-    return !areProcessingTimersSuspended() && isDue(getNextProcessingTimerMillis(), processingTime)
+    return isDue(getNextProcessingTimerMillis(), processingTime)
         ? TimeDomain.PROCESSING_TIME
         : null;
   }
@@ -487,52 +388,25 @@ final class StageOperator<O> implements KeyedOperator {
 
   /** Fires or holds the timer that the open transaction deletes. */
   private void fireCurrentTimer(TimeDomain domain, long timestamp) {
-    ReplayedCall call =
-        replayClock == null
-            ? null
-            : replayClock.createTimerCall(getCurrentKey(), new HeldItem.Timer(domain, timestamp));
-    boolean mayHaveExpired = call != null && mayHaveExpired(call);
     if (caller.getTransaction().isKeyHeld()) {
-      heldKeys.appendItem(
-          getCurrentKey(), new HeldItem.Timer(domain, timestamp), call, mayHaveExpired);
+      heldKeys.appendItem(getCurrentKey(), new HeldItem.Timer(domain, timestamp));
       return;
     }
     isEventTimeTimer = domain == TimeDomain.EVENT_TIME;
     currentTimerTimestamp = timestamp;
     isInTimer = true;
     Throwable failure =
-        call != null && !beginReplayedCall(call, mayHaveExpired)
-            ? new DeferredCallException()
-            : caller.fireTimer(domain, timestamp, Math.max(jobTimeMillis, store.getSourceTime()));
+        caller.fireTimer(domain, timestamp, Math.max(jobTimeMillis, store.getSourceTime()));
     isInTimer = false;
     if (failure != null) {
-      holdCurrentKey(new HeldItem.Timer(domain, timestamp), failure, call, mayHaveExpired);
+      holdCurrentKey(new HeldItem.Timer(domain, timestamp), failure);
     }
   }
 
-  private void holdCurrentKey(
-      HeldItem item, Throwable failure, @Nullable ReplayedCall call, boolean mayHaveExpired) {
+  private void holdCurrentKey(HeldItem item, Throwable failure) {
     GroupedKey key = getCurrentKey();
-    if (failure instanceof DeferredCallException) {
-      heldKeys.deferKey(key, item, requireNonNull(call), mayHaveExpired);
-      return;
-    }
     resetCaller(failure);
-    if (call != null && defersFailedKey(failure)) {
-      heldKeys.deferKey(key, item, call, true);
-    } else {
-      heldKeys.holdKey(key, item, failure);
-    }
-  }
-
-  /**
-   * A key that was held at once would also hold the timers and other splits' events that had
-   * preceded its failure, and later stages would lack their output (R2).
-   */
-  boolean defersFailedKey(Throwable failure) {
-    return requireNonNull(replayClock).areTimersSuspended()
-        && !(failure instanceof CallTimeoutException)
-        && stage.outputs().stream().anyMatch(KeyedEdge.class::isInstance);
+    heldKeys.holdKey(key, item, failure);
   }
 
   private GroupedKey getCurrentKey() {
@@ -562,12 +436,10 @@ final class StageOperator<O> implements KeyedOperator {
   void resetCaller(@Nullable Throwable failure) {
     if (FunctionCaller.needsReplacementAfter(failure)) {
       caller =
-          new FunctionCaller<>(
-              stage, store, caller.getOutput(), caller.getGuard(), timerLoops, timeUsage);
+          new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard(), timerLoops);
     }
     caller.setOutputIdle(isOutputIdle);
-    caller.setEncodedOutputRange(encodedNewInputRange);
-    caller.getContext().setReplayedCall(null);
+
     caller.getContext().setWatermark(watermark);
     caller.getContext().setProcessingTime(processingTime);
   }

@@ -81,7 +81,7 @@ final class StageViewReader implements ViewReader, StateReader {
       case NOT_OWNED -> Result.NOT_OWNED;
       case HELD -> {
         HeldKey header = HeldKey.fromBytes(reader.getHeldHeader());
-        if (header.id.isEmpty()) {
+        if (header.isDeferred()) {
           yield Result.BUSY;
         }
         throw new KeyHeldException(stageName, header.cause);

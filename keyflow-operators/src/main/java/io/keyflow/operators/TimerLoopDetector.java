@@ -24,7 +24,7 @@ final class TimerLoopDetector {
     long eventTimer = context.getMinRegisteredTimestamp(TimeDomain.EVENT_TIME);
     long processingTimer = context.getMinRegisteredTimestamp(TimeDomain.PROCESSING_TIME);
     boolean isEventTimerDue = eventTimer <= context.getWatermark();
-    boolean isProcessingTimerDue = processingTimer <= context.getWallMillis();
+    boolean isProcessingTimerDue = processingTimer <= context.getProcessingTime();
     if (!isEventTimerDue && !isProcessingTimerDue) {
       if (!repetitionCountsByKey.isEmpty()) {
         removeKey(context.getKey());

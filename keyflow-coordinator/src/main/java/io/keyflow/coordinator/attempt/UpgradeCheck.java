@@ -51,8 +51,7 @@ final class UpgradeCheck {
   }
 
   Result checkUpgrade(JobDescriptor previousJob) {
-    Optional<String> incompatibility =
-        deployment.findIncompatibility(previousJob, context.getMetadata().getInput());
+    Optional<String> incompatibility = deployment.findIncompatibility(previousJob);
     if (incompatibility.isPresent()) {
       return new Refused(incompatibility.get());
     }

@@ -119,8 +119,7 @@ public final class CheckpointImport {
     Manifest imported =
         importer.importObjects(
             header.getClusterId(), header.getAttempt(), header.getCheckpointId());
-    Optional<String> incompatibility =
-        deployment.findIncompatibility(imported.getJob(), imported.getInput());
+    Optional<String> incompatibility = deployment.findIncompatibility(imported.getJob());
     if (incompatibility.isPresent()) {
       throw new IOException(incompatibility.get());
     }

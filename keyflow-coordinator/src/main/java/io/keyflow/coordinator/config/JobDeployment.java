@@ -9,10 +9,7 @@ import io.keyflow.api.evolution.JobMigration;
 import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.api.graph.StageNode;
-import io.keyflow.checkpoint.DeferredInputs;
-import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.JobDescriptor;
-import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import java.util.Map;
 import java.util.Optional;
@@ -42,32 +39,18 @@ public record JobDeployment(
   }
 
   /**
-   * Returns why this job cannot read the checkpoint that {@code previousJob} wrote at {@code
-   * input}, if it cannot.
+   * Returns why this job cannot read the checkpoint that {@code previousJob} wrote, if it cannot.
    */
-  public Optional<String> findIncompatibility(JobDescriptor previousJob, InputPosition input) {
+  public Optional<String> findIncompatibility(JobDescriptor previousJob) {
     try {
       var _ =
           JobMigration.plan(
               JobSchema.fromBytes(previousJob.getSchema().toByteArray()), JobSchema.of(graph));
-      return input.getWatermarksList().stream()
-          .flatMap(clocks -> checkDeferredEvents(clocks).stream())
-          .findFirst();
+      return Optional.empty();
     } catch (IncompatibleSchemaException | DecodeException e) {
       return Optional.of(
           "Job %s cannot read the state of job %s: %s"
               .formatted(fingerprint, previousJob.getFingerprint(), e.getMessage()));
     }
-  }
-
-  private Optional<String> checkDeferredEvents(StageWatermark clocks) {
-    return graph.stages().stream()
-        .filter(stage -> stage.name().equals(clocks.getStage()))
-        .findFirst()
-        .flatMap(stage -> DeferredInputs.findIncompatibility(clocks.getDeferredInputsList(), stage))
-        .map(
-            cause ->
-                "Job %s cannot convert the events that an unfinished fallback has deferred in stage '%s' (%s). First let a job with the previous event types finish the fallback, or end it with `keyflow restore`."
-                    .formatted(fingerprint, clocks.getStage(), cause));
   }
 }

@@ -130,35 +130,18 @@ public final class InputPositions {
     input
         .getSplitsBuilderList()
         .forEach(split -> split.clearRegainOffset().clearRegainFingerprint());
-    return clearRegainTimes(input.build());
+    return input.build();
   }
 
-  /** Makes the {@code restored} stages remember the times of a later checkpoint (R2). */
-  static InputPosition addRegainTimes(
-      InputPosition restored,
-      InputPosition replaced,
-      long triggerTimeMillis,
-      long lostDurationMillis) {
-    Map<String, StageWatermark> stages = new TreeMap<>();
-    restored.getWatermarksList().forEach(stage -> stages.put(stage.getStage(), stage));
-    for (StageWatermark later : replaced.getWatermarksList()) {
-      StageWatermark initial =
-          StageWatermark.newBuilder()
-              .setStage(later.getStage())
-              .setEventTimeMillis(Long.MIN_VALUE)
-              .setSourceTimeMillis(Long.MIN_VALUE)
-              .build();
-      StageWatermark stage = stages.getOrDefault(later.getStage(), initial);
-      stages.put(
-          stage.getStage(),
-          JobTime.addRegainTimes(stage, later, triggerTimeMillis, lostDurationMillis));
+  /** Continues the job time from the {@code lost} checkpoint, so that a fallback extends no TTL. */
+  static InputPosition advanceJobTime(InputPosition restored, InputPosition lost) {
+    long lostMillis = JobTime.selectStartMillis(lost, Long.MIN_VALUE);
+    InputPosition.Builder input = restored.toBuilder();
+    for (StageWatermark.Builder stage : input.getWatermarksBuilderList()) {
+      if (stage.hasJobTimeMillis() && stage.getJobTimeMillis() < lostMillis) {
+        stage.setJobTimeMillis(lostMillis);
+      }
     }
-    return restored.toBuilder().clearWatermarks().addAllWatermarks(stages.values()).build();
-  }
-
-  static InputPosition clearRegainTimes(InputPosition positions) {
-    InputPosition.Builder input = positions.toBuilder();
-    input.getWatermarksBuilderList().forEach(StageWatermark.Builder::clearRegainTimes);
     return input.build();
   }
 }

@@ -1,24 +1,14 @@
 package io.keyflow.coordinator.metadata;
 
-import io.keyflow.protocol.assignment.BarrierHistories;
-import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.metadata.Attempt;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteReplication;
-import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.ReplicatedCheckpoint;
 import io.keyflow.protocol.metadata.StartAttempt;
 
 /** Completes replicated checkpoints (M1), and selects the one that an attempt restores (M4, C3). */
 record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder next) {
-  /** Timers fire between a checkpoint's trigger and its snapshots. */
-  private static final long ALIGNMENT_MARGIN_MILLIS = 1000;
-
-  private static final int MAX_HISTORY_BYTES = 256 << 10;
-
-  /** In a fallback, the leader sends the barrier history to every member. */
-  private static final int MAX_SENT_HISTORY_BYTES = 64 << 20;
 
   /** Returns whether the command has an effect. */
   boolean completeReplication(CompleteReplication command) {
@@ -31,31 +21,12 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       return false;
     }
     next.setReplicatedCheckpoint(CheckpointDifferences.applyCompletion(base, command));
-    recordBarrier(next.getReplicatedCheckpoint());
     if (command.getCheckpointId() == current.getLastCheckpointId()
         && current.getHandoff().getPhase() != Handoff.Phase.PHASE_COMMITTED) {
       next.setLastCheckpointId(command.getCheckpointId() + 1)
           .setReservedCheckpointId(command.getCheckpointId() + 1);
     }
     return true;
-  }
-
-  private void recordBarrier(ReplicatedCheckpoint replicated) {
-    CompletedCheckpoint durable = MetadataQueries.getDurableCheckpoint(current);
-    int memberCount = Math.max(1, current.getAttempt().getAssignment().getWorkersCount());
-    next.setBarrierHistory(
-        BarrierHistories.addCheckpoint(
-            current.getBarrierHistory(),
-            new BarrierHistories.Checkpoint(
-                durable.getCheckpointId(), durable.getTriggerTimeMillis(), current.getInput()),
-            new BarrierHistories.Checkpoint(
-                replicated.getCheckpointId(),
-                replicated.getTriggerTimeMillis(),
-                replicated.getInput()),
-            Math.min(MAX_HISTORY_BYTES, MAX_SENT_HISTORY_BYTES / memberCount)));
-    if (next.getBarrierHistory().getBarriersCount() == 0) {
-      next.clearBarrierHistory();
-    }
   }
 
   /** Selects the checkpoint of the attempt that {@code next} has, and cancels all later ones. */
@@ -69,10 +40,7 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       restoredId = current.getReplicatedCheckpoint().getCheckpointId();
       next.setReplicatedCheckpoint(
               replicas.applyRestore(attempt.getAssignment(), attempt.getEpoch()))
-          .setAttempt(
-              attempt.toBuilder()
-                  .setReplicatedCheckpointId(restoredId)
-                  .setDurableRestoreTimeMillis(getDurableRestoreTimeMillis()));
+          .setAttempt(attempt.toBuilder().setReplicatedCheckpointId(restoredId));
     } else if (current.hasReplicatedCheckpoint()) {
       next.clearReplicatedCheckpoint()
           .setInput(
@@ -82,25 +50,7 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
       next.setInput(
           ReplayPositions.addRegainPosition(
               next.getInput(), lost.getInput(), current.getOutput().getReplaysList()));
-      if (lost.getCheckpointId() > MetadataQueries.getDurableCheckpointId(current).value()) {
-        next.setInput(
-            InputPositions.addRegainTimes(
-                next.getInput(),
-                lost.getInput(),
-                lost.getTriggerTimeMillis(),
-                computeLostDurationMillis(lost)));
-      }
-    }
-    if (command.hasJob()) {
-      // Another job may compute other watermarks from the same input.
-      next.setInput(InputPositions.clearRegainTimes(next.getInput()));
-    }
-    if (command.hasJob()) {
-      next.clearBarrierHistory();
-    } else if (command.hasSplitChanges() && current.hasBarrierHistory()) {
-      next.setBarrierHistory(
-          BarrierHistories.moveSplits(
-              current.getBarrierHistory(), command.getSplitChanges().getMovesList()));
+      next.setInput(InputPositions.advanceJobTime(next.getInput(), lost.getInput()));
     }
     next.clearReservedCheckpointId();
     if (current.getPendingCheckpointId() > 0 && current.getPendingCheckpointId() <= restoredId) {
@@ -108,26 +58,5 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
     } else {
       next.clearPendingCheckpointId().clearPendingCheckpointAttempt();
     }
-  }
-
-  /**
-   * Returns for how long the job had run from the durable checkpoint to {@code lost}. The job time
-   * omits recoveries, and the wall clock can have been set back.
-   */
-  private long computeLostDurationMillis(ReplicatedCheckpoint lost) {
-    long durableMillis = MetadataQueries.getDurableCheckpoint(current).getTriggerTimeMillis();
-    long wallDurationMillis =
-        lost.getTriggerTimeMillis() - Math.max(durableMillis, getDurableRestoreTimeMillis());
-    long jobDurationMillis =
-        JobTime.selectStartMillis(lost.getInput(), lost.getTriggerTimeMillis())
-            - JobTime.selectStartMillis(current.getInput(), durableMillis);
-    return Math.max(wallDurationMillis, jobDurationMillis) + ALIGNMENT_MARGIN_MILLIS;
-  }
-
-  private long getDurableRestoreTimeMillis() {
-    Attempt attempt = current.getAttempt();
-    return attempt.getReplicatedCheckpointId() == 0
-        ? attempt.getStartTimeMillis()
-        : attempt.getDurableRestoreTimeMillis();
   }
 }

@@ -9,7 +9,6 @@ import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.MemoryPressure;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.metadata.MetadataQueries;
-import io.keyflow.protocol.assignment.BarrierHistories;
 import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.control.AttemptPlan;
 import io.keyflow.protocol.manifest.InputPosition;
@@ -49,12 +48,7 @@ final class AttemptPlans {
     this.membership = membership;
     ClusterMetadata metadata = context.getMetadata();
 
-    InputPosition input = MetadataQueries.getRestorableInput(metadata);
-    boolean hasTimesToRegain = BarrierHistories.isRegaining(input);
-    startInput =
-        hasTimesToRegain
-            ? input.toBuilder().setBarrierHistory(metadata.getBarrierHistory()).build()
-            : input;
+    startInput = MetadataQueries.getRestorableInput(metadata);
     replicatedRestores = new ReplicatedRestores(metadata);
     startPositions = MetadataQueries.indexBySplit(startInput);
     assignedSplitsBySource =
@@ -64,8 +58,7 @@ final class AttemptPlans {
     startReadUpToMillis = MetadataQueries.getReadUpToMillis(metadata);
     hasOffsetsToRegain =
         startPositions.values().stream().anyMatch(SplitPosition::hasRegainOffset)
-            || startInput.getReplay().getRegainSequence() > 0
-            || hasTimesToRegain;
+            || startInput.getReplay().getRegainSequence() > 0;
     // Every attempt from one checkpoint starts at the same job time, on every leader.
     startJobMillis =
         metadata.getCheckpointsCount() == 0

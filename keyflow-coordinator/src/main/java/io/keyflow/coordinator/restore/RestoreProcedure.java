@@ -460,8 +460,7 @@ public final class RestoreProcedure {
 
   private void checkState(CheckpointStore source, Manifest manifest, OperationProgress progress)
       throws IOException {
-    Optional<String> incompatibility =
-        deployment.findIncompatibility(manifest.getJob(), manifest.getInput());
+    Optional<String> incompatibility = deployment.findIncompatibility(manifest.getJob());
     if (incompatibility.isPresent()) {
       throw new IOException(incompatibility.get());
     }

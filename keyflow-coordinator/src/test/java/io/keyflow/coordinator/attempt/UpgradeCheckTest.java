@@ -2,9 +2,7 @@ package io.keyflow.coordinator.attempt;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.api.JobBuilder;
 import io.keyflow.api.graph.JobGraph;
-import io.keyflow.checkpoint.DeferredInputs;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.config.SinkBindings;
@@ -26,43 +24,6 @@ import org.junit.jupiter.api.Test;
 
 class UpgradeCheckTest {
   public record Sections(LeaseConfig lease, CheckpointConfig checkpoint, RecoveryConfig recovery) {}
-
-  record Event(String key, long id) {}
-
-  record NarrowedEvent(String key, int id) {}
-
-  record ExtendedEvent(String key, long id, String note) {}
-
-  @Test
-  void refusesAnEventTypeToWhichDeferredEventsCannotBeConverted() {
-    assertThat(checkUpgradeWithDeferredEvents(buildGraph("events", NarrowedEvent.class)))
-        .isInstanceOf(UpgradeCheck.Refused.class)
-        .asString()
-        .contains("deferred in stage 'stage'", "event.id");
-    assertThat(checkUpgradeWithDeferredEvents(buildGraph("renamed", ExtendedEvent.class)))
-        .isInstanceOf(UpgradeCheck.Accepted.class);
-  }
-
-  private static UpgradeCheck.Result checkUpgradeWithDeferredEvents(JobGraph graph) {
-    LeaderContext context = createContext(graph);
-    ClusterMetadata.Builder metadata = ClusterMetadata.newBuilder();
-    metadata
-        .getInputBuilder()
-        .addWatermarksBuilder()
-        .setStage("stage")
-        .addAllDeferredInputs(
-            DeferredInputs.describeInputs(buildGraph("events", Event.class).stages().getFirst()));
-    context.setMetadata(metadata.build());
-    return new UpgradeCheck(context, List.of()).checkUpgrade(context.getDeployment().describeJob());
-  }
-
-  private static <T> JobGraph buildGraph(String sourceName, Class<T> eventType) {
-    return JobBuilder.buildGraph(
-        job ->
-            job.readJson(sourceName, eventType)
-                .keyBy(eventType, _ -> "key")
-                .<Void>process("stage", (_, _) -> {}));
-  }
 
   private static LeaderContext createContext(JobGraph graph) {
     var events = new EventQueue();

@@ -138,66 +138,6 @@ class ReplicationTransitionsTest {
   }
 
   @Test
-  void countsRecoveriesButNoDowntimeInTheLostDuration() {
-    long restartMillis = 3_600_000;
-    applyCommand(
-        MetadataCommand.newBuilder()
-            .setStartAttempt(createStart(INITIAL).setStartTimeMillis(restartMillis)));
-    ReplicatedCheckpoint.Builder lost =
-        createCheckpoint(allocateId(true)).toBuilder()
-            .setAttempt(2)
-            .setEpoch(2)
-            .setTriggerTimeMillis(restartMillis + 7000);
-    lost.getInputBuilder().addWatermarksBuilder().setStage("stage").setJobTimeMillis(4000);
-    assertThat(completeReplication(lost.build())).isTrue();
-    applyCommand(
-        MetadataCommand.newBuilder()
-            .setStartAttempt(createStart(INITIAL).setStartTimeMillis(restartMillis + 7500)));
-    assertThat(getRestoredId()).isEqualTo(lost.getCheckpointId());
-
-    startAttempt(assignKeyGroups(3, 2, 3));
-
-    assertThat(metadata.getInput().getWatermarks(0).getRegainTimes().getLostDurationMillis())
-        .isEqualTo(8000);
-  }
-
-  @Test
-  void keepsTheBarrierHistoryInAFallbackButNotInAnUpgrade() {
-    ReplicatedCheckpoint.Builder lost = createCheckpoint(allocateId(true)).toBuilder();
-    lost.getInputBuilder().addWatermarksBuilder().getSnapshotTimesBuilder().setMaxJobTimeMillis(1);
-    assertThat(completeReplication(lost.build())).isTrue();
-
-    startAttempt(assignKeyGroups(3, 2, 3));
-    assertThat(metadata.getBarrierHistory().getSplits(0).getOffsetsList()).containsExactly(100L);
-
-    applyCommand(
-        MetadataCommand.newBuilder()
-            .setStartAttempt(createStart(INITIAL).setJob(metadata.getJob())));
-    assertThat(metadata.hasBarrierHistory()).isFalse();
-  }
-
-  @Test
-  void movesTheBarrierHistoryOfARenamedSplit() {
-    ReplicatedCheckpoint.Builder lost = createCheckpoint(allocateId(true)).toBuilder();
-    lost.getInputBuilder().addWatermarksBuilder().getSnapshotTimesBuilder().setMaxJobTimeMillis(1);
-    assertThat(completeReplication(lost.build())).isTrue();
-    SplitId newId = SplitId.newBuilder().setSplit("rotated").build();
-    StartAttempt.Builder start = createStart(Assignment.getDefaultInstance());
-    start
-        .getSplitChangesBuilder()
-        .addMovesBuilder()
-        .setFrom(lost.getInput().getSplits(0).getId())
-        .setTo(newId);
-
-    applyCommand(MetadataCommand.newBuilder().setStartAttempt(start));
-
-    assertThat(metadata.getBarrierHistory().getSplitsList())
-        .filteredOn(split -> split.getId().equals(newId))
-        .flatMap(split -> split.getOffsetsList())
-        .containsExactly(100L);
-  }
-
-  @Test
   void fallsBackAfterAMissingCopy() {
     replicate();
 
@@ -464,5 +404,18 @@ class ReplicationTransitionsTest {
 
   private static WorkerDescriptor describeWorker(long incarnation) {
     return WorkerDescriptor.newBuilder().setIncarnation(incarnation).build();
+  }
+
+  @Test
+  void continuesFromTheJobTimeOfALostCheckpoint() {
+    InputPosition.Builder restored = InputPosition.newBuilder();
+    restored.addWatermarksBuilder().setJobTimeMillis(5000).setSourceTimeMillis(4000);
+    InputPosition.Builder lost = InputPosition.newBuilder();
+    lost.addWatermarksBuilder().setJobTimeMillis(9000).setSourceTimeMillis(8000);
+
+    InputPosition result = InputPositions.advanceJobTime(restored.build(), lost.build());
+
+    assertThat(result.getWatermarks(0).getJobTimeMillis()).isEqualTo(9000);
+    assertThat(result.getWatermarks(0).getSourceTimeMillis()).isEqualTo(4000);
   }
 }

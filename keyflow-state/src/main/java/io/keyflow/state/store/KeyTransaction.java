@@ -92,11 +92,6 @@ public final class KeyTransaction implements KeyState {
     return group.getId();
   }
 
-  /** Returns the job time of the key's last change, or {@code defaultTimestamp} if it is absent. */
-  public long getChangeTimestamp(long defaultTimestamp) {
-    return entry == Memory.NULL ? defaultTimestamp : Entry.getTimestamp(entry);
-  }
-
   /** Returns whether the key has a header in {@link HeldEntries}. */
   public boolean isKeyHeld() {
     return isKeyHeld;

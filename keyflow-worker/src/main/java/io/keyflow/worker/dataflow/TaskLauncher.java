@@ -1,8 +1,6 @@
 package io.keyflow.worker.dataflow;
 
-import io.keyflow.api.graph.StageNode;
 import io.keyflow.protocol.manifest.InputPosition;
-import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
@@ -33,8 +31,6 @@ import org.jspecify.annotations.Nullable;
  * Connects a worker's tasks to the channels of a new epoch, and gives each its part of the plan.
  */
 final class TaskLauncher {
-  /** About four times the size of a deferred key's indexes, which are on the heap. */
-  private static final int HEAP_BYTES_PER_ORDERED_KEY = 2000;
 
   private final Tasks tasks;
   private final @Nullable ReplayTask replayTask;
@@ -158,10 +154,6 @@ final class TaskLauncher {
       List<ChannelReader> inputs,
       BiConsumer<KeyedTask<?>, KeyedTaskPlan> launcher) {
     StageWatermark clocks = findClocks(stageTasks.getFirst().getDefinition().stage().name());
-    boolean needsOrderedReplay =
-        clocks.hasRegainTimes()
-            && (hasShortTimers(clocks)
-                || precedesTimeDependentStage(stageTasks.getFirst().getDefinition().stage()));
     List<BitSet> keyGroupsByTask = stageTasks.stream().map(_ -> new BitSet()).toList();
     for (int keyGroup = ownedKeyGroups.nextSetBit(0);
         keyGroup >= 0;
@@ -178,41 +170,9 @@ final class TaskLauncher {
               plan.durableCheckpointId(),
               keyGroupsByTask.get(taskIndex),
               clocks,
-              plan.input().getBarrierHistory(),
-              needsOrderedReplay ? computeMaxOrderedKeyCount() : 0,
               inputs.get(taskIndex),
               getOutputs(task)));
     }
-  }
-
-  private int computeMaxOrderedKeyCount() {
-    long keyCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ORDERED_KEY;
-    return Math.clamp(keyCount / tasks.listKeyedTasks().size(), 1, Integer.MAX_VALUE);
-  }
-
-  /** Returns whether a timer may have been both registered and fired in the lost checkpoints. */
-  private boolean hasShortTimers(StageWatermark clocks) {
-    SnapshotTimes times = findLostTimes(clocks.getStage());
-    return times.hasMinTimerDelayMillis()
-        && times.getMinTimerDelayMillis() <= clocks.getRegainTimes().getLostDurationMillis();
-  }
-
-  private boolean precedesTimeDependentStage(StageNode<?> stage) {
-    return Tasks.findTargetStages(stage.outputs()).stream()
-        .mapToObj(stageIndex -> tasks.stages().get(stageIndex).getFirst().getDefinition().stage())
-        .anyMatch(
-            next ->
-                next.timeToLive() != null
-                    || findLostTimes(next.name()).getUsesProcessingTime()
-                    || precedesTimeDependentStage(next));
-  }
-
-  private SnapshotTimes findLostTimes(String stageName) {
-    return plan.input().getBarrierHistory().getBarriersList().stream()
-        .flatMap(barrier -> barrier.getStagesList().stream())
-        .filter(clocks -> clocks.getStage().equals(stageName))
-        .map(StageWatermark::getSnapshotTimes)
-        .reduce(SnapshotTimes.getDefaultInstance(), (_, later) -> later);
   }
 
   private StageWatermark findClocks(String stageName) {

@@ -10,11 +10,8 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  *     (R2). Never reverts within an epoch
  * @param readUpToNanos all input that existed at this time, on this worker's monotonic clock,
  *     precedes the element (Q3). Possibly {@link #UNKNOWN_TIME} or {@link #NO_INPUT}
- * @param hasPostponedOutput whether a fallback's replay upstream may have emitted for a later event
- *     what it had first emitted for an earlier one. It is final with the catch-up marker
  */
-public record Progress(
-    Watermark eventTime, boolean isCaughtUp, long readUpToNanos, boolean hasPostponedOutput)
+public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos)
     implements StreamElement {
   /** Some task upstream has not reported in this epoch. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
@@ -26,10 +23,6 @@ public record Progress(
   public static final Progress INITIAL =
       new Progress(new Watermark(Long.MIN_VALUE, false), false, UNKNOWN_TIME);
 
-  public Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos) {
-    this(eventTime, isCaughtUp, readUpToNanos, false);
-  }
-
   /** Returns the age of a known {@link #readUpToNanos}. */
   public static long computeLagMillis(long readUpToNanos, long nowNanos) {
     return readUpToNanos >= nowNanos ? 0 : NANOSECONDS.toMillis(nowNanos - readUpToNanos);
@@ -39,18 +32,14 @@ public record Progress(
     return new Progress(
         eventTime.mergeWith(other.eventTime),
         isCaughtUp && other.isCaughtUp,
-        Math.min(readUpToNanos, other.readUpToNanos),
-        hasPostponedOutput || other.hasPostponedOutput);
+        Math.min(readUpToNanos, other.readUpToNanos));
   }
 
   /** Returns this progress for a clock that is {@code offsetNanos} ahead. */
   Progress shiftClock(long offsetNanos) {
     boolean hasTime = readUpToNanos != UNKNOWN_TIME && readUpToNanos != NO_INPUT;
     return new Progress(
-        eventTime.shiftClock(offsetNanos),
-        isCaughtUp,
-        readUpToNanos + (hasTime ? offsetNanos : 0),
-        hasPostponedOutput);
+        eventTime.shiftClock(offsetNanos), isCaughtUp, readUpToNanos + (hasTime ? offsetNanos : 0));
   }
 
   /** Returns whether {@link #readUpToNanos} differs by at least {@code stepNanos}. */

@@ -27,8 +27,8 @@ import java.util.List;
  *           | 5 tableVersions:protobuf
  * credit    = channel:u16 limit:i64 pauseRequest:u8
  * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
- *           | 3 watermark caughtUp:u8 readUpTo:i64 hasPostponedOutput:u8
- * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 heldLimit:i64 firstJump:i64
+ *           | 3 watermark caughtUp:u8 readUpTo:i64
+ * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 firstJump:i64
  *             event:i64
  * </pre>
  */
@@ -145,10 +145,7 @@ final class ShuffleCodec {
       }
       case Progress progress -> {
         encodeWatermark(progress.eventTime(), frame.writeByte(PROGRESS));
-        frame
-            .writeBoolean(progress.isCaughtUp())
-            .writeLong(progress.readUpToNanos())
-            .writeBoolean(progress.hasPostponedOutput());
+        frame.writeBoolean(progress.isCaughtUp()).writeLong(progress.readUpToNanos());
       }
     }
   }
@@ -163,9 +160,7 @@ final class ShuffleCodec {
               new CheckpointId(frame.readLong()),
               frame.readLong(),
               frame.readLong());
-      case PROGRESS ->
-          new Progress(
-              decodeWatermark(frame), frame.readBoolean(), frame.readLong(), frame.readBoolean());
+      case PROGRESS -> new Progress(decodeWatermark(frame), frame.readBoolean(), frame.readLong());
       default -> throw new IOException("Unknown shuffle element type " + type);
     };
   }
@@ -204,7 +199,6 @@ final class ShuffleCodec {
         .writeBoolean(watermark.isIdle())
         .writeLong(watermark.idleReadUpToNanos())
         .writeLong(watermark.timerLimitMillis())
-        .writeLong(watermark.heldLimitMillis())
         .writeLong(watermark.firstJumpMillis())
         .writeLong(watermark.eventMillis());
   }
@@ -213,7 +207,6 @@ final class ShuffleCodec {
     return new Watermark(
         frame.readLong(),
         frame.readBoolean(),
-        frame.readLong(),
         frame.readLong(),
         frame.readLong(),
         frame.readLong(),

@@ -8,8 +8,6 @@ package io.keyflow.worker.shuffle;
  *     among the splits are known to have had no event, or {@link #NO_IDLE_SPLIT}
  * @param timerLimitMillis the time before the first event-time timer of the idle stages upstream,
  *     whose output must not become late, or {@link #NO_TIMER_LIMIT}
- * @param heldLimitMillis the greatest watermark at which the output of no held event upstream is
- *     late, or {@code Long.MAX_VALUE}. Only a fallback advances beyond {@code millis} (R2)
  * @param firstJumpMillis the least watermark that a split in its first jump would have if that were
  *     trusted, or {@link #NO_FIRST_JUMP}. The other components omit such splits until {@link
  *     #applyFirstJumps}
@@ -20,7 +18,6 @@ public record Watermark(
     boolean isIdle,
     long idleReadUpToNanos,
     long timerLimitMillis,
-    long heldLimitMillis,
     long firstJumpMillis,
     long eventMillis) {
   public static final long NO_FIRST_JUMP = Long.MAX_VALUE;
@@ -35,35 +32,17 @@ public record Watermark(
   }
 
   public Watermark(long millis, boolean isIdle, long idleReadUpToNanos) {
-    this(millis, isIdle, idleReadUpToNanos, NO_TIMER_LIMIT, Long.MAX_VALUE);
+    this(millis, isIdle, idleReadUpToNanos, NO_TIMER_LIMIT);
   }
 
-  public Watermark(
-      long millis,
-      boolean isIdle,
-      long idleReadUpToNanos,
-      long timerLimitMillis,
-      long heldLimitMillis) {
-    this(
-        millis,
-        isIdle,
-        idleReadUpToNanos,
-        timerLimitMillis,
-        heldLimitMillis,
-        NO_FIRST_JUMP,
-        millis);
+  public Watermark(long millis, boolean isIdle, long idleReadUpToNanos, long timerLimitMillis) {
+    this(millis, isIdle, idleReadUpToNanos, timerLimitMillis, NO_FIRST_JUMP, millis);
   }
 
   /** Returns the watermark of an active split whose first jump, to {@code millis}, is pending. */
   public static Watermark ofFirstJump(long millis) {
     return new Watermark(
-        Long.MIN_VALUE,
-        true,
-        NO_IDLE_SPLIT,
-        NO_TIMER_LIMIT,
-        Long.MAX_VALUE,
-        millis,
-        Long.MIN_VALUE);
+        Long.MIN_VALUE, true, NO_IDLE_SPLIT, NO_TIMER_LIMIT, millis, Long.MIN_VALUE);
   }
 
   public boolean hasFirstJump() {
@@ -77,11 +56,7 @@ public record Watermark(
   public Watermark applyFirstJumps() {
     return hasFirstJump()
         ? new Watermark(
-            Math.min(eventMillis, firstJumpMillis),
-            false,
-            idleReadUpToNanos,
-            timerLimitMillis,
-            heldLimitMillis)
+            Math.min(eventMillis, firstJumpMillis), false, idleReadUpToNanos, timerLimitMillis)
         : this;
   }
 
@@ -99,7 +74,6 @@ public record Watermark(
             isIdle,
             idleReadUpToNanos,
             timerLimitMillis,
-            heldLimitMillis,
             firstJumpMillis,
             Math.min(eventMillis, maxMillis));
   }
@@ -107,13 +81,7 @@ public record Watermark(
   /** Returns this idle watermark, advanced to {@code newMillis} without an event. */
   public Watermark advanceWhileIdle(long newMillis) {
     return new Watermark(
-        newMillis,
-        isIdle,
-        idleReadUpToNanos,
-        timerLimitMillis,
-        heldLimitMillis,
-        firstJumpMillis,
-        eventMillis);
+        newMillis, isIdle, idleReadUpToNanos, timerLimitMillis, firstJumpMillis, eventMillis);
   }
 
   /**
@@ -126,7 +94,6 @@ public record Watermark(
         isIdle && other.isIdle,
         Math.min(idleReadUpToNanos, other.idleReadUpToNanos),
         Math.min(timerLimitMillis, other.timerLimitMillis),
-        Math.min(heldLimitMillis, other.heldLimitMillis),
         Math.min(firstJumpMillis, other.firstJumpMillis),
         mergeTimes(eventMillis, other, other.eventMillis));
   }
@@ -145,7 +112,6 @@ public record Watermark(
             isIdle,
             idleReadUpToNanos + offsetNanos,
             timerLimitMillis,
-            heldLimitMillis,
             firstJumpMillis,
             eventMillis);
   }

@@ -62,25 +62,9 @@ class DataflowExpiryTest {
     cluster.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {0, Integer.MAX_VALUE})
-  void keepsAKeyOfALostCheckpointExpiredButNotOneThatWasRenewed(int maxHistoryBytes) {
-    fallBackAfterExpiry(maxHistoryBytes, () -> {});
-
-    assertThat(cluster.readCount(0, KEY)).isZero();
-    assertThat(cluster.readCount(0, OTHER_KEY)).isEqualTo(2);
-  }
-
   @Test
-  void replaysAnEventAfterTheExpiryOfItsKey() {
-    fallBackAfterExpiry(Integer.MAX_VALUE, () -> appendRecord(0, KEY, -1));
-
-    assertThat(cluster.readCount(0, KEY)).as("count since the expiry").isEqualTo(1);
-  }
-
-  /** Loses a checkpoint in which {@code KEY} has expired, and {@code OTHER_KEY} was renewed. */
-  private void fallBackAfterExpiry(int maxHistoryBytes, Runnable afterExpiry) {
-    var checkpoints = new LostCheckpoints(cluster, maxHistoryBytes);
+  void expiresAKeyAgainAfterAFallbackButNotOneThatWasRenewed() {
+    var checkpoints = new LostCheckpoints(cluster);
     appendRecord(0, KEY, -1);
     appendRecord(0, OTHER_KEY, -1);
     cluster.advanceMillis(TTL_SECONDS * 1000L - 2000);
@@ -88,10 +72,12 @@ class DataflowExpiryTest {
     appendRecord(0, OTHER_KEY, -1);
     checkpoints.replicateCheckpoints(20);
     assertThat(cluster.readCount(0, KEY)).isZero();
-    afterExpiry.run();
-    checkpoints.replicateCheckpoints(2);
+
     checkpoints.startFallback();
-    checkpoints.waitUntilRegained();
+    runForSeconds(4);
+
+    assertThat(cluster.readCount(0, KEY)).isZero();
+    assertThat(cluster.readCount(0, OTHER_KEY)).isEqualTo(2);
   }
 
   /** The timestamps are missing, far behind, in seconds, and far ahead. */

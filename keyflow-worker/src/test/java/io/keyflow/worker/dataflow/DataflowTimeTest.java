@@ -205,26 +205,6 @@ record DataflowTimeTest(String exchange) {
   }
 
   @Test
-  void firesTheTimersOfALostCheckpointBeforeItReportsItsCatchUp() {
-    try (TestCluster cluster = startCluster(new TimerJob(TimeDomain.EVENT_TIME))) {
-      appendEvent(cluster, 0, KEY, 1000);
-      cluster.advanceMillis(2000);
-      cluster.takeCheckpoint();
-      cluster.saved.setRegainEventTime(400_000);
-
-      cluster.startAttempt(cluster.workers);
-      cluster.waitUntil(
-          () ->
-              cluster.workers.stream()
-                  .allMatch(worker -> worker.caughtUpAttempt == cluster.attempt));
-
-      assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
-      cluster.takeCheckpoint();
-      assertThat(cluster.saved.getClocks("timers").hasRegainTimes()).isFalse();
-    }
-  }
-
-  @Test
   void firesATimerAfterAJumpThatPrecedesTheRestoredCheckpoint() {
     try (TestCluster cluster = startCluster(new TimerJob(TimeDomain.EVENT_TIME))) {
       appendEvent(cluster, 0, KEY, 1000);

@@ -1,39 +1,27 @@
 package io.keyflow.worker.dataflow;
 
-import io.keyflow.protocol.assignment.BarrierHistories;
-import io.keyflow.protocol.assignment.BarrierHistories.Checkpoint;
-import io.keyflow.protocol.assignment.JobTime;
 import io.keyflow.protocol.id.CheckpointId;
-import io.keyflow.protocol.manifest.BarrierHistory;
 import io.keyflow.protocol.manifest.InputPosition;
-import io.keyflow.protocol.manifest.StageWatermark;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.List;
 
 /** Takes replicated checkpoints in a {@link TestCluster}, and loses them in a fallback. */
 final class LostCheckpoints {
   private final TestCluster cluster;
-  private final int maxHistoryBytes;
-  private BarrierHistory history = BarrierHistory.getDefaultInstance();
-  private Checkpoint durable;
-  private Checkpoint latest;
+  private List<InputPosition> latestParts = List.of();
 
-  LostCheckpoints(TestCluster cluster, int maxHistoryBytes) {
+  LostCheckpoints(TestCluster cluster) {
     this.cluster = cluster;
-    this.maxHistoryBytes = maxHistoryBytes;
   }
 
   void saveCheckpoint() {
-    long triggerMillis = cluster.events.getWallMillis();
     cluster.takeCheckpoint();
-    recordCheckpoint(triggerMillis);
-    durable = latest;
+    latestParts = List.of();
   }
 
   void replicateCheckpoint() {
-    long triggerMillis = cluster.events.getWallMillis();
-    cluster.waitForSnapshots(cluster.triggerCheckpoint(cluster.members, CheckpointId.NONE));
-    recordCheckpoint(triggerMillis);
+    long id = cluster.triggerCheckpoint(cluster.members, CheckpointId.NONE);
+    cluster.waitForSnapshots(id);
+    latestParts = cluster.members.stream().map(worker -> worker.snapshots.get(id).input()).toList();
   }
 
   /** Takes {@code count} checkpoints at the default interval. */
@@ -45,31 +33,13 @@ final class LostCheckpoints {
   }
 
   void startFallback() {
-    cluster.saved.addLostCheckpoint(
-        latest, latest.triggerTimeMillis() - durable.triggerTimeMillis() + 1000, history);
+    latestParts.forEach(cluster.saved::addLostPositions);
     cluster.startAttempt(cluster.members.reversed());
   }
 
-  void waitUntilRegained() {
+  void waitForCatchUpMarkers() {
     cluster.waitUntil(
         () ->
             cluster.members.stream().allMatch(worker -> worker.caughtUpAttempt == cluster.attempt));
-  }
-
-  private void recordCheckpoint(long triggerMillis) {
-    InputPosition.Builder input = InputPosition.newBuilder();
-    Map<String, StageWatermark> stages = new TreeMap<>();
-    for (TestWorker worker : cluster.members) {
-      InputPosition part = worker.snapshots.get(cluster.checkpointId).input();
-      input.addAllSplits(part.getSplitsList());
-      part.getWatermarksList()
-          .forEach(stage -> stages.merge(stage.getStage(), stage, JobTime::mergeClocks));
-    }
-    latest =
-        new Checkpoint(
-            cluster.checkpointId, triggerMillis, input.addAllWatermarks(stages.values()).build());
-    if (durable != null) {
-      history = BarrierHistories.addCheckpoint(history, durable, latest, maxHistoryBytes);
-    }
   }
 }

@@ -3,11 +3,8 @@ package io.keyflow.worker.dataflow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.checkpoint.OutputRecords;
-import io.keyflow.protocol.assignment.BarrierHistories;
 import io.keyflow.protocol.assignment.JobTime;
-import io.keyflow.protocol.manifest.BarrierHistory;
 import io.keyflow.protocol.manifest.InputPosition;
-import io.keyflow.protocol.manifest.RegainTimes;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
@@ -16,6 +13,7 @@ import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotBlock;
 import io.keyflow.state.StateSnapshot;
 import io.keyflow.worker.task.OutputBlock;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -33,7 +31,6 @@ final class SavedCheckpoints {
   private final Map<String, StageWatermark> clocks = new HashMap<>();
   private final Map<Integer, List<String>> outputBySink = new HashMap<>();
   private long latestId;
-  private BarrierHistory barrierHistory = BarrierHistory.getDefaultInstance();
   private ReplayPosition replayPosition = ReplayPosition.getDefaultInstance();
 
   long getLatestId() {
@@ -69,44 +66,12 @@ final class SavedCheckpoints {
     positions.replaceAll((_, position) -> position.toBuilder().setRegainOffset(offset).build());
   }
 
-  void setRegainEventTime(long millis) {
-    setRegainTimes(RegainTimes.newBuilder().setEventTimeMillis(millis).build());
-  }
-
-  void setRegainEventTime(String stage, long millis) {
-    clocks.put(
-        stage,
-        getClocks(stage).toBuilder()
-            .setRegainTimes(RegainTimes.newBuilder().setEventTimeMillis(millis))
-            .build());
-  }
-
-  void setRegainTimes(RegainTimes times) {
-    clocks.replaceAll((_, stage) -> stage.toBuilder().setRegainTimes(times).build());
-  }
-
-  void addLostCheckpoint(
-      BarrierHistories.Checkpoint lost, long lostDurationMillis, BarrierHistory history) {
-    barrierHistory = history;
-    for (SplitPosition split : lost.input().getSplitsList()) {
+  void addLostPositions(InputPosition lost) {
+    for (SplitPosition split : lost.getSplitsList()) {
       long offset = Math.max(split.getNextOffset(), split.getRegainOffset());
       positions.compute(
           split.getId(), (_, position) -> position.toBuilder().setRegainOffset(offset).build());
     }
-    for (StageWatermark stage : lost.input().getWatermarksList()) {
-      clocks.compute(
-          stage.getStage(),
-          (_, restored) ->
-              JobTime.addRegainTimes(
-                  restored, stage, lost.triggerTimeMillis(), lostDurationMillis));
-    }
-  }
-
-  /** Gives up the lost checkpoint, as a restore does. */
-  void clearRegainTargets() {
-    positions.replaceAll((_, position) -> position.toBuilder().clearRegainOffset().build());
-    clocks.replaceAll((_, stage) -> stage.toBuilder().clearRegainTimes().build());
-    barrierHistory = BarrierHistory.getDefaultInstance();
   }
 
   /** Moves every position, as the repair of a truncation does. */
@@ -120,6 +85,21 @@ final class SavedCheckpoints {
 
   long sumOffsets() {
     return positions.values().stream().mapToLong(SplitPosition::getNextOffset).sum();
+  }
+
+  /** Reads a checkpoint ID, a delimited {@link InputPosition} and snapshot blocks. */
+  void loadResource(String name) throws IOException {
+    try (var input = new DataInputStream(SavedCheckpoints.class.getResourceAsStream(name))) {
+      latestId = input.readLong();
+      InputPosition position = InputPosition.parseDelimitedFrom(input);
+      position.getSplitsList().forEach(split -> positions.put(split.getId(), split));
+      position.getWatermarksList().forEach(stage -> clocks.put(stage.getStage(), stage));
+      while (input.available() > 0) {
+        chains
+            .computeIfAbsent(new KeyGroupId(input.readInt(), input.readInt()), _ -> new TreeMap<>())
+            .put(input.readLong(), input.readNBytes(input.readInt()));
+      }
+    }
   }
 
   void addSnapshot(WorkerSnapshot snapshot) {
@@ -150,10 +130,8 @@ final class SavedCheckpoints {
 
   InputPosition getInput(List<SplitId> splits) {
     InputPosition.Builder input =
-        InputPosition.newBuilder()
-            .setReplay(replayPosition)
-            .setBarrierHistory(barrierHistory)
-            .addAllWatermarks(clocks.values());
+        InputPosition.newBuilder().setReplay(replayPosition).addAllWatermarks(clocks.values());
+
     splits.forEach(
         id ->
             input.addSplits(

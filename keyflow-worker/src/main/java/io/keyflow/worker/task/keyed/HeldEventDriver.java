@@ -34,7 +34,6 @@ final class HeldEventDriver {
   private final Clock clock;
   private final long initialReadUpToMillis;
   private boolean hasAbandonedThreads;
-  private boolean hasAppliedItems;
   private long consecutiveFailureCount;
   private long lastLimitMillis = Long.MAX_VALUE;
   private long limitNanos;
@@ -95,7 +94,6 @@ final class HeldEventDriver {
       if (outcome == HeldEvents.Outcome.IDLE) {
         break;
       }
-      hasAppliedItems |= outcome == HeldEvents.Outcome.PROGRESS;
       long startNanos = nowNanos;
       nowNanos = clock.getElapsedNanos();
       failedNanos += outcome == HeldEvents.Outcome.FAILURE ? nowNanos - startNanos : 0;
@@ -108,13 +106,6 @@ final class HeldEventDriver {
             : Math.min(MAX_OUTAGE_IDLE_NANOS, IDLE_TIME_PER_FAILED_TIME_IN_OUTAGE * failedNanos);
     heldEvents.deferRetries(
         nowNanos + Math.max(outageIdleNanos, IDLE_TIME_PER_FAILED_TIME * failedNanos));
-  }
-
-  /** Returns whether an item may have been applied since the previous call. */
-  boolean takeAppliedItemsFlag() {
-    boolean result = hasAppliedItems;
-    hasAppliedItems = false;
-    return result;
   }
 
   /** Returns the longest wait before the next {@link #applyDueItems}. */

@@ -2,10 +2,9 @@ package io.keyflow.worker.task.keyed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.keyflow.checkpoint.DeferredInputs;
+import com.google.protobuf.UnknownFieldSet;
 import io.keyflow.operators.HeldEvents;
 import io.keyflow.operators.KeyedOperator;
-import io.keyflow.operators.ProcessingTimeUsage;
 import io.keyflow.operators.RecordLayout;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.manifest.SnapshotTimes;
@@ -27,8 +26,6 @@ import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;
 import io.keyflow.worker.task.source.SplitLag;
 import java.time.Duration;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One ownership epoch of a keyed task that has its key groups: it feeds the aligned input to the
@@ -56,9 +53,6 @@ final class KeyedEpoch<O> {
   /** A recovery's lag drops by over 500 ms when its last split is confirmed; see CatchUpTracker. */
   private static final long MIN_REPORTED_LAG_DROP_NANOS = 400_000_000;
 
-  /** Omitting shorter periods without events keeps the barrier history small. */
-  private static final long MIN_RECORDED_IDLE_MILLIS = 500;
-
   private final KeyedTask<O> task;
   private final KeyedTask.Definition<O> definition;
   private final Clock clock;
@@ -73,9 +67,6 @@ final class KeyedEpoch<O> {
   private final WatermarkGate watermarkGate;
   private final TimerDriver timerDriver;
   private final TimerWaits timerWaits;
-  private final ExpiryRounding expiryRounding;
-  private final int maxOrderedKeyCount;
-  private @Nullable RegainTracker regainTracker;
   private Watermark inputWatermark = Progress.INITIAL.eventTime();
   private boolean isOutputIdle;
   private long readUpToNanos = Progress.UNKNOWN_TIME;
@@ -83,17 +74,9 @@ final class KeyedEpoch<O> {
   private boolean isInputCaughtUp;
   private boolean isCaughtUp;
   private boolean hasOverrunMemory;
-  private boolean hadDueTimers;
-  private boolean hasPostponedOutput;
 
-  /** Whether input after the catch-up marker can be output that a fallback waits for. */
-  private boolean hasAwaitedInput;
-
-  private long previousSnapshotMillis;
-  private long firstEventMillis = Long.MAX_VALUE;
   private long forwardedWatermarkMillis = Long.MIN_VALUE;
   private long forwardedTimerLimitMillis = Watermark.NO_TIMER_LIMIT;
-  private long forwardedHeldLimitMillis = Long.MAX_VALUE;
   private TaskOutput<O> output;
 
   KeyedEpoch(KeyedTask<O> task, KeyedOperator operator, TaskOutput<O> output, KeyedTaskPlan plan) {
@@ -116,18 +99,11 @@ final class KeyedEpoch<O> {
     timerDriver = new TimerDriver(operator, clock);
     heldEventDriver = schedules.heldEventDriver();
     watermarkGate = schedules.watermarkGate();
-    expiryRounding = new ExpiryRounding(definition.stage().timeToLive());
-    maxOrderedKeyCount = plan.maxOrderedKeyCount();
-    regainTracker = plan.clocks().hasRegainTimes() ? new RegainTracker(operator, plan) : null;
-    operator.setReplayClock(regainTracker == null ? null : regainTracker.getReplayClock());
-    heldEvents.setLostRejections(
-        regainTracker == null ? List.of() : ReplayTimelines.listRejectedItemHashes(plan));
     advanceMonotonicTimes();
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
     }
-    this.clocks = plan.clocks().toBuilder();
-    hadDueTimers = clocks.getSnapshotTimes().getHasDelayedCalls();
+    this.clocks = plan.clocks().toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
     timerWaits = new TimerWaits(definition.stage().name());
     statistics.setTimerWaits(timerWaits);
     statistics.setStateStatistics(operator.getStatistics());
@@ -170,8 +146,7 @@ final class KeyedEpoch<O> {
 
   private void advanceMonotonicTimes() {
     long nowNanos = clock.getElapsedNanos();
-    operator.advanceJobTime(
-        expiryRounding.selectWriteMillis(epoch.jobClock().convertToJobMillis(nowNanos)));
+    operator.advanceJobTime(epoch.jobClock().convertToJobMillis(nowNanos));
     heldEvents.advanceTime(nowNanos);
   }
 
@@ -199,21 +174,6 @@ final class KeyedEpoch<O> {
                     ? PauseRequest.NEW_INPUT
                     : PauseRequest.NONE)
             .mergeWith(isMemoryFull ? PauseRequest.SOURCES : PauseRequest.NONE));
-    if (regainTracker != null) {
-      regainTracker.advanceTime(
-          wallMillis, isInputCaughtUp, !isMemoryFull && pauseRequest != PauseRequest.SOURCES);
-      // Ordering must end before the limits at which all calls would get the present time.
-      if (task.isAtHeldLimit(2 * heldEvents.getSizeBytes())
-          || heldEvents.getDeferredKeyCount() >= maxOrderedKeyCount
-          || epoch.memoryQuota().isExhausted(false)) {
-        regainTracker.getReplayClock().setOrderingEnabled(false);
-      }
-      heldEvents.releaseDeferredKeys(false);
-      // Released keys precede further input, and may free enough.
-      if (task.isAtHeldLimit(heldEvents.getSizeBytes()) && !heldEvents.hasReleasedDeferredKeys()) {
-        heldEvents.releaseDeferredKeys(true);
-      }
-    }
     boolean areTablesCurrent = definition.tables().areCurrent();
     boolean areRetriesPaused = pauseRequest.includesRequest(PauseRequest.RETRIES);
     if (!areRetriesPaused && areTablesCurrent) {
@@ -242,11 +202,10 @@ final class KeyedEpoch<O> {
       case RecordBatch _ when isFull() -> {
         return Tasklet.WAIT_FOR_WAKE_UP;
       }
-      case RecordBatch _ when !areRetriesPaused && heldEvents.hasReleasedDeferredKeys() -> {
+      case RecordBatch _ when !areRetriesPaused && heldEvents.hasDeferredKeys() -> {
         return Tasklet.RUN_AGAIN; // More input could keep those keys held indefinitely.
       }
       case RecordBatch _ -> {
-        firstEventMillis = Math.min(firstEventMillis, wallMillis);
         processBatches();
       }
       case Barrier barrier -> takeSnapshot(barrier, wallMillis);
@@ -277,11 +236,6 @@ final class KeyedEpoch<O> {
 
   private long computeTimerWaitNanos(long wallMillis) {
     long timerMillis = operator.getNextProcessingTimerMillis();
-    if (timerMillis <= wallMillis
-        && regainTracker != null
-        && regainTracker.getReplayClock().areTimersSuspended()) {
-      return MILLISECONDS.toNanos(MAX_TIMER_WAIT_MILLIS);
-    }
     return timerMillis == Long.MAX_VALUE
         ? Tasklet.WAIT_FOR_WAKE_UP
         : MILLISECONDS.toNanos(Math.clamp(timerMillis - wallMillis, 1, MAX_TIMER_WAIT_MILLIS));
@@ -336,18 +290,14 @@ final class KeyedEpoch<O> {
         > (clocks.hasJobTimeMillis() ? clocks.getJobTimeMillis() : JobClock.UNKNOWN_TIME)) {
       clocks.setJobTimeMillis(barrier.jobTimeMillis());
     }
-    // The replay may still renew keys of this stage and of later ones.
+
     Barrier forwarded =
         barrier.limitSourceTime(
-            regainTracker != null
-                ? Long.MIN_VALUE
-                : timerDriver.admitSourceTime(
-                    barrier.sourceTimeMillis(), clocks.getEventTimeMillis(), wallMillis));
+            timerDriver.admitSourceTime(
+                barrier.sourceTimeMillis(), clocks.getEventTimeMillis(), wallMillis));
     clocks.setSourceTimeMillis(
-        Math.max(
-            clocks.getSourceTimeMillis(),
-            expiryRounding.roundSourceTime(forwarded.sourceTimeMillis())));
-    recordSnapshotTimes(barrier, wallMillis, epoch.jobClock().convertToJobMillis(startNanos));
+        Math.max(clocks.getSourceTimeMillis(), forwarded.sourceTimeMillis()));
+    recordDelayedCalls(wallMillis);
     if (barrier.sourceTimeMillis() != Long.MIN_VALUE) {
       // Source time trails the time up to which the input has been read by the validity of an end.
       statistics.setBarrierLagMillis(
@@ -356,13 +306,6 @@ final class KeyedEpoch<O> {
               - SplitLag.END_VALIDITY_NANOS / 1_000_000);
     }
     recordExpiredTime();
-    clocks.clearDeferredInputs();
-    if (heldEvents.hasDeferredKeys()) {
-      clocks.addAllDeferredInputs(DeferredInputs.describeInputs(definition.stage()));
-    }
-    if (regainTracker != null) {
-      clocks.setRegainTimes(regainTracker.createRemainingTimes());
-    }
     var outputs = output.writeBarrier(forwarded);
     StageWatermark barrierClocks = clocks.build();
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
@@ -386,60 +329,17 @@ final class KeyedEpoch<O> {
     task.afterSnapshot(barrier.checkpointId(), barrierClocks);
   }
 
-  private void recordSnapshotTimes(Barrier barrier, long wallMillis, long jobMillis) {
+  private void recordDelayedCalls(long wallMillis) {
     boolean hasDueTimers =
         getTimerLimitMillis() < clocks.getEventTimeMillis()
             || operator.getNextProcessingTimerMillis() <= wallMillis;
-    boolean hasRunDelayedCalls =
-        heldEventDriver.takeAppliedItemsFlag() || hadDueTimers || hasDueTimers;
-    hadDueTimers = hasDueTimers;
-    // The usage accumulates, because the history can omit any barrier.
-    SnapshotTimes.Builder times = clocks.getSnapshotTimes().toBuilder();
-    times.clearHeldReadUpToMillis();
+    var times =
+        SnapshotTimes.newBuilder()
+            .setHasDelayedCalls(hasDueTimers || heldEvents.getSizeBytes() > 0);
     if (heldEvents.getReadUpToLimitMillis() != Long.MAX_VALUE) {
       times.setHeldReadUpToMillis(heldEvents.getReadUpToLimitMillis());
     }
-    ProcessingTimeUsage usage = operator.getProcessingTimeUsage();
-    if (usage.isUsed() || operator.getNextProcessingTimerMillis() != Long.MAX_VALUE) {
-      times.setUsesProcessingTime(true);
-    }
-    if (usage.getMinTimerDelayMillis()
-        < (times.hasMinTimerDelayMillis() ? times.getMinTimerDelayMillis() : Long.MAX_VALUE)) {
-      times.setMinTimerDelayMillis(usage.getMinTimerDelayMillis());
-    }
-    times.setMaxTimerDelayMillis(
-        Math.max(times.getMaxTimerDelayMillis(), usage.getMaxTimerDelayMillis()));
-    recordIdlePeriod(times, wallMillis);
-    times.clearOutputWatermarkMillis();
-    if (definition.eventTime().forwardsIdleness() && !isOutputIdle) {
-      times.setOutputWatermarkMillis(forwardedWatermarkMillis);
-    }
-    clocks.setSnapshotTimes(
-        times
-            .clearRejectedItemHashes()
-            .addAllRejectedItemHashes(heldEvents.takeRejectedItemHashes())
-            .setMinProcessingTimeMillis(wallMillis)
-            .setMaxProcessingTimeMillis(wallMillis)
-            .setMaxJobTimeMillis(expiryRounding.addSnapshot(barrier, jobMillis))
-            .setMinEventTimeMillis(clocks.getEventTimeMillis())
-            .setHasDelayedCalls(hasDueTimers || heldEvents.getSizeBytes() > 0)
-            .setDelayedCallJobTimeMillis(
-                hasRunDelayedCalls
-                    ? jobMillis
-                    : clocks.getSnapshotTimes().getDelayedCallJobTimeMillis()));
-  }
-
-  /** An idle job takes no checkpoints, so the barriers around its next event are far apart (R2). */
-  private void recordIdlePeriod(SnapshotTimes.Builder times, long wallMillis) {
-    long endMillis = Math.min(firstEventMillis, wallMillis);
-    boolean wasIdle =
-        previousSnapshotMillis > 0
-            && endMillis - previousSnapshotMillis >= MIN_RECORDED_IDLE_MILLIS;
-    times
-        .setFirstEventMillis(wasIdle ? endMillis : 0)
-        .setPreviousSnapshotMillis(wasIdle ? previousSnapshotMillis : 0);
-    previousSnapshotMillis = wallMillis;
-    firstEventMillis = Long.MAX_VALUE;
+    clocks.setSnapshotTimes(times);
   }
 
   /**
@@ -461,17 +361,7 @@ final class KeyedEpoch<O> {
     if (progress.isCaughtUp() && !isInputCaughtUp) {
       memoryAccount.finishReplay();
     }
-    if (progress.isCaughtUp() && clocks.hasRegainTimes()) {
-      // The lost checkpoint had this watermark with no more input (R2).
-      // An earlier stage may now hold an event, whose output must not become late.
-      long maxMillis = progress.eventTime().heldLimitMillis();
-      advanceEventTime(Math.min(clocks.getRegainTimes().getEventTimeMillis(), maxMillis));
-    }
-    if (regainTracker != null && progress.hasPostponedOutput()) {
-      regainTracker.getReplayClock().markInputAsPostponed();
-    }
     isInputCaughtUp = progress.isCaughtUp();
-    hasAwaitedInput |= isInputCaughtUp && progress.eventTime().heldLimitMillis() != Long.MAX_VALUE;
     boolean hasLagDropped =
         readUpToNanos != Progress.NO_INPUT
             && progress.readUpToNanos() > readUpToNanos + MIN_REPORTED_LAG_DROP_NANOS;
@@ -499,39 +389,8 @@ final class KeyedEpoch<O> {
     }
   }
 
-  /** Returns whether the task has all input and has fired all timers of a lost checkpoint (R2). */
-  private boolean checkRegained() {
-    if (isInputCaughtUp && regainTracker != null) {
-      if (regainTracker.haveTimersFired(clock.getWallMillis())) {
-        heldEvents.raiseWatermarkLimits();
-        // Only now has the replay renewed every key whose next write was in time.
-        long expiredMillis = clocks.getRegainTimes().getMaxExpiredTimeMillis();
-        if (expiredMillis > clocks.getMaxExpiredTimeMillis()
-            && clocks.getEventTimeMillis() >= clocks.getRegainTimes().getEventTimeMillis()) {
-          clocks.setMaxExpiredTimeMillis(expiredMillis);
-          operator.expireKeysUpTo(expiredMillis);
-        }
-        hasPostponedOutput = regainTracker.getReplayClock().hasPostponedOutput();
-        regainTracker = null;
-        operator.finishReplay();
-        clocks.clearRegainTimes();
-        isProgressPending = true;
-      }
-      timerWaits.setAwaitedTimerMillis(
-          regainTracker == null || regainTracker.getAwaitedTimerMillis() < clock.getWallMillis()
-              ? 0
-              : regainTracker.getAwaitedTimerMillis());
-      timerWaits.setAwaitsHeldEvent(
-          regainTracker != null
-              && regainTracker.awaitsEventTimer()
-              && operator.getNextEventTimerMillis() > clocks.getEventTimeMillis());
-    }
-    // Deferred keys outlast a fallback that a restore or an upgrade has ended.
-    return isInputCaughtUp && !clocks.hasRegainTimes() && !heldEvents.hasDeferredKeys();
-  }
-
   private void forwardProgress() {
-    boolean hasRegained = checkRegained();
+    boolean hasCaughtUp = isInputCaughtUp && !heldEvents.hasDeferredKeys();
     long watermarkMillis = getOutputWatermarkMillis();
     // Tasks resume one by one. The next stage's WatermarkGate waits for those that still seem idle.
     boolean isIdle =
@@ -543,14 +402,8 @@ final class KeyedEpoch<O> {
         isIdle
             ? Math.min(inputWatermark.timerLimitMillis(), getTimerLimitMillis())
             : Watermark.NO_TIMER_LIMIT;
-    long heldLimitMillis =
-        definition.eventTime().isDeclared()
-            ? Math.max(
-                watermarkMillis, Math.min(inputWatermark.heldLimitMillis(), getHeldLimitMillis()))
-            : Long.MAX_VALUE;
     if (!isProgressPending
-        && (isCaughtUp || !hasRegained)
-        && heldLimitMillis == forwardedHeldLimitMillis
+        && (isCaughtUp || !hasCaughtUp)
         && isIdle == isOutputIdle
         && timerLimitMillis == forwardedTimerLimitMillis
         && watermarkMillis == forwardedWatermarkMillis) {
@@ -558,7 +411,6 @@ final class KeyedEpoch<O> {
     }
     forwardedWatermarkMillis = watermarkMillis;
     forwardedTimerLimitMillis = timerLimitMillis;
-    forwardedHeldLimitMillis = heldLimitMillis;
     isProgressPending = false;
     isOutputIdle = isIdle;
     operator.setOutputIdle(isIdle);
@@ -569,23 +421,14 @@ final class KeyedEpoch<O> {
                 isIdle || !definition.eventTime().isDeclared(),
                 isIdle ? inputWatermark.idleReadUpToNanos() : Watermark.NO_IDLE_SPLIT,
                 timerLimitMillis,
-                heldLimitMillis,
                 Watermark.NO_FIRST_JUMP,
                 Math.min(watermarkMillis, inputWatermark.eventMillis())),
-            hasRegained,
-            heldEventDriver.limitReadUpToNanos(readUpToNanos),
-            hasPostponedOutput));
-    if (hasRegained && !isCaughtUp) {
+            hasCaughtUp,
+            heldEventDriver.limitReadUpToNanos(readUpToNanos)));
+    if (hasCaughtUp && !isCaughtUp) {
       isCaughtUp = true;
       epoch.listener().onCaughtUp();
     }
-  }
-
-  /** A later stage can have passed this one while it was idle, before an event was held. */
-  private long getHeldLimitMillis() {
-    return definition.eventTime().forwardsIdleness() && !hasAwaitedInput
-        ? heldEvents.getAwaitedWatermarkLimit()
-        : heldEvents.getWatermarkLimit();
   }
 
   /**

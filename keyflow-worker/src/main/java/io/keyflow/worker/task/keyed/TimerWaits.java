@@ -18,23 +18,9 @@ final class TimerWaits {
   private long limitMillis = Watermark.NO_TIMER_LIMIT;
   private long limitStartNanos;
   private volatile long reportedLimitMillis = Watermark.NO_TIMER_LIMIT;
-  private volatile long awaitedTimerMillis;
-  private volatile boolean awaitsHeldEvent;
 
   TimerWaits(String stageName) {
     this.stageName = stageName;
-  }
-
-  /** Sets the processing-time timer for which a fallback waits, or 0. */
-  void setAwaitedTimerMillis(long millis) {
-    awaitedTimerMillis = millis;
-  }
-
-  /**
-   * Sets whether a fallback waits for timers that an earlier stage's held event keeps from firing.
-   */
-  void setAwaitsHeldEvent(boolean newAwaitsHeldEvent) {
-    awaitsHeldEvent = newAwaitsHeldEvent;
   }
 
   /** Records the input's watermark, before its timer limit is applied. */
@@ -54,17 +40,6 @@ final class TimerWaits {
   }
 
   Optional<WaitCondition> getWaitCondition() {
-    if (awaitsHeldEvent) {
-      return createCondition(
-          "Queries wait for windows or timers of stage '%s' that the lost checkpoint had fired, and that a held event of an earlier stage now precedes. Resolve it (see `keyflow rejected list --kind held`), or accept the latest saved checkpoint with `keyflow restore`."
-              .formatted(stageName));
-    }
-    long timerMillis = awaitedTimerMillis;
-    if (timerMillis > 0) {
-      return createCondition(
-          "Queries wait for the processing-time timers of stage '%s' up to %s, which the lost checkpoint may have fired. `keyflow restore` accepts the latest saved checkpoint instead."
-              .formatted(stageName, Instant.ofEpochMilli(timerMillis)));
-    }
     long watermarkMillis = reportedLimitMillis;
     return watermarkMillis == Watermark.NO_TIMER_LIMIT
         ? Optional.empty()
