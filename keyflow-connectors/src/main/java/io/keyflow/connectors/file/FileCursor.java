@@ -30,7 +30,7 @@ final class FileCursor {
   private final SplitPosition split;
   private final int splitIndex;
   private final EditDetector editDetector;
-  private final FileFingerprint regainFingerprint;
+  private final FileFingerprint catchUpFingerprint;
 
   /** The stored fingerprint if it ends after the start position, and otherwise an empty one. */
   private final FileFingerprint deliveredFingerprint;
@@ -53,8 +53,8 @@ final class FileCursor {
     boolean isAhead = stored.endOffset() > split.offset();
     this.fingerprint = isAhead ? FileFingerprint.EMPTY : stored;
     this.deliveredFingerprint = isAhead ? stored : FileFingerprint.EMPTY;
-    this.regainFingerprint =
-        FileFingerprint.parseFingerprint(new ResumePosition(split, start.regainFingerprint()));
+    this.catchUpFingerprint =
+        FileFingerprint.parseFingerprint(new ResumePosition(split, start.catchUpFingerprint()));
     this.editDetector = new EditDetector(budget);
     this.splitIndex = splitIndex;
     this.position = split.offset();
@@ -151,7 +151,7 @@ final class FileCursor {
               .formatted(fingerprint.endOffset() - 1));
     }
     requireUnreadLines(file, deliveredFingerprint);
-    requireUnreadLines(file, regainFingerprint);
+    requireUnreadLines(file, catchUpFingerprint);
     FileFingerprint verified = editDetector.getVerifiedFingerprint();
     if (verified != null && fingerprint.isFormatV1()) {
       fingerprint = fingerprint.withPrefixesOf(verified);

@@ -17,7 +17,7 @@ import java.util.TreeMap;
 /** Combines positions of the job's input. All functions are pure. */
 public final class InputPositions {
   /** Half of what a checkpoint's log entry has left beside the greatest number of positions. */
-  public static final int MAX_REGAIN_FINGERPRINT_BYTES = 2 << 20;
+  public static final int MAX_CATCH_UP_FINGERPRINT_BYTES = 2 << 20;
 
   private InputPositions() {}
 
@@ -72,64 +72,64 @@ public final class InputPositions {
         .getSplitsList()
         .forEach(
             split ->
-                input.addSplits(split.toBuilder().clearRegainOffset().clearRegainFingerprint()));
+                input.addSplits(split.toBuilder().clearCatchUpOffset().clearCatchUpFingerprint()));
     return input.build();
   }
 
   /** Makes the {@code restored} positions remember how far the {@code replaced} ones got (R2). */
-  static InputPosition addRegainOffsets(InputPosition restored, InputPosition replaced) {
+  static InputPosition addCatchUpOffsets(InputPosition restored, InputPosition replaced) {
     Map<SplitId, SplitPosition> replacedById = MetadataQueries.indexBySplit(replaced);
     InputPosition.Builder input = restored.toBuilder();
     for (SplitPosition.Builder position : input.getSplitsBuilderList()) {
       SplitPosition previous = replacedById.get(position.getId());
       if (previous != null && previous.getIdentity().equals(position.getIdentity())) {
-        long greatestOffset = Math.max(previous.getNextOffset(), previous.getRegainOffset());
+        long greatestOffset = Math.max(previous.getNextOffset(), previous.getCatchUpOffset());
         if (greatestOffset > position.getNextOffset()) {
-          position.setRegainOffset(Math.max(greatestOffset, position.getRegainOffset()));
+          position.setCatchUpOffset(Math.max(greatestOffset, position.getCatchUpOffset()));
         }
       }
     }
     return input.build();
   }
 
-  /** Like {@link #addRegainOffsets}, and keeps the fingerprints of the {@code lost} positions. */
+  /** Like {@link #addCatchUpOffsets}, and keeps the fingerprints of the {@code lost} positions. */
   static InputPosition applyFallback(InputPosition durable, InputPosition lost) {
     Map<SplitId, SplitPosition> lostById = MetadataQueries.indexBySplit(lost);
-    InputPosition.Builder input = addRegainOffsets(durable, lost).toBuilder();
+    InputPosition.Builder input = addCatchUpOffsets(durable, lost).toBuilder();
     long totalBytes = 0;
     for (SplitPosition.Builder position : input.getSplitsBuilderList()) {
       SplitPosition later = lostById.get(position.getId());
       if (later != null
           && later.getIdentity().equals(position.getIdentity())
           && later.getNextOffset() > position.getNextOffset()) {
-        position.setRegainFingerprint(
-            later.getRegainFingerprint().isEmpty()
+        position.setCatchUpFingerprint(
+            later.getCatchUpFingerprint().isEmpty()
                 ? later.getFingerprint()
-                : later.getRegainFingerprint());
+                : later.getCatchUpFingerprint());
       }
-      totalBytes += position.getRegainFingerprintBytes().size();
-      if (totalBytes > MAX_REGAIN_FINGERPRINT_BYTES) {
-        position.clearRegainFingerprint();
+      totalBytes += position.getCatchUpFingerprintBytes().size();
+      if (totalBytes > MAX_CATCH_UP_FINGERPRINT_BYTES) {
+        position.clearCatchUpFingerprint();
       }
     }
     return input.build();
   }
 
   /**
-   * Returns the positions after an operator's restore. One of older state must regain the {@code
+   * Returns the positions after an operator's restore. One of older state must reach the {@code
    * replaced} positions. Any other accepts the loss of all that was not saved (R2).
    */
   static InputPosition applyRestore(InputPosition restored, InputPosition replaced) {
-    InputPosition accepted = clearRegainOffsets(restored);
-    boolean isOlder = !addRegainOffsets(accepted, clearRegainOffsets(replaced)).equals(accepted);
+    InputPosition accepted = clearCatchUpOffsets(restored);
+    boolean isOlder = !addCatchUpOffsets(accepted, clearCatchUpOffsets(replaced)).equals(accepted);
     return isOlder ? applyFallback(accepted, replaced) : accepted;
   }
 
-  private static InputPosition clearRegainOffsets(InputPosition positions) {
+  private static InputPosition clearCatchUpOffsets(InputPosition positions) {
     InputPosition.Builder input = positions.toBuilder();
     input
         .getSplitsBuilderList()
-        .forEach(split -> split.clearRegainOffset().clearRegainFingerprint());
+        .forEach(split -> split.clearCatchUpOffset().clearCatchUpFingerprint());
     return input.build();
   }
 

@@ -24,24 +24,24 @@ final class ReplayPositions {
   static InputPosition applyRestore(
       InputPosition restored, InputPosition replaced, List<Replay> replays) {
     InputPosition accepted =
-        restored.getReplay().getRegainSequence() == 0
+        restored.getReplay().getCatchUpSequence() == 0
             ? restored
-            : setRegainBlock(restored, new Block(0, 0));
+            : setCatchUpBlock(restored, new Block(0, 0));
     boolean isOlder =
         ORDER.compare(getNextBlock(restored), getNextBlock(replaced)) < 0
-            || restored.getSplitsList().stream().anyMatch(SplitPosition::hasRegainOffset);
-    return isOlder ? addRegainPosition(accepted, replaced, replays) : accepted;
+            || restored.getSplitsList().stream().anyMatch(SplitPosition::hasCatchUpOffset);
+    return isOlder ? addCatchUpPosition(accepted, replaced, replays) : accepted;
   }
 
   /**
    * The restore of another cluster's state skips sequences, so the result is limited to a position
    * that reading {@code replays} reaches.
    */
-  static InputPosition addRegainPosition(
+  static InputPosition addCatchUpPosition(
       InputPosition restored, InputPosition replaced, List<Replay> replays) {
     Block greatest =
         Collections.max(
-            List.of(getNextBlock(replaced), getRegainBlock(replaced), getRegainBlock(restored)),
+            List.of(getNextBlock(replaced), getCatchUpBlock(replaced), getCatchUpBlock(restored)),
             ORDER);
     Block start = getNextBlock(restored);
     return replays.stream()
@@ -52,7 +52,7 @@ final class ReplayPositions {
         .map(sequence -> Collections.min(List.of(new Block(sequence + 1, 0), greatest), ORDER))
         .filter(end -> ORDER.compare(start, end) < 0)
         .max(ORDER)
-        .map(end -> setRegainBlock(restored, end))
+        .map(end -> setCatchUpBlock(restored, end))
         .orElse(restored);
   }
 
@@ -60,16 +60,16 @@ final class ReplayPositions {
     return new Block(input.getReplay().getSequence(), input.getReplay().getBlockIndex());
   }
 
-  private static Block getRegainBlock(InputPosition input) {
+  private static Block getCatchUpBlock(InputPosition input) {
     return new Block(
-        input.getReplay().getRegainSequence(), input.getReplay().getRegainBlockIndex());
+        input.getReplay().getCatchUpSequence(), input.getReplay().getCatchUpBlockIndex());
   }
 
-  private static InputPosition setRegainBlock(InputPosition input, Block block) {
+  private static InputPosition setCatchUpBlock(InputPosition input, Block block) {
     ReplayPosition.Builder position =
         input.getReplay().toBuilder()
-            .setRegainSequence(block.sequence())
-            .setRegainBlockIndex(block.index());
+            .setCatchUpSequence(block.sequence())
+            .setCatchUpBlockIndex(block.index());
     return input.toBuilder().setReplay(position).build();
   }
 }

@@ -48,7 +48,7 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
                   current.getInput(), current.getReplicatedCheckpoint().getInput()));
       ReplicatedCheckpoint lost = current.getReplicatedCheckpoint();
       next.setInput(
-          ReplayPositions.addRegainPosition(
+          ReplayPositions.addCatchUpPosition(
               next.getInput(), lost.getInput(), current.getOutput().getReplaysList()));
       next.setInput(InputPositions.advanceJobTime(next.getInput(), lost.getInput()));
     }

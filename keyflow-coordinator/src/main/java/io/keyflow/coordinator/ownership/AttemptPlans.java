@@ -33,7 +33,7 @@ final class AttemptPlans {
   private final Map<SplitId, SplitPosition> startPositions;
   private final Map<String, List<SplitId>> assignedSplitsBySource;
   private final long startReadUpToMillis;
-  private final boolean hasOffsetsToRegain;
+  private final boolean hasCatchUpOffsets;
 
   /**
    * With {@link #startNanos}, gives a member whose plan is late the same job time as the others.
@@ -56,9 +56,9 @@ final class AttemptPlans {
             .flatMap(member -> member.getSplitsList().stream())
             .collect(groupingBy(SplitId::getSource, TreeMap::new, toList()));
     startReadUpToMillis = MetadataQueries.getReadUpToMillis(metadata);
-    hasOffsetsToRegain =
-        startPositions.values().stream().anyMatch(SplitPosition::hasRegainOffset)
-            || startInput.getReplay().getRegainSequence() > 0;
+    hasCatchUpOffsets =
+        startPositions.values().stream().anyMatch(SplitPosition::hasCatchUpOffset)
+            || startInput.getReplay().getCatchUpSequence() > 0;
     // Every attempt from one checkpoint starts at the same job time, on every leader.
     startJobMillis =
         metadata.getCheckpointsCount() == 0
@@ -80,7 +80,7 @@ final class AttemptPlans {
         .setEpoch(context.getEpoch().value())
         .setRestoreCheckpoint(context.getMetadata().getAttempt().getRestoreCheckpoint())
         .setReadUpToMillis(startReadUpToMillis)
-        .setHasOffsetsToRegain(hasOffsetsToRegain)
+        .setHasCatchUpOffsets(hasCatchUpOffsets)
         .addAllWarmUpSplits(listWarmUpSplits(worker))
         .setInput(
             startInput.toBuilder()

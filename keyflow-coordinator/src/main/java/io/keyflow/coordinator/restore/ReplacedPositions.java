@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Finds the positions that older state must regain before it answers (R2). Every method blocks. */
+/** Finds the positions that older state must reach before it answers (R2). Every method blocks. */
 final class ReplacedPositions {
   private ReplacedPositions() {}
 
@@ -34,7 +34,7 @@ final class ReplacedPositions {
     Manifest.Builder repaired = repair.manifest().toBuilder();
     for (SplitPosition.Builder position : repaired.getInputBuilder().getSplitsBuilderList()) {
       if (!originals.contains(reduceToOffset(position.build()))) {
-        position.clearRegainOffset().clearRegainFingerprint();
+        position.clearCatchUpOffset().clearCatchUpFingerprint();
       }
     }
     return new InputRepair(repaired.build(), repair.skippedInput(), repair.droppedSplits());
@@ -53,10 +53,10 @@ final class ReplacedPositions {
       SplitPosition replaced = reachableById.get(position.getId());
       SplitPosition.Builder offset = SplitPosition.newBuilder();
       if (replaced != null && replaced.getIdentity().equals(position.getIdentity())) {
-        offset.setNextOffset(replaced.getNextOffset()).setRegainOffset(replaced.getRegainOffset());
+        offset.setNextOffset(replaced.getNextOffset()).setCatchUpOffset(replaced.getCatchUpOffset());
         if (replaced.getNextOffset() > position.getNextOffset()) {
           fingerprintBytes += replaced.getFingerprintBytes().size();
-          if (fingerprintBytes <= InputPositions.MAX_REGAIN_FINGERPRINT_BYTES) {
+          if (fingerprintBytes <= InputPositions.MAX_CATCH_UP_FINGERPRINT_BYTES) {
             offset.setFingerprint(replaced.getFingerprint());
           }
         }
@@ -68,7 +68,7 @@ final class ReplacedPositions {
 
   /**
    * Returns the start of each split of {@code reachable} that {@code restored} lacks. A later
-   * discovery would add it without a regain offset.
+   * discovery would add it without a catch-up offset.
    */
   static List<SplitPosition> listMissingStarts(
       List<SplitPosition> reachable, InputPosition restored, Map<String, Source> sources)
@@ -84,7 +84,7 @@ final class ReplacedPositions {
       SplitPosition start = starts.get(position.getId());
       if (start != null
           && start.getNextOffset()
-              < Math.max(position.getNextOffset(), position.getRegainOffset())) {
+              < Math.max(position.getNextOffset(), position.getCatchUpOffset())) {
         missing.add(start.toBuilder().setIdentity(position.getIdentity()).build());
       }
     }
@@ -105,16 +105,16 @@ final class ReplacedPositions {
   /** Describes the input that a fallback has to read again, and that its source no longer has. */
   static List<String> describeUnsavedInput(InputPosition replaced, Map<String, Source> sources)
       throws IOException {
-    if (replaced.getSplitsList().stream().noneMatch(SplitPosition::hasRegainOffset)) {
+    if (replaced.getSplitsList().stream().noneMatch(SplitPosition::hasCatchUpOffset)) {
       return List.of();
     }
     InputPosition.Builder awaited = InputPosition.newBuilder();
     for (SplitPosition split : InputMigration.movePositions(replaced, sources).getSplitsList()) {
-      if (split.getRegainOffset() > split.getNextOffset()) {
+      if (split.getCatchUpOffset() > split.getNextOffset()) {
         awaited.addSplits(
             split.toBuilder()
-                .setNextOffset(split.getRegainOffset())
-                .setFingerprint(split.getRegainFingerprint()));
+                .setNextOffset(split.getCatchUpOffset())
+                .setFingerprint(split.getCatchUpFingerprint()));
       }
     }
     return InputRepair.planRepair(Manifest.newBuilder().setInput(awaited).build(), sources)
@@ -122,14 +122,14 @@ final class ReplacedPositions {
         .getInput()
         .getSplitsList()
         .stream()
-        .filter(split -> split.getNextOffset() < split.getRegainOffset())
+        .filter(split -> split.getNextOffset() < split.getCatchUpOffset())
         .map(
             split ->
                 "source %s, split %s: it was read up to offset %d without being saved, and no longer reaches that offset"
                     .formatted(
                         split.getId().getSource(),
                         split.getId().getSplit(),
-                        split.getRegainOffset()))
+                        split.getCatchUpOffset()))
         .toList();
   }
 

@@ -16,7 +16,7 @@ final class RereadInput {
    * Returns one range for each split that moves backwards.
    *
    * @param previous the positions before the restore
-   * @param restored the positions after it, with any regain offsets
+   * @param restored the positions after it, with any catch-up offsets
    */
   static List<String> listRanges(InputPosition previous, InputPosition restored) {
     Map<SplitId, SplitPosition> restoredById = MetadataQueries.indexBySplit(restored);
@@ -30,8 +30,8 @@ final class RereadInput {
       } else if (after != null) {
         long endOffset =
             after.getIdentity().equals(before.getIdentity())
-                ? Math.max(before.getNextOffset(), after.getRegainOffset())
-                : after.getRegainOffset();
+                ? Math.max(before.getNextOffset(), after.getCatchUpOffset())
+                : after.getCatchUpOffset();
         if (endOffset > after.getNextOffset()) {
           ranges.add(prefix + "offsets %d to %d".formatted(after.getNextOffset(), endOffset - 1));
         }

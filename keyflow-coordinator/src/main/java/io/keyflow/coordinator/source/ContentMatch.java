@@ -222,7 +222,7 @@ public final class ContentMatch {
     List<SplitId> splitIds = splits.stream().map(SplitPosition::getId).toList();
     List<SplitPosition> positions = new ArrayList<>();
     for (SplitPosition position : stored) {
-      positions.add(clearUnmatchedRegainFingerprint(verifier, position, splitIds));
+      positions.add(clearUnmatchedCatchUpFingerprint(verifier, position, splitIds));
     }
     comparedSplitIds.addAll(splitIds);
     Set<SplitId> unclaimedIds = new LinkedHashSet<>(splitIds);
@@ -577,10 +577,10 @@ public final class ContentMatch {
   }
 
   /** If no split has the records that a fallback must replay, the earlier ones decide alone. */
-  private static SplitPosition clearUnmatchedRegainFingerprint(
+  private static SplitPosition clearUnmatchedCatchUpFingerprint(
       PositionVerifier verifier, SplitPosition position, List<SplitId> splitIds)
       throws IOException {
-    if (position.getRegainFingerprint().isEmpty()) {
+    if (position.getCatchUpFingerprint().isEmpty()) {
       return position;
     }
     for (SplitId split : splitIds) {
@@ -588,11 +588,11 @@ public final class ContentMatch {
         return position;
       }
     }
-    return position.toBuilder().clearRegainFingerprint().build();
+    return position.toBuilder().clearCatchUpFingerprint().build();
   }
 
   private static long getComparedOffset(SplitPosition read) {
-    return read.getRegainFingerprint().isEmpty() ? read.getNextOffset() : read.getRegainOffset();
+    return read.getCatchUpFingerprint().isEmpty() ? read.getNextOffset() : read.getCatchUpOffset();
   }
 
   private static Match matchSplit(PositionVerifier verifier, SplitPosition read, String splitName)
@@ -600,11 +600,11 @@ public final class ContentMatch {
     var position = SourceEnumerator.toConnectorPosition(read);
     Match match =
         verifier.matchSplit(new ResumePosition(position, read.getFingerprint()), splitName);
-    return match != Match.COMPLETE || read.getRegainFingerprint().isEmpty()
+    return match != Match.COMPLETE || read.getCatchUpFingerprint().isEmpty()
         ? match
         : verifier.matchSplit(
             new ResumePosition(
-                position.withOffset(read.getRegainOffset()), read.getRegainFingerprint()),
+                position.withOffset(read.getCatchUpOffset()), read.getCatchUpFingerprint()),
             splitName);
   }
 

@@ -145,22 +145,22 @@ class MetadataStateMachineTest {
   }
 
   @Test
-  void dropsRegainOffsetsAtARestoreOfTheLatestCheckpoint() {
+  void dropsCatchUpOffsetsAtARestoreOfTheLatestCheckpoint() {
     startJob();
     importPosition(1, "topic", 90);
 
-    assertThat(importPosition(2, "topic", 40).getRegainOffset()).isEqualTo(90);
-    assertThat(importPosition(3, "topic", 40).hasRegainOffset()).isFalse();
+    assertThat(importPosition(2, "topic", 40).getCatchUpOffset()).isEqualTo(90);
+    assertThat(importPosition(3, "topic", 40).hasCatchUpOffset()).isFalse();
   }
 
   @Test
   void remembersGreatestOffsetOfSameSplitAcrossRestoresOfOlderState() {
     startJob();
 
-    assertThat(importPosition(1, "topic", 90).hasRegainOffset()).isFalse();
-    assertThat(importPosition(2, "topic", 40).getRegainOffset()).isEqualTo(90);
-    assertThat(importPosition(3, "topic", 10).getRegainOffset()).isEqualTo(90);
-    assertThat(importPosition(4, "recreated-topic", 0).hasRegainOffset()).isFalse();
+    assertThat(importPosition(1, "topic", 90).hasCatchUpOffset()).isFalse();
+    assertThat(importPosition(2, "topic", 40).getCatchUpOffset()).isEqualTo(90);
+    assertThat(importPosition(3, "topic", 10).getCatchUpOffset()).isEqualTo(90);
+    assertThat(importPosition(4, "recreated-topic", 0).hasCatchUpOffset()).isFalse();
   }
 
   @Test

@@ -29,7 +29,7 @@ class ReplayPositionsTest {
     "0, 0, 9, 0, 6, 0",
     "6, 0, 9, 0, 0, 0"
   })
-  void regainsOnlyAReachablePosition(
+  void awaitsOnlyAReachablePosition(
       long sequence,
       int index,
       long replacedSequence,
@@ -37,24 +37,24 @@ class ReplayPositionsTest {
       long expectedSequence,
       int expectedIndex) {
     ReplayPosition position =
-        ReplayPositions.addRegainPosition(
+        ReplayPositions.addCatchUpPosition(
                 createInput(sequence, index), createInput(replacedSequence, replacedIndex), REPLAYS)
             .getReplay();
 
-    assertThat(position.getRegainSequence()).isEqualTo(expectedSequence);
-    assertThat(position.getRegainBlockIndex()).isEqualTo(expectedIndex);
+    assertThat(position.getCatchUpSequence()).isEqualTo(expectedSequence);
+    assertThat(position.getCatchUpBlockIndex()).isEqualTo(expectedIndex);
   }
 
   @Test
-  void onlyARestoreOfOlderStateKeepsThePositionToRegain() {
+  void onlyARestoreOfOlderStateKeepsTheCatchUpPosition() {
     InputPosition latest =
-        ReplayPositions.addRegainPosition(createInput(3, 0), createInput(6, 0), REPLAYS);
+        ReplayPositions.addCatchUpPosition(createInput(3, 0), createInput(6, 0), REPLAYS);
 
     assertThat(ReplayPositions.applyRestore(latest, latest, REPLAYS)).isEqualTo(createInput(3, 0));
     assertThat(
             ReplayPositions.applyRestore(createInput(0, 0), latest, REPLAYS)
                 .getReplay()
-                .getRegainSequence())
+                .getCatchUpSequence())
         .isEqualTo(6);
   }
 

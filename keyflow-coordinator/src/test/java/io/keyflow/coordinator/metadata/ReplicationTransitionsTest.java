@@ -89,13 +89,13 @@ class ReplicationTransitionsTest {
   }
 
   @Test
-  void fallsBackIfANewOwnerHasNoCopyAndRegainsTheReplicatedOffsets() {
+  void fallsBackIfANewOwnerHasNoCopyAndAwaitsTheReplicatedOffsets() {
     long checkpointId = replicate();
 
     startAttempt(assignKeyGroups(3, 2, 3));
 
     assertFallback(0);
-    assertThat(metadata.getInput().getSplits(0).getRegainOffset()).isEqualTo(100 * checkpointId);
+    assertThat(metadata.getInput().getSplits(0).getCatchUpOffset()).isEqualTo(100 * checkpointId);
   }
 
   @Test
@@ -110,8 +110,8 @@ class ReplicationTransitionsTest {
     replaying.getSplitsBuilder(0).setNextOffset(1).setFingerprint("nearer");
     InputPosition input = InputPositions.applyFallback(metadata.getInput(), replaying.build());
 
-    assertThat(input.getSplits(0).getRegainFingerprint()).isEqualTo("furthest");
-    assertThat(InputPositions.applyRestore(input, input).getSplits(0).getRegainFingerprint())
+    assertThat(input.getSplits(0).getCatchUpFingerprint()).isEqualTo("furthest");
+    assertThat(InputPositions.applyRestore(input, input).getSplits(0).getCatchUpFingerprint())
         .isEmpty();
   }
 
@@ -166,7 +166,7 @@ class ReplicationTransitionsTest {
     startAttempt(INITIAL);
 
     assertFallback(durableId);
-    assertThat(metadata.getInput().getSplits(0).hasRegainOffset()).isFalse();
+    assertThat(metadata.getInput().getSplits(0).hasCatchUpOffset()).isFalse();
   }
 
   @Test

@@ -77,7 +77,7 @@ class ReplicatedRecoveryTest {
             plan ->
                 plan.getReplicatedRestore().getCheckpointId() == replicatedId
                     && plan.getReplicatedRestore().getBackupsCount() == 2
-                    && !plan.getHasOffsetsToRegain());
+                    && !plan.getHasCatchUpOffsets());
     assertThat(plans.stream().flatMap(plan -> plan.getInput().getSplitsList().stream()))
         .hasSize(4)
         .allMatch(split -> split.getNextOffset() == replicatedId);
@@ -167,7 +167,7 @@ class ReplicatedRecoveryTest {
     assertThat(survivor.getLatestPlan().hasReplicatedRestore()).isFalse();
     assertThat(survivor.getLatestPlan().getInput().getSplitsList())
         .isNotEmpty()
-        .allMatch(split -> split.getNextOffset() == 0 && split.getRegainOffset() == replicatedId);
+        .allMatch(split -> split.getNextOffset() == 0 && split.getCatchUpOffset() == replicatedId);
   }
 
   @Test

@@ -32,16 +32,16 @@ class AddedSplitRestoreTest extends RestoreScenario {
   }
 
   @Test
-  void olderStateMustRegainThePositionsOfOldAndAddedSplits() throws Exception {
-    assertPositionsAreRegained(false);
+  void olderStateMustReachThePositionsOfOldAndAddedSplits() throws Exception {
+    assertPositionsAreReached(false);
   }
 
   @Test
-  void olderStateMustRegainThePositionsOfALostLog() throws Exception {
-    assertPositionsAreRegained(true);
+  void olderStateMustReachThePositionsOfALostLog() throws Exception {
+    assertPositionsAreReached(true);
   }
 
-  private void assertPositionsAreRegained(boolean isLogLost) throws Exception {
+  private void assertPositionsAreReached(boolean isLogLost) throws Exception {
     cluster.writeSavepoint("savepoint");
     services.addSplit();
     cluster.startNextTerm();
@@ -54,8 +54,8 @@ class AddedSplitRestoreTest extends RestoreScenario {
 
     assertThat(cluster.getMetadata().getInput().getSplitsList())
         .allMatch(split -> split.getNextOffset() == 0)
-        .map(SplitPosition::getRegainOffset)
-        .as("regain offsets")
+        .map(SplitPosition::getCatchUpOffset)
+        .as("catch-up offsets")
         .containsExactly(20L, 20L);
   }
 

@@ -18,8 +18,8 @@ class ReplacedPositionsTest {
 
   @ParameterizedTest
   @CsvSource({",5,10,0", "savepoint,5,5,10", "savepoint,15,10,0"})
-  void regainsNothingBeyondTheEndOfATruncatedSplit(
-      String uri, long savedOffset, long expectedOffset, long expectedRegainOffset)
+  void awaitsNothingBeyondTheEndOfATruncatedSplit(
+      String uri, long savedOffset, long expectedOffset, long expectedCatchUpOffset)
       throws Exception {
     var source = new ModelSource(/* hasFiles= */ false);
     ModelSource.Split split = addSplit(source, "0");
@@ -33,7 +33,7 @@ class ReplacedPositionsTest {
 
     SplitPosition position = cluster.getMetadata().getInput().getSplits(0);
     assertThat(position.getNextOffset()).isEqualTo(expectedOffset);
-    assertThat(position.getRegainOffset()).isEqualTo(expectedRegainOffset);
+    assertThat(position.getCatchUpOffset()).isEqualTo(expectedCatchUpOffset);
   }
 
   @Test
@@ -70,7 +70,7 @@ class ReplacedPositionsTest {
 
   @ParameterizedTest
   @CsvSource({"20,replaced", "10,''"})
-  void regainsTheFingerprintOfASplitThatStillHasItsRecords(int eventCount, String expected)
+  void awaitsTheFingerprintOfASplitThatStillHasItsRecords(int eventCount, String expected)
       throws Exception {
     var source = new ModelSource(/* hasFiles= */ true);
     ModelSource.Split split = addSplit(source, "log");
@@ -86,7 +86,7 @@ class ReplacedPositionsTest {
 
     cluster.restoreState(RestoreScenario.requestSavepoint("savepoint", true));
 
-    assertThat(cluster.getMetadata().getInput().getSplits(0).getRegainFingerprint())
+    assertThat(cluster.getMetadata().getInput().getSplits(0).getCatchUpFingerprint())
         .isEqualTo(expected);
   }
 
@@ -98,7 +98,7 @@ class ReplacedPositionsTest {
     cluster.completeCheckpoint(5, "alerts");
     cluster.process.killProcess();
     var log = cluster.getMetadata().toBuilder();
-    log.getInputBuilder().getSplitsBuilder(0).setRegainOffset(30);
+    log.getInputBuilder().getSplitsBuilder(0).setCatchUpOffset(30);
     cluster = new RestoreFixture(services, "first", "store", log.build(), Map.of());
 
     assertThat(cluster.restoreState(RestoreScenario.LATEST).skippedInput())
@@ -109,7 +109,7 @@ class ReplacedPositionsTest {
 
   @ParameterizedTest
   @CsvSource({"20,0", "21,1"})
-  void looksForUnsavedInputUnderTheNewNameOfARotatedFile(long regainOffset, int expectedCount)
+  void looksForUnsavedInputUnderTheNewNameOfARotatedFile(long catchUpOffset, int expectedCount)
       throws Exception {
     var source = new ModelSource(/* hasFiles= */ true);
     addSplit(source, "log");
@@ -117,7 +117,7 @@ class ReplacedPositionsTest {
     cluster.completeCheckpoint(5, "alerts");
     cluster.process.killProcess();
     var log = cluster.getMetadata().toBuilder();
-    log.getInputBuilder().getSplitsBuilder(0).setRegainOffset(regainOffset);
+    log.getInputBuilder().getSplitsBuilder(0).setCatchUpOffset(catchUpOffset);
     source.splitsByName.put("log.1", source.getSplit("log"));
     source.splitsByName.put("log", new ModelSource.Split("other identity"));
 

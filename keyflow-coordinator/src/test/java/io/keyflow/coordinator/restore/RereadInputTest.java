@@ -17,7 +17,7 @@ class RereadInputTest {
             .addSplits(createPosition("c", 50));
     var restored =
         InputPosition.newBuilder()
-            .addSplits(createPosition("a", 100).setRegainOffset(200))
+            .addSplits(createPosition("a", 100).setCatchUpOffset(200))
             .addSplits(createPosition("b", 7));
 
     assertThat(RereadInput.listRanges(previous.build(), restored.build()))
@@ -27,7 +27,7 @@ class RereadInputTest {
   }
 
   @Test
-  void needsNoRegainOffsetForASplitOfTheSameIdentity() {
+  void needsNoCatchUpOffsetForASplitOfTheSameIdentity() {
     var previous =
         InputPosition.newBuilder()
             .addSplits(createPosition("a", 200))

@@ -569,7 +569,7 @@ class FileRotationTest implements RecordHandler {
     }
     assertEventsAreReadOnce();
     assertThat(input.getSplitsList())
-        .filteredOn(SplitPosition::hasRegainOffset)
+        .filteredOn(SplitPosition::hasCatchUpOffset)
         .extracting(split -> split.getId().getSplit())
         .containsExactly("log.1");
   }
@@ -894,8 +894,8 @@ class FileRotationTest implements RecordHandler {
     readDirectory();
     durable
         .getSplitsBuilder(0)
-        .setRegainOffset(input.getSplits(0).getNextOffset())
-        .setRegainFingerprint(input.getSplits(0).getFingerprint());
+        .setCatchUpOffset(input.getSplits(0).getNextOffset())
+        .setCatchUpFingerprint(input.getSplits(0).getFingerprint());
     input = durable.build();
     readEvents.clear();
   }
@@ -905,7 +905,7 @@ class FileRotationTest implements RecordHandler {
         new io.keyflow.api.connector.SplitPosition(
             split.getId().getSplit(), split.getIdentity(), split.getNextOffset()),
         split.getFingerprint(),
-        split.getRegainFingerprint());
+        split.getCatchUpFingerprint());
   }
 
   private void writeFile(String name, String header, int eventCount) throws IOException {

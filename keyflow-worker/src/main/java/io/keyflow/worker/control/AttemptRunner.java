@@ -107,7 +107,7 @@ final class AttemptRunner {
         progress.assignment.getWorkersCount());
     deathMonitor.startAttempt(progress);
     if (progress.workerIndex >= 0) {
-      catchUpGate.startAttempt(plan.getHasOffsetsToRegain());
+      catchUpGate.startAttempt(plan.getHasCatchUpOffsets());
     } else {
       catchUpGate.cancelWait();
     }

@@ -8,7 +8,7 @@ import java.time.Duration;
  * Decides when this worker answers queries again in a recovery (R2). It does so at once if it has
  * the catch-up markers and a lag under {@code source.catch-up-lag}. With {@code
  * source.serve-while-behind}, the lag is awaited for only {@link #TIMEOUT}, from when every member
- * has its state and the replay has reached any regain offsets. Those offsets have no timeout.
+ * has its state and the replay has reached any catch-up offsets. Those offsets have no timeout.
  *
  * <p>Thread ownership: the control thread.
  */
@@ -27,7 +27,7 @@ final class CatchUpGate {
   private final Runnable openListener;
   private long markerNanos = NOT_YET;
   private long jobRestoredNanos = NOT_YET;
-  private boolean hasOffsetsToRegain;
+  private boolean hasCatchUpOffsets;
 
   private boolean isWaiting;
   private boolean isCheckScheduled;
@@ -39,10 +39,10 @@ final class CatchUpGate {
     this.openListener = openListener;
   }
 
-  /** Without offsets to regain, the timeout does not wait for markers that follow a backlog. */
-  void startAttempt(boolean newHasOffsetsToRegain) {
+  /** Without catch-up offsets, the timeout does not wait for markers that follow a backlog. */
+  void startAttempt(boolean newHasCatchUpOffsets) {
     isWaiting = true;
-    hasOffsetsToRegain = newHasOffsetsToRegain;
+    hasCatchUpOffsets = newHasCatchUpOffsets;
     markerNanos = NOT_YET;
     jobRestoredNanos = NOT_YET;
   }
@@ -74,7 +74,7 @@ final class CatchUpGate {
       return;
     }
     boolean hasMarkers = markerNanos != NOT_YET;
-    boolean hasTimedOut = hasTimedOutSince(hasOffsetsToRegain ? markerNanos : jobRestoredNanos);
+    boolean hasTimedOut = hasTimedOutSince(hasCatchUpOffsets ? markerNanos : jobRestoredNanos);
     if ((hasTimedOut && config.serveWhileBehind())
         || (hasMarkers
             && context.dataflow().sampleCatchUp().lagMillis() < config.catchUpLag().toMillis())) {

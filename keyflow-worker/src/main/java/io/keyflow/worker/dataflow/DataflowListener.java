@@ -28,7 +28,7 @@ public interface DataflowListener {
   void onSourcesPositioned(AttemptId attempt);
 
   /**
-   * Every keyed task has the catch-up marker of every source: the logged positions are regained
+   * Every keyed task has the catch-up marker of every source: the logged positions are reached
    * (R2).
    */
   void onCaughtUp(AttemptId attempt);

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a recovery waits for, and what it reads meanwhile (R2). */
 class DataflowCatchUpTest {
-  private static final int REGAIN_OFFSET = 100;
+  private static final int CATCH_UP_OFFSET = 100;
   private static final int SPLIT_EVENT_COUNT = 1000;
 
   /** With 12 splits, the unreadable one shares its task with two others. */
@@ -23,7 +23,7 @@ class DataflowCatchUpTest {
   void leavesTheRemainingMemoryToASplitThatStillReplays(int splitCount) {
     try (var cluster = new TestCluster(splitCount, 1).startJob(new CountingJob(), 2, Map.of())) {
       cluster.takeCheckpoint();
-      cluster.saved.setRegainOffset(REGAIN_OFFSET);
+      cluster.saved.setCatchUpOffset(CATCH_UP_OFFSET);
       cluster.workers.forEach(
           worker -> worker.memory.limits = new MemoryLimits(Long.MAX_VALUE, 1 << 20, "the cgroup"));
       cluster.source.stallSplit(0);
@@ -37,7 +37,7 @@ class DataflowCatchUpTest {
 
       assertThat(cluster.sumCounts(0))
           .isEqualTo(cluster.saved.sumOffsets())
-          .isBetween((splitCount - 1L) * REGAIN_OFFSET, 2L * splitCount * REGAIN_OFFSET);
+          .isBetween((splitCount - 1L) * CATCH_UP_OFFSET, 2L * splitCount * CATCH_UP_OFFSET);
       cluster.source.resumeSplit(0);
       cluster.waitUntilCaughtUp();
       assertThat(cluster.sumCounts(0)).isEqualTo((long) splitCount * SPLIT_EVENT_COUNT);
@@ -52,7 +52,7 @@ class DataflowCatchUpTest {
       cluster.source.setPollSize(SPLIT_EVENT_COUNT, /* endsPollsOnRequest= */ true);
       cluster.startJob(job -> defineSlowJob(job, cluster), 1, Map.of());
       cluster.takeCheckpoint();
-      cluster.saved.setRegainOffset(1);
+      cluster.saved.setCatchUpOffset(1);
       cluster.startAttempt(cluster.workers);
       for (int index = 0; index < splitCount + SPLIT_EVENT_COUNT; index++) {
         appendEvent(cluster, index < splitCount ? index : 0);
@@ -68,10 +68,10 @@ class DataflowCatchUpTest {
   }
 
   @Test
-  void waitsForASplitThatReportsAnEndBeforeItsRegainOffset() {
+  void waitsForASplitThatReportsAnEndBeforeItsCatchUpOffset() {
     try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 1, Map.of())) {
       cluster.takeCheckpoint();
-      cluster.saved.setRegainOffset(1);
+      cluster.saved.setCatchUpOffset(1);
       cluster.startAttempt(cluster.workers);
 
       cluster.advanceMillis(5000);

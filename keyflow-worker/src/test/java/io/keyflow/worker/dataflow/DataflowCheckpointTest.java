@@ -180,12 +180,12 @@ record DataflowCheckpointTest(String exchange) {
   }
 
   @Test
-  void reportsNoCatchUpUntilSplitsHaveRegainedTheLoggedOffsets() {
+  void reportsNoCatchUpUntilSplitsHaveReachedTheLoggedOffsets() {
     try (TestCluster cluster = startCluster(1)) {
       appendEvents(cluster, EVENT_COUNT);
       cluster.source.setFailure(new IOException("prevents the replay"));
       cluster.takeCheckpoint();
-      cluster.saved.setRegainOffset(300);
+      cluster.saved.setCatchUpOffset(300);
       cluster.startAttempt(cluster.workers);
       cluster.advanceMillis(5000);
       assertThat(cluster.workers).noneMatch(worker -> worker.caughtUpAttempt == cluster.attempt);

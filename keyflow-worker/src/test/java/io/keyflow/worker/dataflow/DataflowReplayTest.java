@@ -163,7 +163,7 @@ class DataflowReplayTest {
           cluster.waitForSnapshots(cluster.triggerCheckpoint(cluster.members));
         }
       }
-      cluster.saved.setRegainOffset(1);
+      cluster.saved.setCatchUpOffset(1);
       decodedEventCount = 0;
 
       for (int count = 0; count < 2; count++) {

@@ -95,7 +95,7 @@ class RejectedRecordReplayTest {
     try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, Map.of())) {
       addReplay(Collections.nCopies(3, createSourceRecord(new Event(KEY, KEY, 0).toJson())));
       cluster.takeCheckpoint();
-      cluster.saved.setRegainReplayBlock(2, 0);
+      cluster.saved.setCatchUpReplayBlock(2, 0);
       for (int round = 0; round < 2; round++) {
         cluster.startAttempt(cluster.workers);
         cluster.advanceMillis(5000);
@@ -108,7 +108,7 @@ class RejectedRecordReplayTest {
 
       assertThat(cluster.readCount(0, KEY)).isEqualTo(3);
       cluster.takeCheckpoint();
-      assertThat(cluster.saved.getReplayPosition().getRegainSequence()).isZero();
+      assertThat(cluster.saved.getReplayPosition().getCatchUpSequence()).isZero();
     }
   }
 

@@ -49,11 +49,11 @@ final class SavedCheckpoints {
     return clocks.get(stage);
   }
 
-  void setRegainReplayBlock(long sequence, int blockIndex) {
+  void setCatchUpReplayBlock(long sequence, int blockIndex) {
     replayPosition =
         replayPosition.toBuilder()
-            .setRegainSequence(sequence)
-            .setRegainBlockIndex(blockIndex)
+            .setCatchUpSequence(sequence)
+            .setCatchUpBlockIndex(blockIndex)
             .build();
   }
 
@@ -62,15 +62,15 @@ final class SavedCheckpoints {
     clocks.replaceAll((_, stage) -> stage.toBuilder().clearSnapshotTimes().build());
   }
 
-  void setRegainOffset(long offset) {
-    positions.replaceAll((_, position) -> position.toBuilder().setRegainOffset(offset).build());
+  void setCatchUpOffset(long offset) {
+    positions.replaceAll((_, position) -> position.toBuilder().setCatchUpOffset(offset).build());
   }
 
   void addLostPositions(InputPosition lost) {
     for (SplitPosition split : lost.getSplitsList()) {
-      long offset = Math.max(split.getNextOffset(), split.getRegainOffset());
+      long offset = Math.max(split.getNextOffset(), split.getCatchUpOffset());
       positions.compute(
-          split.getId(), (_, position) -> position.toBuilder().setRegainOffset(offset).build());
+          split.getId(), (_, position) -> position.toBuilder().setCatchUpOffset(offset).build());
     }
   }
 

@@ -164,7 +164,7 @@ final class KeyedEpoch<O> {
     }
     PauseRequest pauseRequest = output.getPauseRequest();
     boolean areTimersPaused = pauseRequest.includesRequest(PauseRequest.TIMERS);
-    // A recovery must regain its input before it serves, so the limit does not apply until then.
+    // A recovery must replay its input before it serves, so the limit does not apply until then.
     boolean isAtHeldLimit = isCaughtUp && task.isAtHeldLimit(heldEvents.getSizeBytes());
     input.setPauseRequest(
         pauseRequest

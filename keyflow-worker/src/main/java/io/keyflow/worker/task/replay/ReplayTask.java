@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Feeds the job the rejected records that an operator replays. It is a producer of every stage, and
- * holds back no watermark, and a recovery only until its regain position (R2). It runs on the
+ * holds back no watermark, and a recovery only until its catch-up position (R2). It runs on the
  * attempt's first worker only.
  *
  * <p>Invariant: at a barrier, exactly the blocks before the task's position are in its output.
@@ -205,14 +205,14 @@ public final class ReplayTask extends MailboxTask {
     }
 
     private void writeProgress() {
-      boolean hasRegained =
-          position.getSequence() > position.getRegainSequence()
-              || (position.getSequence() == position.getRegainSequence()
-                  && position.getBlockIndex() >= position.getRegainBlockIndex());
-      if (hasRegained) {
-        position = position.toBuilder().clearRegainSequence().clearRegainBlockIndex().build();
+      boolean hasReachedCatchUpOffset =
+          position.getSequence() > position.getCatchUpSequence()
+              || (position.getSequence() == position.getCatchUpSequence()
+                  && position.getBlockIndex() >= position.getCatchUpBlockIndex());
+      if (hasReachedCatchUpOffset) {
+        position = position.toBuilder().clearCatchUpSequence().clearCatchUpBlockIndex().build();
       }
-      output.writeProgress(new Progress(Watermark.NONE, hasRegained, Progress.NO_INPUT));
+      output.writeProgress(new Progress(Watermark.NONE, hasReachedCatchUpOffset, Progress.NO_INPUT));
     }
 
     void startReading(List<Replay> pendingReplays, CheckpointStore replayStore) {
@@ -269,7 +269,7 @@ public final class ReplayTask extends MailboxTask {
               .setSequence(block.isLast() ? readSequence + 1 : readSequence)
               .setBlockIndex(block.isLast() ? 0 : start.getBlockIndex() + 1)
               .build();
-      if (position.getRegainSequence() > 0) {
+      if (position.getCatchUpSequence() > 0) {
         writeProgress();
       }
       if (block.isLast()) {

@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /**
  * Follows how far the splits of one source task and attempt are behind their input (Q3), and
- * whether they have regained the logged positions (R2). It never waits for the source.
+ * whether they have reached the logged positions (R2). It never waits for the source.
  *
  * <p>Invariant: in a recovery, a split counts as more than {@code source.catch-up-lag} behind, on
  * every worker's clock, until the task has passed an end that was observed in this attempt. So a
@@ -25,18 +25,18 @@ final class CatchUpTracker {
   private static final class TrackedSplit {
     final SplitState state;
     final SplitLag lag;
-    final long regainOffset;
+    final long catchUpOffset;
     long endOffset = -1;
 
-    TrackedSplit(SplitState state, SplitLag lag, long regainOffset) {
+    TrackedSplit(SplitState state, SplitLag lag, long catchUpOffset) {
       this.state = state;
       this.lag = lag;
-      this.regainOffset = regainOffset;
+      this.catchUpOffset = catchUpOffset;
     }
 
     /** A lower end does not count: a new partition leader's high watermark can be behind. */
-    boolean hasRegainedPosition() {
-      return state.getNextOffset() >= regainOffset;
+    boolean hasReachedCatchUpOffset() {
+      return state.getNextOffset() >= catchUpOffset;
     }
   }
 
@@ -70,28 +70,28 @@ final class CatchUpTracker {
           new TrackedSplit(
               states.get(index),
               lag,
-              position.hasRegainOffset() ? position.getRegainOffset() : Long.MIN_VALUE));
+              position.hasCatchUpOffset() ? position.getCatchUpOffset() : Long.MIN_VALUE));
     }
     splits.forEach(this::addRecordTime);
     lagRecordCountNanos = splits.isEmpty() ? Progress.NO_INPUT : Progress.UNKNOWN_TIME;
   }
 
-  boolean hasRegainedPositions() {
-    return splits.stream().allMatch(TrackedSplit::hasRegainedPosition);
+  boolean hasReachedCatchUpOffsets() {
+    return splits.stream().allMatch(TrackedSplit::hasReachedCatchUpOffset);
   }
 
-  /** Returns the indexes of the splits that are before their regain offsets. */
-  int[] listRegainingSplits() {
+  /** Returns the indexes of the splits that are before their catch-up offsets. */
+  int[] listSplitsInCatchUp() {
     return IntStream.range(0, splits.size())
-        .filter(index -> !splits.get(index).hasRegainedPosition())
+        .filter(index -> !splits.get(index).hasReachedCatchUpOffset())
         .toArray();
   }
 
-  /** Returns whether a split past its regain offset is not read up to {@code cutoffNanos}. */
+  /** Returns whether a split past its catch-up offset is not read up to {@code cutoffNanos}. */
   boolean hasNewInputBacklog(long cutoffNanos) {
     return splits.stream()
         .anyMatch(
-            split -> split.hasRegainedPosition() && split.lag.getReadUpToNanos() < cutoffNanos);
+            split -> split.hasReachedCatchUpOffset() && split.lag.getReadUpToNanos() < cutoffNanos);
   }
 
   /** Returns whether the task has passed an end of each split that it observed in this epoch. */
@@ -143,16 +143,16 @@ final class CatchUpTracker {
   SourceLag measureLag() {
     long readUpToNanos = Progress.NO_INPUT;
     BlockingSplit blockingSplit = null;
-    BlockingSplit regainingSplit = null;
+    BlockingSplit catchUpSplit = null;
     for (TrackedSplit split : splits) {
       long offset = split.state.getNextOffset();
-      long targetOffset = split.hasRegainedPosition() ? split.endOffset : split.regainOffset;
+      long targetOffset = split.hasReachedCatchUpOffset() ? split.endOffset : split.catchUpOffset;
       if (offset < targetOffset
           && (blockingSplit == null || split.lag.getReadUpToNanos() < readUpToNanos)) {
         blockingSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
       }
-      if (regainingSplit == null && !split.hasRegainedPosition()) {
-        regainingSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
+      if (catchUpSplit == null && !split.hasReachedCatchUpOffset()) {
+        catchUpSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
       }
       readUpToNanos = Math.min(readUpToNanos, split.lag.getReadUpToNanos());
     }
@@ -160,7 +160,7 @@ final class CatchUpTracker {
         lagRecordCount,
         lagRecordCountNanos,
         readUpToNanos,
-        regainingSplit == null ? blockingSplit : regainingSplit);
+        catchUpSplit == null ? blockingSplit : catchUpSplit);
   }
 
   /** Returns the splits' positions, with what a later attempt needs to know of their lag. */
@@ -178,8 +178,8 @@ final class CatchUpTracker {
       } else {
         position.setUnreadSinceMillis(boundMillis);
       }
-      if (split.hasRegainedPosition()) {
-        position.clearRegainOffset().clearRegainFingerprint();
+      if (split.hasReachedCatchUpOffset()) {
+        position.clearCatchUpOffset().clearCatchUpFingerprint();
       }
       positions.add(position.build());
     }

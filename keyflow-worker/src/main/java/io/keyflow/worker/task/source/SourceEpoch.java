@@ -78,7 +78,7 @@ final class SourceEpoch<T> {
 
   private int activeSplitCount;
 
-  /** Whether a split has reached its regain offset, or has none. */
+  /** Whether a split has reached its catch-up offset, or has none. */
   private boolean readsNewInput;
 
   /** The keyed records sent since {@link #readsNewInput} holds. */
@@ -232,27 +232,27 @@ final class SourceEpoch<T> {
 
   /**
    * Returns the indexes of the only splits that may be read, or null for all. Until the whole job
-   * has regained its positions, new input is limited to that of one queue, because its state would
+   * has reached its positions, new input is limited to that of one queue, because its state would
    * take the memory that the replay needs (R2, L9). A backlog of new input also waits for this
    * task's own replay, because a reader may deliver all of it before another split's next record.
    */
   private int @Nullable [] selectReplayingSplits() {
     if (output.getPauseRequest() == PauseRequest.NEW_INPUT && deferredSnapshot == null) {
-      return catchUp.listRegainingSplits();
+      return catchUp.listSplitsInCatchUp();
     }
     if (!epoch.isRecovery() || !epoch.memoryQuota().isReplaying() || deferredSnapshot != null) {
       return null;
     }
-    int[] regainingIndexes = catchUp.listRegainingSplits();
-    readsNewInput = regainingIndexes.length < splits.size();
+    int[] catchUpIndexes = catchUp.listSplitsInCatchUp();
+    readsNewInput = catchUpIndexes.length < splits.size();
     long cutoffNanos = clock.getElapsedNanos() - MAX_SHARED_REPLAY_NANOS;
     boolean isReplayDelayed =
-        regainingIndexes.length > 0
+        catchUpIndexes.length > 0
             && positionedNanos < cutoffNanos
             && catchUp.hasNewInputBacklog(cutoffNanos);
     return isReplayDelayed
             || newInputBytes > epoch.memoryQuota().getMaxQueueBytes() / definition.taskCount()
-        ? regainingIndexes
+        ? catchUpIndexes
         : null;
   }
 
@@ -392,7 +392,7 @@ final class SourceEpoch<T> {
         .map(
             split ->
                 replayEnds.getOrDefault(split.getId(), split.prepareSeek()).toBuilder()
-                    .setRegainFingerprint(split.getStartPosition().getRegainFingerprint())
+                    .setCatchUpFingerprint(split.getStartPosition().getCatchUpFingerprint())
                     .build())
         .map(SplitState::toResumePosition)
         .toList();
@@ -403,7 +403,7 @@ final class SourceEpoch<T> {
       requireNonNull(splitsById.get(end.getId())).advanceTo(end);
     }
     status.setLag(catchUp.measureLag());
-    if (!isCaughtUp && catchUp.hasRegainedPositions()) {
+    if (!isCaughtUp && catchUp.hasReachedCatchUpOffsets()) {
       writeProgress(); // The marker must not wait for a poll, which can fail.
     }
     return Tasklet.RUN_AGAIN;
@@ -484,7 +484,7 @@ final class SourceEpoch<T> {
     status.setEventTimeWaitCause(
         checksSplitList ? task.getUnassignedSplits().findWaitCause() : null);
     boolean wasCaughtUp = isCaughtUp;
-    isCaughtUp |= catchUp.hasRegainedPositions();
+    isCaughtUp |= catchUp.hasReachedCatchUpOffsets();
     output.writeProgress(
         new Progress(
             checksSplitList

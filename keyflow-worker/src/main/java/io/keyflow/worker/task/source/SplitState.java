@@ -69,7 +69,7 @@ final class SplitState {
         new io.keyflow.api.connector.SplitPosition(
             position.getId().getSplit(), position.getIdentity(), position.getNextOffset()),
         position.getFingerprint(),
-        position.getRegainFingerprint());
+        position.getCatchUpFingerprint());
   }
 
   /** Keeps the identity and the fingerprint that the reader had at {@link #getNextOffset}. */
