@@ -1,5 +1,9 @@
 package io.keyflow.operators;
 
+import io.keyflow.operators.call.CallGuard;
+import io.keyflow.operators.call.CallTimeoutException;
+import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;

@@ -3,6 +3,8 @@ package io.keyflow.operators;
 import io.keyflow.api.evolution.StageMigration;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.StageNode;
+import io.keyflow.operators.call.CallGuard;
+import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.store.StoreFactory;

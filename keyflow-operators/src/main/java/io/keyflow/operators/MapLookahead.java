@@ -3,6 +3,7 @@ package io.keyflow.operators;
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.state.MapStateDescriptor;
+import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.state.store.KeyedStore;
 import io.keyflow.state.store.MapEntryPrefetcher;
 import java.util.Arrays;

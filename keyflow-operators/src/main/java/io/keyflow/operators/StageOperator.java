@@ -4,6 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.call.CallGuard;
+import io.keyflow.operators.call.CallTimeoutException;
+import io.keyflow.operators.call.FunctionCaller;
+import io.keyflow.operators.call.FunctionContext;
+import io.keyflow.operators.call.TimerLoopDetector;
+import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.operators.held.HeldItem;
+import io.keyflow.operators.held.HeldKeys;
+import io.keyflow.operators.record.OperatorOutput;
+import io.keyflow.operators.record.RecordLayout;
+import io.keyflow.operators.record.RecordMetadata;
+import io.keyflow.operators.view.StageViewReader;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotRequest;
@@ -20,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Thread ownership: see {@link KeyedOperator}.
  */
-final class StageOperator<O> implements KeyedOperator {
+public final class StageOperator<O> implements KeyedOperator {
   private static final int MAX_TIMERS_PER_CALL = 1024;
 
   /** A periodic timer whose call takes longer than its period is always due. */
@@ -311,7 +324,7 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   /** A source that does not know its epoch's job time yet leaves the stamp to this task (K6). */
-  void readMetadata(byte[] batch, int start, RecordMetadata metadata) {
+  public void readMetadata(byte[] batch, int start, RecordMetadata metadata) {
     RecordLayout.readMetadata(batch, start, metadata);
     metadata.advanceSourceTimestamp(jobTimeMillis);
   }
@@ -338,7 +351,7 @@ final class StageOperator<O> implements KeyedOperator {
   }
 
   /** Moves the due timers of a held key to its held items. */
-  void holdDueTimers(GroupedKey key) {
+  public void holdDueTimers(GroupedKey key) {
     boolean hasHeldTimer;
     do {
       hasHeldTimer = fireDueTimer(key, processingTime);
@@ -413,19 +426,19 @@ final class StageOperator<O> implements KeyedOperator {
     return new GroupedKey(caller.getTransaction().getKeyGroup(), caller.getTransaction().getKey());
   }
 
-  FunctionCaller<O> getCaller() {
+  public FunctionCaller<O> getCaller() {
     return caller;
   }
 
-  TimerLoopDetector getTimerLoops() {
+  public TimerLoopDetector getTimerLoops() {
     return timerLoops;
   }
 
-  long getJobTimeMillis() {
+  public long getJobTimeMillis() {
     return jobTimeMillis;
   }
 
-  HeldItem.Clocks getClocks() {
+  public HeldItem.Clocks getClocks() {
     return new HeldItem.Clocks(watermark, store.getSourceTime(), processingTime);
   }
 
@@ -433,7 +446,7 @@ final class StageOperator<O> implements KeyedOperator {
    * Gives the caller the stage's times. It first replaces one whose buffers {@code failure} may
    * have left inconsistent or large.
    */
-  void resetCaller(@Nullable Throwable failure) {
+  public void resetCaller(@Nullable Throwable failure) {
     if (FunctionCaller.needsReplacementAfter(failure)) {
       caller =
           new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard(), timerLoops);

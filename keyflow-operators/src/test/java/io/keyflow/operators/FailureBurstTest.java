@@ -2,6 +2,7 @@ package io.keyflow.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.operators.held.HeldEvents;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -8,6 +8,7 @@ import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.MapStateDescriptor;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotMode;
 import io.keyflow.state.StateSnapshot;

@@ -9,6 +9,7 @@ import io.keyflow.api.function.KeyedFunction;
 import io.keyflow.api.state.ListStateDescriptor;
 import io.keyflow.api.state.ValueStateDescriptor;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.view.KeyHeldException;
 import io.keyflow.state.SnapshotMode;
 import java.time.Duration;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.keyflow.server;
 
-import io.keyflow.operators.HeapExhaustion;
+import io.keyflow.operators.call.HeapExhaustion;
 import io.keyflow.server.config.KeyflowConfig;
 import io.keyflow.worker.WorkerJob;
 import io.keyflow.worker.WorkerNode;

@@ -10,7 +10,8 @@ package io.keyflow.api.connector;
  * @param catchUpFingerprint a fingerprint from a later offset, up to which the records are being
  *     read again; empty if there is none. A reader can use it to refuse other records.
  */
-public record ResumePosition(SplitPosition position, String fingerprint, String catchUpFingerprint) {
+public record ResumePosition(
+    SplitPosition position, String fingerprint, String catchUpFingerprint) {
   /** Creates a position without a {@code catchUpFingerprint}. */
   public ResumePosition(SplitPosition position, String fingerprint) {
     this(position, fingerprint, "");

@@ -53,7 +53,9 @@ final class ReplacedPositions {
       SplitPosition replaced = reachableById.get(position.getId());
       SplitPosition.Builder offset = SplitPosition.newBuilder();
       if (replaced != null && replaced.getIdentity().equals(position.getIdentity())) {
-        offset.setNextOffset(replaced.getNextOffset()).setCatchUpOffset(replaced.getCatchUpOffset());
+        offset
+            .setNextOffset(replaced.getNextOffset())
+            .setCatchUpOffset(replaced.getCatchUpOffset());
         if (replaced.getNextOffset() > position.getNextOffset()) {
           fingerprintBytes += replaced.getFingerprintBytes().size();
           if (fingerprintBytes <= InputPositions.MAX_CATCH_UP_FINGERPRINT_BYTES) {

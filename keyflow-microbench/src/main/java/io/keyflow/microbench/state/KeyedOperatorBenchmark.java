@@ -2,7 +2,7 @@ package io.keyflow.microbench.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.state.SnapshotMode;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;

@@ -2,13 +2,13 @@ package io.keyflow.microbench.state;
 
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.time.TimeDomain;
-import io.keyflow.operators.KeyedFunctionException;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.KeyedOperatorFactory;
-import io.keyflow.operators.OperatorOutput;
-import io.keyflow.operators.RecordLayout;
-import io.keyflow.operators.RecordMetadata;
-import io.keyflow.operators.RejectedEvent;
+import io.keyflow.operators.record.KeyedFunctionException;
+import io.keyflow.operators.record.OperatorOutput;
+import io.keyflow.operators.record.RecordLayout;
+import io.keyflow.operators.record.RecordMetadata;
+import io.keyflow.operators.record.RejectedEvent;
 import io.keyflow.routing.KeyGroups;
 import java.util.SplittableRandom;
 

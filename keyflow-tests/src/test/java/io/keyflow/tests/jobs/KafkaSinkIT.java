@@ -12,7 +12,7 @@ import io.keyflow.api.connector.SinkPublisher;
 import io.keyflow.api.format.TopicRecord;
 import io.keyflow.cli.local.KafkaBroker;
 import io.keyflow.connectors.kafka.KafkaSink;
-import io.keyflow.operators.SinkEdgeWriter;
+import io.keyflow.operators.record.SinkEdgeWriter;
 import io.keyflow.tests.connectors.SinkContract;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,8 +2,8 @@ package io.keyflow.tests.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.operators.CallGuard;
-import io.keyflow.operators.CallTimeoutException;
+import io.keyflow.operators.call.CallGuard;
+import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.runtime.config.Settings;
 import io.keyflow.runtime.process.ProcessEnvironment;
 import io.keyflow.runtime.security.NodeSecurity;

@@ -2,7 +2,7 @@ package io.keyflow.worker.dataflow;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.evolution.StageSchema;
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsResponse;

@@ -1,6 +1,6 @@
 package io.keyflow.worker.dataflow;
 
-import io.keyflow.operators.HeldEvents;
+import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsResponse;

@@ -6,7 +6,7 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.api.graph.JobGraph;
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.Move;
 import io.keyflow.protocol.control.Assignment;

@@ -1,10 +1,10 @@
 package io.keyflow.worker.serving;
 
 import io.keyflow.api.graph.JobGraph;
-import io.keyflow.operators.HeapExhaustion;
-import io.keyflow.operators.KeyHeldException;
-import io.keyflow.operators.ViewPrefetcher;
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.call.HeapExhaustion;
+import io.keyflow.operators.view.KeyHeldException;
+import io.keyflow.operators.view.ViewPrefetcher;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.ReadResult;
 import io.keyflow.query.backend.ReadSizeExceededException;

@@ -1,7 +1,7 @@
 package io.keyflow.worker.shuffle;
 
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.operators.RecordLayout;
+import io.keyflow.operators.record.RecordLayout;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,6 @@
 package io.keyflow.worker.shuffle;
 
-import io.keyflow.operators.RecordLayout;
+import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.protocol.id.CheckpointId;
 import java.util.Arrays;
 import java.util.List;

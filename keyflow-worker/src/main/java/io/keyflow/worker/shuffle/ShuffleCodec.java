@@ -1,6 +1,6 @@
 package io.keyflow.worker.shuffle;
 
-import io.keyflow.operators.RecordLayout;
+import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.protocol.backup.TableVersions;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.routing.KeyGroups;

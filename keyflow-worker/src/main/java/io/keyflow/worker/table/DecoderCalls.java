@@ -1,7 +1,7 @@
 package io.keyflow.worker.table;
 
-import io.keyflow.operators.TableRows;
-import io.keyflow.operators.TableRows.DecoderInput;
+import io.keyflow.operators.table.TableRows;
+import io.keyflow.operators.table.TableRows.DecoderInput;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.TableNode;
-import io.keyflow.operators.TableViewReader;
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.table.TableViewReader;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.backup.TableVersions;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.manifest.SplitPosition;

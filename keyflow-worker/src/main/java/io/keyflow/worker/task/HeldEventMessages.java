@@ -1,7 +1,7 @@
 package io.keyflow.worker.task;
 
-import io.keyflow.operators.HeldEventDescription;
-import io.keyflow.operators.HeldEvents;
+import io.keyflow.operators.held.HeldEventDescription;
+import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import java.util.ArrayList;

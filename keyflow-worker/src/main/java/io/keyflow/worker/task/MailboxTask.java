@@ -2,9 +2,9 @@ package io.keyflow.worker.task;
 
 import static java.util.Objects.requireNonNull;
 
-import io.keyflow.operators.CallAbandonedError;
-import io.keyflow.operators.CallGuard;
-import io.keyflow.operators.CallTimeoutException;
+import io.keyflow.operators.call.CallAbandonedError;
+import io.keyflow.operators.call.CallGuard;
+import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Tasklet;
 import java.time.Duration;

@@ -3,10 +3,10 @@ package io.keyflow.worker.task;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.checkpoint.RejectedRecordJson;
-import io.keyflow.operators.HeldSplitNumbers;
-import io.keyflow.operators.RecordMetadata;
-import io.keyflow.operators.RejectedEvent;
-import io.keyflow.operators.ReplayedOffsets;
+import io.keyflow.operators.record.HeldSplitNumbers;
+import io.keyflow.operators.record.RecordMetadata;
+import io.keyflow.operators.record.RejectedEvent;
+import io.keyflow.operators.record.ReplayedOffsets;
 import io.keyflow.protocol.manifest.SplitId;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package io.keyflow.worker.task;
 
-import io.keyflow.operators.HeldSplitNumbers;
-import io.keyflow.operators.RecordLayout;
-import io.keyflow.operators.ReplayedOffsets;
+import io.keyflow.operators.record.HeldSplitNumbers;
+import io.keyflow.operators.record.RecordLayout;
+import io.keyflow.operators.record.ReplayedOffsets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.SplitId;
 import java.util.Collections;

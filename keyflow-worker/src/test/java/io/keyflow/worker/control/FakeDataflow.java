@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.evolution.StageSchema;
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.control.BackupPlan;
 import io.keyflow.protocol.control.HeldEventsRequest;

@@ -4,7 +4,7 @@ import static io.keyflow.worker.control.WorkerFixture.LEASE;
 import static io.keyflow.worker.control.WorkerFixture.createGrant;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.LeaseGrant;
 import io.keyflow.protocol.control.LeaseRequest;

@@ -13,7 +13,7 @@ import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.time.EventTime;
 import io.keyflow.api.window.WindowResult;
 import io.keyflow.api.window.Windows;
-import io.keyflow.operators.KeyHeldException;
+import io.keyflow.operators.view.KeyHeldException;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.task.OutputBlock;
 import java.time.Duration;

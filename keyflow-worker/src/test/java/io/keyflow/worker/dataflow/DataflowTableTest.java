@@ -9,7 +9,7 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.api.format.Formats;
 import io.keyflow.api.metrics.JobCounter;
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.shuffle.TaskPartitioner;

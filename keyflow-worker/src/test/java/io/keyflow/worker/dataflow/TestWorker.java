@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.WorkerDescriptor;

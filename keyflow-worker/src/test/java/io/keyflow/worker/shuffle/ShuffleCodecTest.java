@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.operators.RecordLayout;
-import io.keyflow.operators.RecordMetadata;
+import io.keyflow.operators.record.RecordLayout;
+import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.worker.shuffle.ShuffleMessage.Credit;
 import io.keyflow.worker.shuffle.ShuffleMessage.Delivery;

@@ -3,8 +3,8 @@ package io.keyflow.worker.task;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.operators.HeldSplitNumbers;
-import io.keyflow.operators.ReplayedOffsets;
+import io.keyflow.operators.record.HeldSplitNumbers;
+import io.keyflow.operators.record.ReplayedOffsets;
 import io.keyflow.protocol.control.Assignment;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.graph.JobGraph;
-import io.keyflow.operators.KeyHeldException;
+import io.keyflow.operators.view.KeyHeldException;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.query.backend.BackendReader;
 import io.keyflow.query.backend.ReadResult;

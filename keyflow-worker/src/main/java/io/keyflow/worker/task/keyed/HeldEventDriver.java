@@ -1,6 +1,6 @@
 package io.keyflow.worker.task.keyed;
 
-import io.keyflow.operators.HeldEvents;
+import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Tasklet;
 import io.keyflow.worker.shuffle.Progress;

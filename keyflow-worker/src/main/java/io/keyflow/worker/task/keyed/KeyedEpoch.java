@@ -3,9 +3,9 @@ package io.keyflow.worker.task.keyed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.protobuf.UnknownFieldSet;
-import io.keyflow.operators.HeldEvents;
 import io.keyflow.operators.KeyedOperator;
-import io.keyflow.operators.RecordLayout;
+import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.StageWatermark;

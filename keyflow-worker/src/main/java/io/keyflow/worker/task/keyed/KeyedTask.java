@@ -3,11 +3,11 @@ package io.keyflow.worker.task.keyed;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.graph.StageNode;
-import io.keyflow.operators.CallTimeoutException;
-import io.keyflow.operators.HeldEvents;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.KeyedOperatorFactory;
-import io.keyflow.operators.ViewReader;
+import io.keyflow.operators.call.CallTimeoutException;
+import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.operators.view.ViewReader;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.id.AttemptId;

@@ -2,8 +2,8 @@ package io.keyflow.worker.task.keyed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.keyflow.operators.HeldEvents;
-import io.keyflow.operators.RecordLayout;
+import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.StateStatistics;

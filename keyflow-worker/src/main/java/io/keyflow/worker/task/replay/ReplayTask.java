@@ -8,8 +8,8 @@ import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.BlockEntry;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.Replays;
-import io.keyflow.operators.CallGuard;
-import io.keyflow.operators.CallTimeoutException;
+import io.keyflow.operators.call.CallGuard;
+import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.rejected.Replay;
@@ -212,7 +212,8 @@ public final class ReplayTask extends MailboxTask {
       if (hasReachedCatchUpOffset) {
         position = position.toBuilder().clearCatchUpSequence().clearCatchUpBlockIndex().build();
       }
-      output.writeProgress(new Progress(Watermark.NONE, hasReachedCatchUpOffset, Progress.NO_INPUT));
+      output.writeProgress(
+          new Progress(Watermark.NONE, hasReachedCatchUpOffset, Progress.NO_INPUT));
     }
 
     void startReading(List<Replay> pendingReplays, CheckpointStore replayStore) {

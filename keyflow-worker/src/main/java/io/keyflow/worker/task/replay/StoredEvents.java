@@ -11,7 +11,7 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.evolution.StoredValues;
 import io.keyflow.api.evolution.ValueConverter;
 import io.keyflow.api.graph.StageNode;
-import io.keyflow.operators.InputMatcher;
+import io.keyflow.operators.record.InputMatcher;
 import io.keyflow.protocol.rejected.ReplayRecord;
 import java.util.Base64;
 import java.util.List;

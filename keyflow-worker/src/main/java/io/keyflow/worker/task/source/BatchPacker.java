@@ -1,11 +1,11 @@
 package io.keyflow.worker.task.source;
 
-import static io.keyflow.operators.RecordLayout.HEADER_BYTES;
+import static io.keyflow.operators.record.RecordLayout.HEADER_BYTES;
 
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.operators.RecordLayout;
-import io.keyflow.operators.RecordMetadata;
+import io.keyflow.operators.record.RecordLayout;
+import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.state.SharedBytes;
 
 /**

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.checkpoint.AttributeBuffer;
-import io.keyflow.operators.CallTimeoutException;
+import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.protocol.manifest.HeldRecord;
 import io.keyflow.protocol.manifest.HeldRecord.FailureKind;
 import java.io.InterruptedIOException;

@@ -231,7 +231,9 @@ final class RetainedBatches {
     return -1;
   }
 
-  /** A rollback to the durable checkpoint adds catch-up offsets to the positions that it restores. */
+  /**
+   * A rollback to the durable checkpoint adds catch-up offsets to the positions that it restores.
+   */
   private static Set<SplitPosition> toComparableSet(List<SplitPosition> positions) {
     Set<SplitPosition> comparable = new HashSet<>();
     positions.forEach(

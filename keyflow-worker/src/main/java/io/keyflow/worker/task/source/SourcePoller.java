@@ -1,7 +1,7 @@
 package io.keyflow.worker.task.source;
 
 import io.keyflow.api.connector.SourceReader;
-import io.keyflow.operators.CallGuard;
+import io.keyflow.operators.call.CallGuard;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
 import java.io.IOException;

@@ -3,7 +3,7 @@ package io.keyflow.worker.task.source;
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SourceReader;
-import io.keyflow.operators.CallAbandonedError;
+import io.keyflow.operators.call.CallAbandonedError;
 import io.keyflow.protocol.manifest.HeldRecord;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.task.RejectedRecord;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.graph.SourceNode;
-import io.keyflow.operators.CallTimeoutException;
+import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.protocol.control.AttemptFailure;
 import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;

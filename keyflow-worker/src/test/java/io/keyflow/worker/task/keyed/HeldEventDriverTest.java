@@ -2,7 +2,7 @@ package io.keyflow.worker.task.keyed;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.operators.HeldEvents;
+import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.runtime.Clock;
 import java.lang.reflect.Proxy;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -3,8 +3,8 @@ package io.keyflow.worker.task.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.operators.RecordLayout;
-import io.keyflow.operators.RecordMetadata;
+import io.keyflow.operators.record.RecordLayout;
+import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.state.SharedBytes;
 import java.util.Arrays;

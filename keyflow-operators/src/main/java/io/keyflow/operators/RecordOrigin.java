@@ -1,4 +1,0 @@
-package io.keyflow.operators;
-
-/** The names of a source split. Unlike the split's number, they are valid in every attempt. */
-public record RecordOrigin(String source, String partition) {}

@@ -1,0 +1,143 @@
+package io.keyflow.operators.call;
+
+import io.keyflow.api.graph.StageInput;
+import io.keyflow.api.graph.StageNode;
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.record.OperatorOutput;
+import io.keyflow.operators.record.RecordLayout;
+import io.keyflow.operators.record.RecordMetadata;
+import io.keyflow.state.StateLimitException;
+import io.keyflow.state.store.KeyTransaction;
+import io.keyflow.state.store.KeyedStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls a stage's function in the open transaction, and keeps all of the call's state changes,
+ * timers and output, or none. It owns every object that the job's code can modify, so a new
+ * instance is unaffected by a call that was abandoned or that overflowed the stack.
+ *
+ * <p>Thread ownership: the thread of its {@link CallGuard}.
+ */
+public final class FunctionCaller<O> {
+
+  private final StageNode<O> stage;
+  private final OperatorOutput<O> output;
+  private final CallGuard guard;
+  private final TimerLoopDetector timerLoops;
+  private final KeyTransaction transaction;
+  private final CurrentEvent event = new CurrentEvent();
+  private final RecordMetadata metadata = new RecordMetadata();
+  private final FunctionContext<O> context;
+  private boolean isOutputIdle;
+
+  public FunctionCaller(
+      StageNode<O> stage,
+      KeyedStore store,
+      OperatorOutput<O> output,
+      CallGuard guard,
+      TimerLoopDetector timerLoops) {
+    this.timerLoops = timerLoops;
+    this.stage = stage;
+    this.output = output;
+    this.guard = guard;
+    transaction = store.replaceTransaction(guard::checkActive);
+    context = new FunctionContext<>(stage, transaction, output, guard, event, metadata);
+  }
+
+  /** Returns whether {@code failure} may have left a caller's buffers inconsistent or large. */
+  public static boolean needsReplacementAfter(@Nullable Throwable failure) {
+    return failure instanceof Error
+        || failure instanceof StateLimitException
+        || failure instanceof CallTimeoutException;
+  }
+
+  public OperatorOutput<O> getOutput() {
+    return output;
+  }
+
+  public CallGuard getGuard() {
+    return guard;
+  }
+
+  public KeyTransaction getTransaction() {
+    return transaction;
+  }
+
+  public FunctionContext<O> getContext() {
+    return context;
+  }
+
+  /** Returns the metadata of the next or the latest call. */
+  public RecordMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Applies an event, for which the caller has set the metadata. Returns its failure, if any. */
+  public @Nullable Throwable processEvent(int inputIndex, byte[] array, int offset, int length) {
+
+    Throwable failure = null;
+    guard.beginCall();
+    try {
+      callFunction(stage.inputs().get(inputIndex), array, offset, length);
+    } catch (Throwable e) {
+      failure = e;
+    }
+    event.clear();
+    return finishCall(guard.endCall(failure));
+  }
+
+  /** Fires a timer that the transaction deletes. Returns its failure, if any. */
+  public @Nullable Throwable fireTimer(TimeDomain domain, long timestamp, long sourceTimestamp) {
+    context.resetMinRegisteredTimestamps();
+    metadata.set(
+        domain == TimeDomain.EVENT_TIME ? timestamp : computeProcessingTimerTimestamp(),
+        sourceTimestamp,
+        RecordLayout.NO_SPLIT,
+        0);
+
+    Throwable failure = null;
+    guard.beginCall();
+    try {
+      stage.timerFunction().onTimer(domain, timestamp, context);
+    } catch (Throwable e) {
+      failure = e;
+    }
+    failure = guard.endCall(failure);
+    return finishCall(failure == null ? timerLoops.checkCall(context, domain, timestamp) : failure);
+  }
+
+  public void setOutputIdle(boolean isOutputIdle) {
+    this.isOutputIdle = isOutputIdle;
+  }
+
+  /** Without a watermark that later stages wait for, the present is the best event time. */
+  private long computeProcessingTimerTimestamp() {
+    long afterWatermark = Math.min(context.getWatermark(), Long.MAX_VALUE - 1) + 1;
+    return isOutputIdle || context.getWatermark() == Long.MIN_VALUE
+        ? Math.max(afterWatermark, context.getProcessingTime())
+        : afterWatermark;
+  }
+
+  private <I> void callFunction(StageInput<I, O> input, byte[] array, int offset, int length) {
+    input.function().processEvent(event.decodeEvent(input.codec(), array, offset, length), context);
+  }
+
+  private @Nullable Throwable finishCall(@Nullable Throwable thrown) {
+    Throwable failure = thrown;
+    if (failure == null) {
+      try {
+        transaction.commit(metadata.getSourceTimestamp());
+      } catch (StateLimitException e) {
+        failure = e;
+      }
+    }
+    if (context.takeOutputFlag()) {
+      if (failure == null) {
+        output.commitOutput();
+      } else {
+        output.discardOutput();
+      }
+    }
+    return failure;
+  }
+}

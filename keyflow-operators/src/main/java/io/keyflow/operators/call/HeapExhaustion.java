@@ -1,0 +1,42 @@
+package io.keyflow.operators.call;
+
+/**
+ * Tells a call of the job's code that allocated too much from a heap that stays full. The first is
+ * a failure of that call, because its input would otherwise stop every worker in turn. Only a
+ * restart repairs the second.
+ */
+public final class HeapExhaustion {
+  /** As for {@code -XX:+ExitOnOutOfMemoryError}. */
+  private static final int EXIT_CODE = 3;
+
+  private static final double MAX_LIVE_FRACTION = 0.8;
+
+  private HeapExhaustion() {}
+
+  /** Stops the process if the heap is still full after the call that threw {@code error}. */
+  public static void haltIfPermanent(OutOfMemoryError error) {
+    if (isHeapFull()) {
+      // What the call allocated is garbage by now, but counts as used until a collection.
+      System.gc();
+      if (isHeapFull()) {
+        haltProcess(error);
+      }
+    }
+  }
+
+  /** Stops the process. Printing the cause may fail for lack of memory. */
+  public static void haltProcess(OutOfMemoryError error) {
+    try {
+      System.err.println("Stopping the process, because its heap is exhausted: " + error);
+      System.err.close(); // A node writes this stream in the background.
+
+    } finally {
+      Runtime.getRuntime().halt(EXIT_CODE);
+    }
+  }
+
+  private static boolean isHeapFull() {
+    Runtime runtime = Runtime.getRuntime();
+    return runtime.totalMemory() - runtime.freeMemory() > MAX_LIVE_FRACTION * runtime.maxMemory();
+  }
+}

@@ -1,0 +1,104 @@
+package io.keyflow.operators.held;
+
+import io.keyflow.operators.record.RecordOrigin;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+
+/**
+ * The held keys of one {@link KeyedOperator}. A key is held from the failure of one of its events
+ * or timers until that one, and all that have arrived since, are applied or rejected.
+ *
+ * <p>Thread ownership: the keyed task's thread. Times in nanoseconds are monotonic.
+ */
+public interface HeldEvents {
+  /** The result of {@link #applyNextItem}. */
+  enum Outcome {
+    /** Nothing can be done now. */
+    IDLE,
+    PROGRESS,
+    FAILURE
+  }
+
+  /**
+   * What status and metrics report.
+   *
+   * @param example names one held key and its cause; empty if there is none
+   * @param returnedItemIds the latest items whose abandoned calls have returned, wherever their
+   *     keys are now
+   */
+  record Summary(int keyCount, long sizeBytes, String example, List<String> returnedItemIds) {
+    public static final Summary NONE = new Summary(0, 0, "", List.of());
+  }
+
+  /** Sets the time on which retries are scheduled. */
+  void advanceTime(long nowNanos);
+
+  /** Applies, rejects or retries one event or timer, if any is due and the output is not full. */
+  Outcome applyNextItem();
+
+  /** Postpones the automatic retries, so that failures take a bounded share of the task's time. */
+  void deferRetries(long untilNanos);
+
+  /** Returns when {@link #applyNextItem} has work, or {@code Long.MAX_VALUE}. */
+  long getNextDueNanos();
+
+  /** Returns the greatest watermark that may be forwarded without making held output late. */
+  long getWatermarkLimit();
+
+  /**
+   * Returns whether keys are held that have not failed. Only a checkpoint of release 0.2.1 has such
+   * keys, and their events are due at once.
+   */
+  boolean hasDeferredKeys();
+
+  /**
+   * Sets the time up to which the stage has received all input. {@code wallMillis} is 0 if it is
+   * unknown.
+   */
+  void setReadUpTo(long wallMillis, long timeNanos);
+
+  /** Returns the time up to which no input is held, or {@code Long.MAX_VALUE} if none is. */
+  long getReadUpToLimitMillis();
+
+  /** Returns the same for the keys that failed in this process, unaffected by its wall clock. */
+  long getLocalReadUpToLimitNanos();
+
+  /** Makes the items that threw an exception due, because a restart may have removed the cause. */
+  void retryExceptions();
+
+  /** Schedules retries of the abandoned calls, because they have returned after all. */
+  void scheduleAbandonedItems();
+
+  /** Does the same for one item, whose call has returned on a previous owner. */
+  void scheduleAbandonedItem(String id);
+
+  long getSizeBytes();
+
+  Summary getSummary();
+
+  /** Returns the failed items with the lowest IDs after {@code afterId}, in order. */
+  List<HeldEventDescription> listFailedItems(String afterId, int limit);
+
+  /**
+   * Passes the origin and the source offset of every event that has failed, or waits behind a
+   * failure, to {@code visitor}. A replayed event without a split has an origin of empty names.
+   */
+  void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor);
+
+  /** Retries the item with {@code id} at once. Returns false if it is not a failed item. */
+  boolean retryItem(String id);
+
+  /**
+   * Rejects the item with {@code id}, so that its key continues. Returns false if it is not a
+   * failed item.
+   *
+   * @param rejectsLaterFailures whether the key's other held items are rejected too if they fail
+   */
+  boolean rejectItem(String id, boolean rejectsLaterFailures);
+
+  /**
+   * Counts the events that are still rejected if they fail, and one more for each key, which stands
+   * for its timers.
+   */
+  long countUnresolvedItems();
+}

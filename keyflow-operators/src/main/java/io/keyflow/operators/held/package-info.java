@@ -1,0 +1,8 @@
+/**
+ * Holds the events and timers of keys whose call has failed (K8). The entry point is {@link
+ * HeldKeys}.
+ */
+@NullMarked
+package io.keyflow.operators.held;
+
+import org.jspecify.annotations.NullMarked;

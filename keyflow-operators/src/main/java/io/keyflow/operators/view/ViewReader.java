@@ -1,0 +1,70 @@
+package io.keyflow.operators.view;
+
+import io.keyflow.state.table.ReadPrefetcher;
+
+/**
+ * Evaluates the views of one {@link KeyedOperator} without locks while its task runs. A read sees
+ * each event's changes entirely or not at all (K1).
+ *
+ * <p>Thread ownership: one query thread. The getters describe the last {@link #readView} call.
+ */
+public interface ViewReader {
+  /** The outcome of a read. */
+  enum Result {
+    /** The version and the JSON value are set. */
+    FOUND,
+    /** The key has no state, or the view returned null. The version is set. */
+    ABSENT,
+    /** The operator does not hold the key group. Never report this as "not found" (Q1). */
+    NOT_OWNED,
+    /** The state that the view reads, or its JSON, exceeds the size limit. */
+    TOO_LARGE,
+    /**
+     * The writer was stalled in the middle of an update, or the key has restored events to apply.
+     * The query can be retried.
+     */
+    BUSY
+  }
+
+  /**
+   * Evaluates a view for a UTF-8 key. An exception from the view function propagates.
+   *
+   * @param viewIndex the index of the view in its stage's list of views
+   */
+  Result readView(int viewIndex, int keyGroup, byte[] key, int keyOffset, int keyLength);
+
+  /** Like {@link #readView}, from {@code cursor} if the view is paged. 0 selects the first page. */
+  default Result readPage(int viewIndex, int keyGroup, byte[] key, int keyLength, long cursor) {
+    return readView(viewIndex, keyGroup, key, 0, keyLength);
+  }
+
+  /** See {@link io.keyflow.state.store.KeyReader#watchKey}. */
+  default Runnable watchKey(int keyGroup, byte[] key, Runnable listener) {
+    return () -> {};
+  }
+
+  /** See {@link io.keyflow.state.store.KeyReader#isWaitingForWriter}. */
+  boolean isWaitingForWriter();
+
+  /** See {@link io.keyflow.state.store.KeyReader#hasOpenWriteSection}. */
+  boolean hasOpenWriteSection();
+
+  /** Bounds the state that each later read decodes, and the JSON that it renders. */
+  default void setSizeLimit(int maxBytes) {}
+
+  /** Adds a key that is about to be read to {@code prefetcher}. This affects only speed. */
+  default void addPrefetchKey(ReadPrefetcher prefetcher, int keyGroup, byte[] key, int keyLength) {}
+
+  /** Returns the key's version, which never decreases between two rollbacks. */
+  long getVersion();
+
+  /** Returns whether the view has looked up a reference table. */
+  default boolean hasTableLookup() {
+    return false;
+  }
+
+  /** Returns a reused array that starts with the UTF-8 JSON value. */
+  byte[] getJsonArray();
+
+  int getJsonLength();
+}

@@ -1,0 +1,42 @@
+package io.keyflow.operators.table;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.keyflow.api.connector.RecordAttributes;
+import io.keyflow.api.format.Formats;
+import io.keyflow.api.graph.TableNode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TableRowsTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"abc", "acb", "cab"})
+  void selectsTheSameRowInAnyOrderOfReading(String order) {
+    var rows = new TableRows<>(new TableNode<>("table", Formats.text(), Formats.text()));
+    RecordAttributes key = RecordAttributes.of(new byte[] {'k'}, List.of());
+    for (byte value : order.getBytes(UTF_8)) {
+      switch (value) {
+        case 'a' -> rows.applyRecord("0", 0, 60_000, new byte[] {value}, key, null);
+        case 'b' -> rows.applyRecord("0", 1, 1000, new byte[] {value}, key, null);
+        default -> rows.applyRecord("1", 0, 2000, new byte[] {value}, key, null);
+      }
+    }
+    assertThat(rows.get("k")).isEqualTo("c");
+  }
+
+  @Test
+  void appliesARecordWhoseHeaderNameIsNotUtf8() {
+    var rows = new TableRows<>(new TableNode<>("table", Formats.text(), Formats.text()));
+    RecordAttributes attributes =
+        visitor -> {
+          visitor.onKey(new byte[] {'k'}, 0, 1);
+          visitor.onHeader(new byte[] {-1}, 0, 1, null, 0, 0);
+        };
+
+    assertThat(rows.applyRecord("0", 0, 0, new byte[] {'v'}, attributes, null)).isNull();
+    assertThat(rows.get("k")).isEqualTo("v");
+  }
+}
