@@ -32,7 +32,7 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.process.FatalErrors;
-import io.keyflow.runtime.security.CertificateRoles;
+import io.keyflow.runtime.security.TlsCredentials;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -69,7 +69,7 @@ public final class CoordinatorNode implements Closeable {
       throws IOException {
     this.config = config;
     this.environment = environment;
-    CertificateRoles.checkCoordinatorCertificate(config.security());
+    config.security().getCredentials().ifPresent(TlsCredentials::checkCoordinatorRole);
     stateMachine.addListener(metadata -> environment.bindCluster(metadata.getClusterId()));
     this.log = new RatisLog(config.createRaftConfig(), stateMachine, FatalErrors::haltProcess);
     this.scheduler = environment.createScheduler("status");

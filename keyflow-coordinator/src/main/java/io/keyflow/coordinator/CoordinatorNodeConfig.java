@@ -10,7 +10,7 @@ import io.keyflow.runtime.config.ClusterConfig;
 import io.keyflow.runtime.config.LeaseConfig;
 import io.keyflow.runtime.config.NodeConfig;
 import io.keyflow.runtime.config.RecoveryConfig;
-import io.keyflow.runtime.config.SecurityConfig;
+import io.keyflow.runtime.security.NodeSecurity;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 public record CoordinatorNodeConfig(
     NodeConfig node,
     ClusterConfig cluster,
-    SecurityConfig security,
+    NodeSecurity security,
     LeaseConfig lease,
     CheckpointConfig checkpoint,
     RecoveryConfig recovery) {

@@ -100,11 +100,15 @@ public final class AccessPolicy {
 
   /** Returns what the token of a request permits. */
   public Permission getPermission(HttpHeaders headers) {
+    return authenticator.apply(getToken(headers));
+  }
+
+  /** Returns the token of a request, or empty text. */
+  public static String getToken(HttpHeaders headers) {
     String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
     boolean hasToken =
         authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
-    return authenticator.apply(
-        hasToken ? authorization.substring(BEARER_PREFIX.length()).strip() : "");
+    return hasToken ? authorization.substring(BEARER_PREFIX.length()).strip() : "";
   }
 
   private @Nullable ApiResponse checkToken(HttpHeaders headers, Permission required) {

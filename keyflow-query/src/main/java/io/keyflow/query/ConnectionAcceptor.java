@@ -4,6 +4,7 @@ import com.sun.management.UnixOperatingSystemMXBean;
 import io.keyflow.query.limits.ConnectionSlot;
 import io.keyflow.query.limits.ConnectionSlots;
 import io.keyflow.runtime.security.NodeSecurity;
+import io.keyflow.runtime.security.Permission;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -16,6 +17,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -81,6 +83,22 @@ final class ConnectionAcceptor {
     Gauge.builder("keyflow.query.connections", slots::getCount)
         .description("Open RESP and HTTP connections")
         .register(registry);
+    security.addTokenListener(() -> openChannels.forEach(this::closeIfTokenWithdrawn));
+  }
+
+  /** RESP connections and event streams present their token only once. */
+  private void closeIfTokenWithdrawn(Channel channel) {
+    try {
+      channel
+          .eventLoop()
+          .execute(
+              () ->
+                  ConnectionSlot.getSlot(channel)
+                      .closeIfTokenWithdrawn(
+                          token -> security.authenticate(token).includes(Permission.READ)));
+    } catch (RejectedExecutionException _) {
+      // The server is closing all connections.
+    }
   }
 
   /**

@@ -94,7 +94,7 @@ final class EventLoopServices implements AutoCloseable {
 
   void publishStatusChange() {
     if (confirmer != null) {
-      confirmer.applyTable(shared.locations().getCurrentTable());
+      confirmer.applyTable(shared.locations().getCurrentInternalTable());
     }
     scheduler.onStatusChanged();
     respService.publishStatusChange();

@@ -62,7 +62,7 @@ public record QueryConfig(
         List<String> corsOrigins,
     @Setting(
             description =
-                "DNS names accepted in the HTTP Host header without the `security` section, besides `localhost` and `node.advertised-host`.")
+                "DNS names accepted in the HTTP Host header without the `security` section, besides `localhost`, `node.advertised-host` and `node.client-host`.")
         List<String> allowedHosts) {
   private static final int CORES_PER_THREAD = 8;
   private static final long MIN_BUFFERED_BYTES = 1 << 20;

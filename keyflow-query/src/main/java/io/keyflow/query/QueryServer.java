@@ -186,13 +186,13 @@ public final class QueryServer implements AutoCloseable {
       throws IOException {
     var metrics = new QueryMetrics(registry);
     var locations =
-        new LocationService(backend, node.getAdvertisedAddress().getRespEndpoint(), metrics);
+        new LocationService(backend, node.getClientAddress().getRespEndpoint(), metrics);
     List<HttpRoute> allRoutes =
         new ArrayList<>(
             StandardRoutes.createRoutes(locations, backend::passesReadinessProbe, registry));
     allRoutes.addAll(routes);
     List<String> allowedHosts = new ArrayList<>(config.allowedHosts());
-    allowedHosts.add(node.advertisedHost());
+    allowedHosts.addAll(List.of(node.advertisedHost(), node.clientHost()));
     var policy =
         new AccessPolicy(
             security.isEnabled(), security::authenticate, config.corsOrigins(), allowedHosts);

@@ -1,10 +1,12 @@
 package io.keyflow.runtime;
 
+import io.keyflow.protocol.health.CredentialWarning;
 import io.keyflow.runtime.events.EventLog;
 import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -82,6 +84,11 @@ public interface NodeEnvironment {
 
   /** Makes every transport refuse the nodes of other clusters. Empty text means unknown. */
   default void bindCluster(String clusterId) {}
+
+  /** Returns what is wrong with the node's certificates and token files. Does not block. */
+  default List<CredentialWarning> getCredentialWarnings() {
+    return List.of();
+  }
 
   EventLog getEventLog();
 

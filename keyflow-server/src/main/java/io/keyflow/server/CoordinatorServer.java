@@ -27,6 +27,7 @@ public final class CoordinatorServer {
   /** Binds the node's four ports and returns, without waiting for the other coordinators. */
   public static void start(NodeContext context) throws IOException {
     KeyflowConfig config = context.config();
+    context.startCredentialMonitor(/* isCoordinator= */ true);
     CheckpointStore store = context.createStore(config.checkpoint().uri());
     ClusterLocation location =
         ClusterLocation.newBuilder()
@@ -41,7 +42,7 @@ public final class CoordinatorServer {
             new CoordinatorNodeConfig(
                 config.node(),
                 config.cluster(),
-                config.security(),
+                context.security(),
                 config.lease(),
                 config.checkpoint(),
                 config.recovery()),

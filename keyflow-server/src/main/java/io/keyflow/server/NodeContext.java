@@ -7,7 +7,6 @@ import io.keyflow.api.connector.Sink;
 import io.keyflow.api.connector.Source;
 import io.keyflow.connectors.Connectors;
 import io.keyflow.coordinator.config.SinkBindings;
-import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.events.FileEventLog;
 import io.keyflow.runtime.process.ProcessEnvironment;
 import io.keyflow.runtime.security.NodeSecurity;
@@ -23,6 +22,7 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -31,7 +31,7 @@ import java.util.TreeMap;
 public record NodeContext(
     KeyflowConfig config,
     NodeSecurity security,
-    NodeEnvironment environment,
+    ProcessEnvironment environment,
     LoadedJob job,
     ConnectorBindings bindings) {
   /** {@code defaultJar} contains the job if {@code job.jar} is not set. */
@@ -57,6 +57,11 @@ public record NodeContext(
         new ProcessEnvironment(config.node().listenHost(), security, eventLog, registry),
         job,
         ConnectorBindings.resolve(config, job.graph()));
+  }
+
+  void startCredentialMonitor(boolean isCoordinator) {
+    environment.startCredentialMonitor(
+        List.of(config.node().advertisedHost(), config.node().clientHost()), isCoordinator);
   }
 
   /** Covers the source URIs too, so that nodes that read different data never run together. */

@@ -38,6 +38,7 @@ public final class WorkerServer {
 
   public static WorkerNode start(NodeContext context) throws IOException {
     KeyflowConfig config = context.config();
+    context.startCredentialMonitor(/* isCoordinator= */ false);
     WorkerNode node =
         WorkerNode.start(
             context.environment(),

@@ -20,7 +20,11 @@ public record WorkerSettings(
     ShuffleConfig shuffle,
     SourceConfig source) {
   WorkerDescriptor createDescriptor(long incarnation, int machineCoreCount) {
-    return WorkerDescriptor.newBuilder()
+    WorkerDescriptor.Builder descriptor = WorkerDescriptor.newBuilder();
+    if (!node.getClientAddress().equals(node.getAdvertisedAddress())) {
+      descriptor.setClientHost(node.clientHost()).setClientPort(node.clientPort());
+    }
+    return descriptor
         .setIncarnation(incarnation)
         .setName(node.name())
         .setHost(node.advertisedHost())

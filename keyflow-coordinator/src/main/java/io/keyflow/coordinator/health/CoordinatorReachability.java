@@ -5,6 +5,7 @@ import io.keyflow.coordinator.liveness.FailureDetector;
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.protocol.health.CoordinatorLabels;
 import io.keyflow.protocol.health.CoordinatorView;
+import io.keyflow.protocol.health.CredentialWarning;
 import io.keyflow.runtime.AccessMonitor;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
@@ -69,7 +70,11 @@ public final class CoordinatorReachability {
     CoordinatorView.Builder view =
         CoordinatorView.newBuilder().putAllHeartbeatSequences(detector.findResponsiveWorkers());
     monitors.forEach(monitor -> monitor.createReport().ifPresent(view::addAccessReports));
-    return view.build();
+    return view.addAllCredentialWarnings(getCredentialWarnings()).build();
+  }
+
+  List<CredentialWarning> getCredentialWarnings() {
+    return environment.getCredentialWarnings();
   }
 
   /** Returns empty labels if the peer has never answered this process. */

@@ -8,8 +8,10 @@ import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.membership.Membership;
 import io.keyflow.coordinator.membership.WorkerSession;
 import io.keyflow.coordinator.status.CoordinatorStatus;
+import io.keyflow.coordinator.status.WaitReason;
 import io.keyflow.protocol.health.CoordinatorLabels;
 import io.keyflow.protocol.health.CoordinatorView;
+import io.keyflow.protocol.health.CredentialWarning;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -112,6 +114,20 @@ public final class FollowerViews implements LeaderComponent {
     followers.forEach(Follower::recordStateChange);
   }
 
+  @Override
+  public void collectWaitReasons(List<WaitReason> reasons) {
+    var warnings = new CredentialWarnings();
+    warnings.addWarnings(context.getConfig().name(), reachability.getCredentialWarnings());
+    getResponsiveFollowers()
+        .forEach(follower -> warnings.addWarnings(follower.name, follower.credentialWarnings));
+    for (WorkerSession worker : membership.getWorkers()) {
+      if (worker.isConnected()) {
+        warnings.addWarnings(worker.getName(), worker.getReport().getCredentialWarningsList());
+      }
+    }
+    warnings.collectWaitReasons(reasons);
+  }
+
   private Duration computePollInterval() {
     if (membership.getSuspects().isEmpty()) {
       return POLL_INTERVAL;
@@ -145,6 +161,7 @@ public final class FollowerViews implements LeaderComponent {
     final ReachabilityGap missedByLeader = new ReachabilityGap();
     final ReachabilityGap missedByFollower = new ReachabilityGap();
     private Set<Long> incarnations = Set.of();
+    private List<CredentialWarning> credentialWarnings = List.of();
     private int leaderMemberCount;
     private long viewRequestNanos = -VIEW_EXPIRY.toNanos();
     private long lastPollNanos = -POLL_INTERVAL.toNanos();
@@ -226,6 +243,7 @@ public final class FollowerViews implements LeaderComponent {
       leaderMemberCount = countMembers(leaderView.getHeartbeatSequencesMap().keySet());
       viewRequestNanos = lastPollNanos;
       isReady = view.getReady();
+      credentialWarnings = view.getCredentialWarningsList();
       reachability.recordLabels(name, view);
     }
   }

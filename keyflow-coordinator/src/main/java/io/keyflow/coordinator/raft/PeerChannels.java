@@ -32,7 +32,6 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 final class PeerChannels implements AutoCloseable {
   private final RaftMemberConfig config;
 
-  /** Built once, because a renewal overwrites the files before it restarts the node. */
   private final Optional<SslContext> tlsContext;
 
   private final Map<Integer, ManagedChannel> idleChannels = new ConcurrentHashMap<>();

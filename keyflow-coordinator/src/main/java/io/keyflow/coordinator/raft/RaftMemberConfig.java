@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.config.ClusterConfig;
-import io.keyflow.runtime.config.SecurityConfig;
+import io.keyflow.runtime.security.NodeSecurity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +20,6 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
-import org.apache.ratis.security.TlsConf;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -37,7 +36,7 @@ public record RaftMemberConfig(
     int memberIndex,
     String listenHost,
     Path storageDirectory,
-    SecurityConfig security,
+    NodeSecurity security,
     int snapshotEntryCount) {
   /** A few minutes of log writes. */
   public static final int DEFAULT_SNAPSHOT_ENTRY_COUNT = 4096;
@@ -80,20 +79,14 @@ public record RaftMemberConfig(
   }
 
   Optional<GrpcTlsConfig> createTlsConfig() {
-    return security
-        .caFile()
-        .map(
-            caFile ->
-                GrpcTlsConfig.newBuilder()
-                    .setPrivateKey(
-                        new TlsConf.PrivateKeyConf(
-                            security.privateKeyFile().orElseThrow().toFile()))
-                    .setKeyCertificates(
-                        new TlsConf.CertificatesConf(
-                            security.certificateFile().orElseThrow().toFile()))
-                    .setTrustManager(new CoordinatorTrustManager(caFile))
-                    .setMutualTls(true)
-                    .build());
+    return security.isEnabled()
+        ? Optional.of(
+            GrpcTlsConfig.newBuilder()
+                .setKeyManager(new ReloadingKeyManager(security))
+                .setTrustManager(new CoordinatorTrustManager(security))
+                .setMutualTls(true)
+                .build())
+        : Optional.empty();
   }
 
   RaftProperties createProperties() {

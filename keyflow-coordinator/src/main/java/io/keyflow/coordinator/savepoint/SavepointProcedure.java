@@ -19,6 +19,7 @@ import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -135,7 +136,13 @@ public final class SavepointProcedure {
                 .noneMatch(checkpoint -> checkpoint.getCheckpointId() <= checkpointId),
         () ->
             operations.getStatus().join().waitReasons().stream()
-                .allMatch(reason -> reason.code() == WaitReason.Code.CHECKPOINT_DELAYED),
+                .map(WaitReason::code)
+                .allMatch(
+                    Set.of(
+                            WaitReason.Code.CHECKPOINT_DELAYED,
+                            WaitReason.Code.CERTIFICATE_EXPIRING,
+                            WaitReason.Code.CREDENTIALS_INVALID)
+                        ::contains),
         "The output of checkpoint " + checkpointId + " was not published");
   }
 

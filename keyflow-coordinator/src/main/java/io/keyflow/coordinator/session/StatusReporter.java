@@ -44,6 +44,8 @@ final class StatusReporter {
           WaitReason.Code.THREADS_ABANDONED,
           WaitReason.Code.PLANNED_MOVE,
           WaitReason.Code.SLOW_VIEW,
+          WaitReason.Code.CERTIFICATE_EXPIRING,
+          WaitReason.Code.CREDENTIALS_INVALID,
           WaitReason.Code.UNHEALTHY_WORKER,
           WaitReason.Code.UNHEALTHY_COORDINATOR,
           WaitReason.Code.CHECKPOINT_FAILING,

@@ -46,6 +46,8 @@ public record WaitReason(Code code, @Nullable String worker, String message) {
     RESTART_BACKOFF,
     LEASE_EXPIRY,
     SLOW_VIEW,
+    CERTIFICATE_EXPIRING,
+    CREDENTIALS_INVALID,
     UNHEALTHY_WORKER,
     DEGRADED_MACHINE,
     UNHEALTHY_COORDINATOR,

@@ -3,11 +3,9 @@ package io.keyflow.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.keyflow.runtime.config.SecurityConfig;
-import io.keyflow.runtime.config.Settings;
+import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
@@ -23,7 +21,7 @@ class PeerChannelsTest {
               0,
               "127.0.0.1",
               Path.of("unused"),
-              Settings.bind(SecurityConfig.class, Map.of()),
+              NodeSecurity.DISABLED,
               RaftMemberConfig.DEFAULT_SNAPSHOT_ENTRY_COUNT));
 
   PeerChannelsTest() throws IOException {}

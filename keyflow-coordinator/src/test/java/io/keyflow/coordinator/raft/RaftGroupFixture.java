@@ -4,8 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.keyflow.routing.Endpoint;
-import io.keyflow.runtime.config.SecurityConfig;
-import io.keyflow.runtime.config.Settings;
+import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -15,7 +14,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -79,7 +77,7 @@ abstract class RaftGroupFixture {
         index,
         "127.0.0.1",
         directory.resolve(directoryPrefix + index),
-        Settings.bind(SecurityConfig.class, Map.of()),
+        NodeSecurity.DISABLED,
         SNAPSHOT_ENTRY_COUNT);
   }
 

@@ -9,13 +9,11 @@ import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.runtime.config.SecurityConfig;
-import io.keyflow.runtime.config.Settings;
+import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -79,7 +77,7 @@ class StoredLogCompatibilityTest {
             0,
             "127.0.0.1",
             directory.resolve("raft"),
-            Settings.bind(SecurityConfig.class, Map.of()),
+            NodeSecurity.DISABLED,
             RaftMemberConfig.DEFAULT_SNAPSHOT_ENTRY_COUNT);
     return new RatisLog(config, stateMachine, Throwable::printStackTrace);
   }

@@ -25,6 +25,11 @@ public interface QueryBackend {
    */
   @Nullable LocationTable getLocationTable();
 
+  /** Like {@link #getLocationTable}, with advertised addresses in place of those for clients. */
+  default @Nullable LocationTable getInternalTable() {
+    return getLocationTable();
+  }
+
   /** Like {@link #getLocationTable}, with the attempt. Without it, HTTP serves no table. */
   default @Nullable AttemptLocations getAttemptLocations() {
     return null;

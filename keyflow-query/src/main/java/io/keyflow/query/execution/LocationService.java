@@ -27,7 +27,7 @@ public final class LocationService {
     this.metrics = metrics;
   }
 
-  /** Returns this node's advertised RESP address. */
+  /** Returns this node's RESP address for clients. */
   public Endpoint getRespAddress() {
     return respAddress;
   }
@@ -40,6 +40,11 @@ public final class LocationService {
 
   public @Nullable LocationTable getCurrentTable() {
     return backend.isTableCurrent() ? backend.getLocationTable() : null;
+  }
+
+  /** Like {@link #getCurrentTable}, with the addresses at which witnesses receive datagrams. */
+  public @Nullable LocationTable getCurrentInternalTable() {
+    return backend.isTableCurrent() ? backend.getInternalTable() : null;
   }
 
   /** Returns {@link #getCurrentTable} for a client's request, and counts the request. */

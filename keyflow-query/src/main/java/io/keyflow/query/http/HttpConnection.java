@@ -318,6 +318,7 @@ public final class HttpConnection extends ScheduledConnection
       return;
     }
     eventStream = stream;
+    ConnectionSlot.getSlot(channel).bindToken(AccessPolicy.getToken(request.headers()));
     while (!requests.isEmpty()) {
       takeRequest().release();
     }

@@ -7,6 +7,7 @@ import io.netty.util.AttributeKey;
 import java.time.Duration;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +39,7 @@ public final class ConnectionSlot {
   private final AtomicLong activityNanos;
   private volatile boolean isBusy;
   private @Nullable Future<?> authenticationDeadline;
+  private @Nullable String boundToken;
 
   ConnectionSlot(@Nullable ConnectionSlots owner, Channel channel, long id, long nowNanos) {
     this.owner = owner;
@@ -80,6 +82,18 @@ public final class ConnectionSlot {
       authenticationDeadline.cancel(false);
       authenticationDeadline = null;
       recordActivity(Rank.HAS_REQUESTED, System.nanoTime());
+    }
+  }
+
+  /** Records that the connection's further replies and pushes rely on {@code token}. */
+  public void bindToken(String token) {
+    boundToken = token;
+  }
+
+  /** Closes the connection if it relies on a token that {@code isAccepted} refuses. */
+  public void closeIfTokenWithdrawn(Predicate<String> isAccepted) {
+    if (boundToken != null && !isAccepted.test(boundToken)) {
+      var _ = channel.close();
     }
   }
 

@@ -54,8 +54,15 @@ public final class RespService {
   /** Serves RESP on {@code channel}, which must complete each request within the timeout. */
   public void addConnection(Channel channel, Duration requestTimeout) {
     var writer = new RespWriter(channel.alloc());
+    ConnectionSlot slot = ConnectionSlot.getSlot(channel);
     var session =
-        new Session(authenticator, writer, ConnectionSlot.getSlot(channel)::recordAuthentication);
+        new Session(
+            authenticator,
+            writer,
+            token -> {
+              slot.bindToken(token);
+              slot.recordAuthentication();
+            });
     var connection =
         new RespConnection(
             channel,

@@ -3,6 +3,7 @@ package io.keyflow.query.resp;
 import io.keyflow.runtime.security.Permission;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -34,13 +35,13 @@ final class Session {
   private final long id = LAST_ID.incrementAndGet();
   private final Function<String, Permission> authenticator;
   private final RespWriter writer;
-  private final Runnable authenticationListener;
+  private final Consumer<String> authenticationListener;
   private boolean authenticated;
 
   Session(
       Function<String, Permission> authenticator,
       RespWriter writer,
-      Runnable authenticationListener) {
+      Consumer<String> authenticationListener) {
     this.authenticationListener = authenticationListener;
     this.authenticator = authenticator;
     this.writer = writer;
@@ -179,7 +180,7 @@ final class Session {
     boolean valid = authenticator.apply(token).includes(Permission.READ);
     if (valid) {
       authenticated = true;
-      authenticationListener.run();
+      authenticationListener.accept(token);
     } else {
       writer.writeError("WRONGPASS", "The password is not a read or admin token of this cluster.");
     }

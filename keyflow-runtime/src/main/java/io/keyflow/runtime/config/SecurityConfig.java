@@ -11,9 +11,11 @@ import java.util.stream.Stream;
 public record SecurityConfig(
     @Setting(
             description =
-                "PEM certificate of the cluster's own authority. Any certificate that it signed is trusted as a node.")
+                "PEM certificates of the cluster's own authorities. Any certificate that one of them signed is trusted as a node.")
         Optional<Path> caFile,
-    @Setting(description = "PEM certificate of this node, valid for `node.advertised-host`.")
+    @Setting(
+            description =
+                "PEM certificate of this node, valid for `node.advertised-host` and `node.client-host`.")
         Optional<Path> certificateFile,
     @Setting(description = "PEM PKCS #8 private key of this node.") Optional<Path> privateKeyFile,
     @Setting(description = "File of tokens, one per line, that may read state.")

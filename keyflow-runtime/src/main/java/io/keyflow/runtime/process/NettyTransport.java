@@ -45,7 +45,7 @@ final class NettyTransport implements Transport {
   private static final int CONNECT_TIMEOUT_MILLIS = 10_000;
 
   private final String listenHost;
-  private final Optional<TlsContexts> tls;
+  private final Supplier<Optional<TlsContexts>> tls;
   private final Executor blockingExecutor;
   private final Supplier<String> clusterId;
   private final SharedEventLoop eventLoop;
@@ -55,7 +55,7 @@ final class NettyTransport implements Transport {
   NettyTransport(
       String name,
       String listenHost,
-      Optional<TlsContexts> tls,
+      Supplier<Optional<TlsContexts>> tls,
       Executor blockingExecutor,
       Supplier<String> clusterId) {
     this.clusterId = clusterId;
@@ -193,9 +193,10 @@ final class NettyTransport implements Transport {
       @Override
       protected void initChannel(Channel channel) {
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        tls.ifPresent(
-            contexts ->
-                channel.pipeline().addLast(tlsHandlerFactory.apply(contexts, channel.alloc())));
+        tls.get()
+            .ifPresent(
+                contexts ->
+                    channel.pipeline().addLast(tlsHandlerFactory.apply(contexts, channel.alloc())));
         attachAction.accept(channel);
       }
     };

@@ -1,11 +1,13 @@
 package io.keyflow.runtime.process;
 
+import io.keyflow.protocol.health.CredentialWarning;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.CpuContention;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.Scheduler;
 import io.keyflow.runtime.Tasklet;
 import io.keyflow.runtime.events.EventLog;
+import io.keyflow.runtime.security.CredentialMonitor;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.keyflow.runtime.transport.DatagramTransport;
 import io.keyflow.runtime.transport.Transport;
@@ -15,8 +17,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +41,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
   private final MeterRegistry meterRegistry;
   private volatile @Nullable SharedEventLoop sharedLoop;
   private volatile String clusterId = "";
+  private volatile Supplier<List<CredentialWarning>> credentialWarnings = List::of;
 
   public ProcessEnvironment(
       String listenHost, NodeSecurity security, EventLog eventLog, MeterRegistry meterRegistry) {
@@ -43,6 +49,26 @@ public final class ProcessEnvironment implements NodeEnvironment {
     this.security = security;
     this.eventLog = eventLog;
     this.meterRegistry = meterRegistry;
+  }
+
+  /**
+   * Starts to reload the node's credentials, if it has any.
+   *
+   * @param hosts the names under which peers and clients reach this node
+   */
+  public void startCredentialMonitor(List<String> hosts, boolean isCoordinator) {
+    if (security.isEnabled()) {
+      var monitor = new CredentialMonitor(security, hosts, isCoordinator, InstantSource.system());
+      monitor.registerMeters(meterRegistry);
+      credentialWarnings = monitor::getWarnings;
+      createScheduler("credentials")
+          .scheduleRepeatedly(CredentialMonitor.CHECK_INTERVAL, monitor::checkCredentials);
+    }
+  }
+
+  @Override
+  public List<CredentialWarning> getCredentialWarnings() {
+    return credentialWarnings.get();
   }
 
   @Override
@@ -115,7 +141,7 @@ public final class ProcessEnvironment implements NodeEnvironment {
 
   private NettyTransport createNettyTransport(String name) {
     return new NettyTransport(
-        name, listenHost, security.getTls(), getBlockingExecutor(), () -> clusterId);
+        name, listenHost, security::getTls, getBlockingExecutor(), () -> clusterId);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.keyflow.runtime.security;
 
-import io.keyflow.runtime.config.ConfigException;
-import io.keyflow.runtime.config.SecurityConfig;
 import io.netty.util.NetUtil;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
@@ -44,28 +42,19 @@ public final class CertificateRoles {
   /** Returns whether the peer of {@code session} has a certificate for one of {@code hosts}. */
   public static boolean coversAnyHost(SSLSession session, List<String> hosts) {
     try {
-      return listHostNames((X509Certificate) session.getPeerCertificates()[0]).stream()
-          .anyMatch(name -> hosts.stream().anyMatch(host -> matchesHost(name, host)));
-    } catch (SSLPeerUnverifiedException | CertificateParsingException _) {
+      var certificate = (X509Certificate) session.getPeerCertificates()[0];
+      return hosts.stream().anyMatch(host -> coversHost(certificate, host));
+    } catch (SSLPeerUnverifiedException _) {
       return false;
     }
   }
 
-  /** Throws a {@link ConfigException} if {@code config} names a worker's certificate. */
-  public static void checkCoordinatorCertificate(SecurityConfig config) {
-    config
-        .certificateFile()
-        .filter(
-            file ->
-                TlsContexts.readCertificate(file.toFile())
-                    .filter(CertificateRoles::isWorkerOnly)
-                    .isPresent())
-        .ifPresent(
-            file -> {
-              throw new ConfigException(
-                  "security.certificate-file %s has %s, expected a coordinator's certificate. Run `keyflow init` with this host in --coordinators."
-                      .formatted(file, WORKER_ATTRIBUTE));
-            });
+  static boolean coversHost(X509Certificate certificate, String host) {
+    try {
+      return listHostNames(certificate).stream().anyMatch(name -> matchesHost(name, host));
+    } catch (CertificateParsingException _) {
+      return false;
+    }
   }
 
   private static List<String> listSubjectAttributes(X509Certificate certificate) {

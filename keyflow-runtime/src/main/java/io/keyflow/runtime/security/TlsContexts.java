@@ -3,23 +3,17 @@ package io.keyflow.runtime.security;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.runtime.config.ConfigException;
-import io.keyflow.runtime.config.SecurityConfig;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import java.io.File;
-import java.io.FileInputStream;
-import java.io.IOException;
-import java.io.InputStream;
+import java.security.PrivateKey;
 import java.security.PublicKey;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.interfaces.ECPublicKey;
-import java.util.Optional;
+import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 
@@ -39,47 +33,32 @@ public record TlsContexts(
     SSLContext socketClient) {
   private static final int MAX_NATIVE_CURVE_BITS = 384;
 
-  static TlsContexts load(SecurityConfig config) {
-    File authority = config.caFile().orElseThrow().toFile();
-    File certificate = config.certificateFile().orElseThrow().toFile();
-    File privateKey = config.privateKeyFile().orElseThrow().toFile();
+  static TlsContexts create(
+      List<X509Certificate> authorities, List<X509Certificate> chain, PrivateKey privateKey) {
     try {
-      SslProvider provider =
-          readCertificate(certificate)
-              .map(parsed -> selectProvider(parsed.getPublicKey()))
-              .orElse(SslProvider.JDK);
+      SslProvider provider = selectProvider(chain.getFirst().getPublicKey());
       return new TlsContexts(
-          SslContextBuilder.forServer(certificate, privateKey)
-              .trustManager(authority)
+          SslContextBuilder.forServer(privateKey, chain)
+              .trustManager(authorities)
               .clientAuth(ClientAuth.REQUIRE)
               .sslProvider(provider)
               .build(),
           SslContextBuilder.forClient()
-              .keyManager(certificate, privateKey)
-              .trustManager(authority)
+              .keyManager(privateKey, chain)
+              .trustManager(authorities)
               .endpointIdentificationAlgorithm("HTTPS")
               .sslProvider(provider)
               .build(),
-          SslContextBuilder.forServer(certificate, privateKey).sslProvider(provider).build(),
+          SslContextBuilder.forServer(privateKey, chain).sslProvider(provider).build(),
           ((JdkSslContext)
                   SslContextBuilder.forClient()
-                      .trustManager(authority)
+                      .trustManager(authorities)
                       .sslProvider(SslProvider.JDK)
                       .build())
               .context());
     } catch (SSLException | IllegalArgumentException e) {
       throw new ConfigException(
           "Cannot load the TLS files of the security section: " + e.getMessage(), e);
-    }
-  }
-
-  /** Returns empty for a file that cannot be used, which building a context reports. */
-  static Optional<X509Certificate> readCertificate(File file) {
-    try (InputStream input = new FileInputStream(file)) {
-      return Optional.of(
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input));
-    } catch (IOException | CertificateException _) {
-      return Optional.empty();
     }
   }
 

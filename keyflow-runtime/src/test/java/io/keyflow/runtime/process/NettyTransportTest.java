@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class NettyTransportTest {
   private final NettyTransport transport =
-      new NettyTransport("test", "127.0.0.1", Optional.empty(), Runnable::run, () -> "");
+      new NettyTransport("test", "127.0.0.1", Optional::empty, Runnable::run, () -> "");
 
   @Test
   void runsEveryTaskAndTimerWhileReadsAreDeferred() throws InterruptedException {

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class SharedEventLoopTest {
   private final SharedEventLoop loop =
-      new NettyTransport("shared", "127.0.0.1", Optional.empty(), Runnable::run, () -> "")
+      new NettyTransport("shared", "127.0.0.1", Optional::empty, Runnable::run, () -> "")
           .getEventLoop();
   private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
   private final AtomicInteger runningStepCount = new AtomicInteger();

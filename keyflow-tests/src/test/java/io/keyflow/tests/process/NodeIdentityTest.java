@@ -14,7 +14,6 @@ import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.config.SecurityConfig;
 import io.keyflow.runtime.process.ProcessEnvironment;
-import io.keyflow.runtime.security.CertificateRoles;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.keyflow.runtime.transport.Connection;
 import io.keyflow.runtime.transport.ConnectionHandler;
@@ -119,7 +118,8 @@ class NodeIdentityTest {
     connect(WORKER_HOST, NodeSecurity.load(worker), clientHandler);
 
     assertThat(clientHandler.awaitEvent()).contains("has a worker's certificate");
-    assertThatThrownBy(() -> CertificateRoles.checkCoordinatorCertificate(worker))
+    assertThatThrownBy(
+            () -> NodeSecurity.load(worker).getCredentials().orElseThrow().checkCoordinatorRole())
         .hasMessageContaining("expected a coordinator's certificate");
   }
 
@@ -206,7 +206,7 @@ class NodeIdentityTest {
             index,
             hosts.get(index),
             directory.resolve("raft-" + index),
-            security,
+            NodeSecurity.load(security),
             RaftMemberConfig.DEFAULT_SNAPSHOT_ENTRY_COUNT),
         new MetadataStateMachine(),
         _ -> {});

@@ -94,6 +94,14 @@ final class CoordinatorLink {
     return hello.getClusterId();
   }
 
+  /**
+   * Returns whether too many coordinators for an election have closed or refused their connections.
+   * One that is only silent can be paused, and does not count.
+   */
+  boolean isMajorityDown() {
+    return 2 * peers.stream().filter(peer -> !peer.isDown).count() <= peers.size();
+  }
+
   /** Replaces silent connections. {@code interval} is the planned time since the previous call. */
   void checkConnections(Duration interval) {
     long nowNanos = clock.getElapsedNanos();
@@ -191,6 +199,7 @@ final class CoordinatorLink {
     private long connectTimeNanos;
     private long idleNanos;
     private boolean isForeign;
+    private boolean isDown;
     private int failureCount;
     private long silenceNanos;
     private int silenceTimeoutFactor = 1;
@@ -266,6 +275,7 @@ final class CoordinatorLink {
       silenceNanos = 0;
       silenceTimeoutFactor = 1;
       isForeign = false;
+      isDown = false;
       switch (message.getBodyCase()) {
         case LEASE_GRANT, HEARTBEAT_RECEIPT -> renewer.submitReply(current, message);
         case DATAGRAM_SESSION ->
@@ -294,6 +304,7 @@ final class CoordinatorLink {
 
     @Override
     public void onClosed(String cause) {
+      isDown |= connection != null; // After closeConnection, it is null.
       forgetConnection();
       if (clock.getElapsedNanos() - connectTimeNanos > leaseConfig.getContactTimeout().toNanos()) {
         failureCount = 0;

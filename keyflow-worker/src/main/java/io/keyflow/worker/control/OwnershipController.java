@@ -1,6 +1,5 @@
 package io.keyflow.worker.control;
 
-import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.assignment.AssignmentUpdates;
 import io.keyflow.protocol.assignment.LocationTables;
 import io.keyflow.protocol.control.Assignment;
@@ -16,6 +15,7 @@ import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.control.WorkerReport;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.routing.Endpoint;
+import io.keyflow.routing.LocationTable;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.dataflow.Dataflow;
 import io.keyflow.worker.serving.ServingState;
@@ -108,7 +108,7 @@ final class OwnershipController {
       publishLocationTable(Registry.getDefaultInstance());
     } else {
       publishedRegistry = prepared.registry();
-      serving.setLocationTable(lifecycle.getProgress().attempt.value(), prepared.table());
+      setLocationTable(prepared.table());
       prepared = null;
     }
   }
@@ -205,7 +205,7 @@ final class OwnershipController {
     return target.getWorkersList().stream()
         .map(WorkerAssignment::getWorker)
         .filter(worker -> !members.contains(worker.getIncarnation()))
-        .map(worker -> new NodeAddress(worker.getHost(), worker.getPort()).getRespEndpoint())
+        .map(worker -> LocationTables.getClientAddress(worker).getRespEndpoint())
         .toList();
   }
 
@@ -213,10 +213,15 @@ final class OwnershipController {
     AttemptProgress progress = lifecycle.getProgress();
     publishedRegistry = registry;
     if (progress.assignment.getWorkersCount() > 0) {
-      serving.setLocationTable(
-          progress.attempt.value(),
+      setLocationTable(
           LocationTables.createTable(
               link.getClusterId(), progress.epoch.value(), progress.assignment, registry));
     }
+  }
+
+  private void setLocationTable(LocationTable table) {
+    AttemptProgress progress = lifecycle.getProgress();
+    serving.setInternalTable(LocationTables.convertToInternalTable(table, progress.assignment));
+    serving.setLocationTable(progress.attempt.value(), table);
   }
 }

@@ -137,6 +137,8 @@ public final class WorkerController {
     var uploader =
         new SnapshotUploader(
             environment, scheduler, store, graph, metrics::getStateBytes, link::sendToLeader);
+    reports.addReporter(
+        report -> report.addAllCredentialWarnings(environment.getCredentialWarnings()));
     warmUp = new StandbyWarmUp(environment.getClock(), scheduler, settings, graph, dataflow);
     sourceProbes = new SourceProbes(environment, scheduler, sources, store);
     queryBackend =
@@ -336,9 +338,11 @@ public final class WorkerController {
         });
   }
 
+  /** Without a majority of the coordinators, no leader can be elected to move key groups. */
   private void endStalledDrain() {
     if (isStopped
-        || (lifecycle.getProgress().phase == WorkerPhase.WORKER_PHASE_STANDBY
+        || ((lifecycle.getProgress().phase == WorkerPhase.WORKER_PHASE_STANDBY
+                || link.isMajorityDown())
             && !serving.hasRecentLeaderContact())
         || drain.hasTimedOut(clock.getElapsedNanos())) {
       drain.applyDrainState(DrainState.DRAIN_STATE_BLOCKED);

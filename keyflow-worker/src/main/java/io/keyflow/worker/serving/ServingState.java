@@ -35,6 +35,7 @@ public final class ServingState {
   private volatile BitSet arrivingKeyGroups = new BitSet();
   private volatile BitSet recoveringKeyGroups = new BitSet();
   private volatile @Nullable AttemptLocations locations;
+  private volatile @Nullable LocationTable internalTable;
   private volatile List<Endpoint> joiningWorkers = List.of();
   private volatile long leaderDeadlineNanos;
   private volatile boolean isJobSuspended;
@@ -97,6 +98,15 @@ public final class ServingState {
     if (!wasReady && isReady()) {
       statusListener.run();
     }
+  }
+
+  /** Call it before {@link #setLocationTable}, which notifies the query server. */
+  public void setInternalTable(LocationTable table) {
+    internalTable = table;
+  }
+
+  @Nullable LocationTable getInternalTable() {
+    return internalTable;
   }
 
   public void setLocationTable(long attempt, LocationTable table) {

@@ -43,6 +43,11 @@ public final class WorkerQueryBackend implements QueryBackend {
   }
 
   @Override
+  public @Nullable LocationTable getInternalTable() {
+    return serving.getInternalTable();
+  }
+
+  @Override
   public boolean isJobSuspended() {
     return serving.isJobSuspended() || serving.isClusterReplaced();
   }

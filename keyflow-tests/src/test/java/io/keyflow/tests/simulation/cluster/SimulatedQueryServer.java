@@ -68,7 +68,7 @@ final class SimulatedQueryServer {
     confirmer.ifPresent(
         present ->
             thread.scheduleRepeatedly(
-                TABLE_INTERVAL, () -> present.applyTable(locations.getCurrentTable())));
+                TABLE_INTERVAL, () -> present.applyTable(locations.getCurrentInternalTable())));
   }
 
   SimulatedProcess getProcess() {
