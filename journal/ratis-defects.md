@@ -40,7 +40,9 @@ The immediate failure of 2834 is a race inside Ratis that the test cannot force.
 `LogRecovery` read segments with Ratis's default limit of 4 MiB for an entry, although the log allows 16 MiB. It took a larger entry for damage, and the entries after it for a gap.
 Both now use `ReplicatedLog.MAX_ENTRY_BYTES` (`LargeCommandTest.restartsWithALargeCommandRightAfterItsSnapshot`).
 
-## A wrong guess
+## Wrong guesses
+
+The first test of 2906 passed without the guard. The last write of a batch runs the flush itself, so the defect needs a second append in the queue.
 
 The first version compared the current term with the term in Ratis's reply. That is the follower's term from before the request, so the first append of every term was refused.
 The leader's retry hid this from the tests with three members. Only the tests that send single requests showed it.

@@ -94,9 +94,16 @@ class FollowerAppendTest extends RaftGroupFixture {
   void acknowledgesEntriesAfterATruncationOnlyAfterTheirFlush() throws IOException {
     flushPermit.complete(true);
     appendEntries(0, 5).join();
+    // Ratis defers a flush only if another write is queued, so a stalled flush must precede both.
+    var earlierPermit = new CompletableFuture<Boolean>();
+    flushPermit = earlierPermit;
+    var _ = appendEntries(6, 6);
+    await().atMost(TIMEOUT).until(() -> earlierPermit.getNumberOfDependents() > 0);
     flushPermit = new CompletableFuture<>();
 
     var reply = appendEntries(2, 1, 2);
+    var _ = appendEntries(2, 1, 3);
+    earlierPermit.complete(true);
 
     assertThat(reply).failsWithin(Duration.ofMillis(500));
     flushPermit.complete(true);
