@@ -29,7 +29,7 @@ final class ChangePhase {
   private final CoordinatorConfiguration configuration;
   private final String memberName;
   private final MemberViews views;
-  private OptionalLong leaseExpiryNanos = OptionalLong.empty();
+  private OptionalLong leaseWaitStartNanos = OptionalLong.empty();
   private boolean areVotersSet;
   private boolean isSettingVoters;
   private String voterFailure = "";
@@ -99,19 +99,21 @@ final class ChangePhase {
    * its leases includes a grant from before now.
    */
   private Optional<String> awaitLeaseExpiry() {
-    if (leaseExpiryNanos.isEmpty()) {
+    if (leaseWaitStartNanos.isEmpty()) {
       List<String> voters = MemberChanges.listPreviousVoters(configuration);
       List<String> missing = voters.stream().filter(name -> !hasApplied(name)).toList();
       if (voters.size() - missing.size() < getMajorityCount(voters.size())) {
         return Optional.of(String.join(" or ", missing) + " must apply the change");
       }
-      var longestLease = Duration.ofNanos(context.getMetadata().getMaxLeaseDurationNanos());
-      leaseExpiryNanos =
-          OptionalLong.of(
-              context.getNowNanos()
-                  + context.getConfig().lease().addDriftMargin(longestLease).toNanos());
+      leaseWaitStartNanos = OptionalLong.of(context.getNowNanos());
     }
-    return context.getLoop().hasReached(leaseExpiryNanos.getAsLong())
+    // A follower can have applied a longer limit before this thread has seen it.
+    var longestLease = Duration.ofNanos(context.getMetadata().getMaxLeaseDurationNanos());
+    return context
+            .getLoop()
+            .hasElapsed(
+                leaseWaitStartNanos.getAsLong(),
+                context.getConfig().lease().addDriftMargin(longestLease))
         ? Optional.empty()
         : Optional.of("the leases of the previous configuration are expiring");
   }

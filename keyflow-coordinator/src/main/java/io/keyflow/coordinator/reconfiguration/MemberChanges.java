@@ -77,6 +77,11 @@ final class MemberChanges {
     }
     String name = getMemberName(current.getAssignedNameCount());
     return startNextVersion(current)
+        .clearFormerAddresses()
+        .addAllFormerAddresses(
+            current.getFormerAddressesList().stream()
+                .filter(former -> !former.equals(address.toString()))
+                .toList())
         .setAssignedNameCount(current.getAssignedNameCount() + 1)
         .addMembers(CoordinatorMember.newBuilder().setName(name).setAddress(address.toString()))
         .setChange(MemberChange.newBuilder().setMemberName(name).setPhase(Phase.PHASE_ADDING))
@@ -130,7 +135,11 @@ final class MemberChanges {
       case PHASE_PROMOTED -> startNextVersion(current).clearChange().build();
       case PHASE_DEMOTED -> setPhase(current, Phase.PHASE_REMOVING).build();
       case PHASE_REMOVING ->
-          startNextVersion(current).removeMembers(getChangingIndex(current)).clearChange().build();
+          startNextVersion(current)
+              .addFormerAddresses(getChangingMember(current).getAddress())
+              .removeMembers(getChangingIndex(current))
+              .clearChange()
+              .build();
       case PHASE_NONE, UNRECOGNIZED -> throw new IllegalArgumentException("No change: " + current);
     };
   }

@@ -19,8 +19,8 @@ import java.util.TreeMap;
  * its own record and then lists the records, so of two concurrent claimants at least one sees the
  * other and withdraws.
  *
- * <p>A renewal only reads, unless the leader or the attempt has changed, or a {@link TakeoverCheck}
- * has left a challenge.
+ * <p>A renewal only reads, unless the leader, the attempt or the coordinators have changed, or a
+ * {@link TakeoverCheck} has left a challenge.
  *
  * <p>Thread ownership: calls block, and must not overlap.
  */
@@ -35,6 +35,7 @@ final class StoreClaim {
   private boolean isHeld;
   private String recordName = "";
   private long recordAttempt;
+  private long recordConfigurationVersion;
   private Optional<IOException> writeFailure = Optional.empty();
   private boolean isUnconfirmed;
   private boolean isReplaced;
@@ -191,7 +192,10 @@ final class StoreClaim {
     List<String> challenges = owners.listChallenges();
     long attempt = metadata.getAttempt().getNumber();
     try {
-      if (!challenges.isEmpty() || !ownRecords.contains(recordName) || attempt != recordAttempt) {
+      if (!challenges.isEmpty()
+          || !ownRecords.contains(recordName)
+          || attempt != recordAttempt
+          || metadata.getCoordinators().getVersion() != recordConfigurationVersion) {
         recordName =
             owners.writeRecord(
                 metadata.getClusterId(),
@@ -201,8 +205,10 @@ final class StoreClaim {
                     .setLeaderId(leaderId)
                     .setRenewalCount(++renewalCount)
                     .setAttempt(attempt)
+                    .setCoordinators(metadata.getCoordinators())
                     .build());
         recordAttempt = attempt;
+        recordConfigurationVersion = metadata.getCoordinators().getVersion();
         // A takeover can have deleted the previous record since the listing.
         isUnconfirmed = true;
       }

@@ -2,26 +2,20 @@ package io.keyflow.coordinator.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
-import io.keyflow.checkpoint.CorruptCheckpointException;
-import io.keyflow.checkpoint.FileFraming;
 import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.checkpoint.OwnerRecords;
 import io.keyflow.protocol.ownership.ClusterLocation;
 import io.keyflow.protocol.ownership.StoreOwner;
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.stream.Collectors;
 
 /**
  * The owner records of a store, and the challenges to its owner. No name is written twice, because
@@ -30,17 +24,14 @@ import java.util.stream.Collectors;
  * <p>Thread ownership: thread-safe. Every instance method blocks.
  */
 final class StoreOwners {
-  private static final String PREFIX = "owners/";
-
   private static final String CHALLENGE_PREFIX = ObjectNames.PROBE_PREFIX + "takeover-";
 
-  /** The magic number is "KFOW" in little-endian order. */
-  private static final FileFraming FRAMING = new FileFraming(0x574F464B, 1);
-
   private final CheckpointStore store;
+  private final OwnerRecords records;
 
   StoreOwners(CheckpointStore store) {
     this.store = store;
+    this.records = new OwnerRecords(store);
   }
 
   /** One common coordinator suffices, so that coordinators can be replaced one at a time. */
@@ -55,16 +46,9 @@ final class StoreOwners {
         .formatted(String.join(",", location.getCoordinatorsList()), location.getStore());
   }
 
-  /**
-   * Returns the names of the records by cluster ID. Release 0.1.0 names a record by the ID alone.
-   */
+  /** See {@link OwnerRecords#listRecords}. */
   Map<String, List<String>> listRecords() throws IOException {
-    return listNames(PREFIX).stream()
-        .collect(
-            Collectors.groupingBy(
-                name -> name.substring(PREFIX.length()).split("\\.", 2)[0],
-                TreeMap::new,
-                Collectors.toList()));
+    return records.listRecords();
   }
 
   /** Returns the IDs of the clusters that have a record, except {@code clusterId}. */
@@ -72,24 +56,13 @@ final class StoreOwners {
     return listRecords().keySet().stream().filter(id -> !id.equals(clusterId)).toList();
   }
 
-  /**
-   * Returns empty if the record is corrupt.
-   *
-   * @throws NoSuchFileException if a leader has replaced the record since it was listed
-   */
+  /** See {@link OwnerRecords#readRecord}. */
   Optional<StoreOwner> readRecord(String name) throws IOException {
-    try (var input = store.openRange(name, 0, Long.MAX_VALUE)) {
-      ByteReader payload = FRAMING.openFile(name, input.readAllBytes());
-      return Optional.of(
-          StoreOwner.parser()
-              .parseFrom(payload.getArray(), payload.getPosition(), payload.getRemaining()));
-    } catch (CorruptCheckpointException | InvalidProtocolBufferException _) {
-      return Optional.empty();
-    }
+    return records.readRecord(name);
   }
 
   static String getRecordName(String clusterId, StoreOwner owner) {
-    return PREFIX
+    return OwnerRecords.PREFIX
         + String.format(
             Locale.ROOT, "%s.%016x-%d", clusterId, owner.getLeaderId(), owner.getRenewalCount())
         + formatNameSuffix(owner.getLocation());
@@ -108,9 +81,9 @@ final class StoreOwners {
   /** Returns the record's name. */
   String writeRecord(String clusterId, StoreOwner owner) throws IOException {
     String name = getRecordName(clusterId, owner);
-    ByteWriter writer = FRAMING.startFile();
+    ByteWriter writer = OwnerRecords.FRAMING.startFile();
     writer.writeBytes(owner.toByteArray());
-    store.writeObject(name, FRAMING.finishFile(writer));
+    store.writeObject(name, OwnerRecords.FRAMING.finishFile(writer));
     return name;
   }
 
