@@ -12,8 +12,16 @@ public interface PositionVerifier extends Closeable {
    * Where reading continues if an operator accepts a loss of input.
    *
    * @param description the cause, and the exact offsets that are lost, skipped or read again
+   * @param requiresPosition whether {@code position} could repeat records, so that only an operator
+   *     can tell where reading continues. It is implied if the identity changes, unless {@link
+   *     Source#identifyData} returns that identity
    */
-  record Repair(SplitPosition position, String description) {}
+  record Repair(SplitPosition position, String description, boolean requiresPosition) {
+    /** Creates a repair that an operator can accept without giving a position. */
+    public Repair(SplitPosition position, String description) {
+      this(position, description, false);
+    }
+  }
 
   /** How the records of a split relate to those that were read up to a position. */
   enum Match {

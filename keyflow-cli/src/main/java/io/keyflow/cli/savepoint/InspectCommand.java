@@ -63,6 +63,12 @@ public final class InspectCommand implements Runnable {
   private Optional<String> exportFile = Optional.empty();
 
   @Option(
+      names = "--positions",
+      description =
+          "Prints only the input positions, as the JSON Lines that `keyflow restore --positions` reads.")
+  private boolean printsPositions;
+
+  @Option(
       names = "--config",
       paramLabel = "FILE",
       description = "A node's configuration file, for its s3 section.")
@@ -72,6 +78,9 @@ public final class InspectCommand implements Runnable {
 
   @Override
   public void run() {
+    if (printsPositions && exportFile.isPresent()) {
+      throw new ConfigException("--positions and --export exclude each other");
+    }
     try (CheckpointStore store = openStore()) {
       var manifests = new ManifestStore(store);
       Manifest manifest =
@@ -79,6 +88,10 @@ public final class InspectCommand implements Runnable {
               checkpointId.isEmpty() && Savepoints.isSavepoint(store)
                   ? Savepoints.MANIFEST_NAME
                   : manifests.findManifestName(checkpointId.orElse(null)));
+      if (printsPositions) {
+        PositionsFile.writePositions(manifest, new FileOutputStream(FileDescriptor.out));
+        return;
+      }
       long storedBytes =
           Progress.runWithProgress(
               "Verifying checkpoint " + manifest.getCheckpointId(),

@@ -6,7 +6,9 @@ import io.keyflow.coordinator.restore.RestoreRequest;
 import io.keyflow.runtime.SafeText;
 import io.keyflow.runtime.config.ConfigException;
 import java.io.Console;
+import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -41,6 +43,28 @@ public final class RestoreCommand implements Runnable {
   private boolean isConfirmed;
 
   @Option(
+      names = "--positions",
+      paramLabel = "FILE",
+      description =
+          "Continues at these offsets instead of the state's own, as on a mirrored Kafka."
+              + " FILE has the JSON Lines of `keyflow inspect --positions`; - is standard input.")
+  private Optional<String> positionsFile = Optional.empty();
+
+  @Option(
+      names = "--positions-at",
+      paramLabel = "TIME",
+      description =
+          "Continues at each partition's first record since TIME, such as 2027-01-09T14:30:00Z,"
+              + " or at its start for `earliest`. Unlike offsets, a time can skip or repeat events.")
+  private Optional<String> positionsAt = Optional.empty();
+
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description = "Limits --positions-at to this source. Can be repeated.")
+  private @Nullable List<String> sourceNames;
+
+  @Option(
       names = "--skip-missing-input",
       description =
           "Continues although the source has lost unread input, and prints each lost range.")
@@ -67,6 +91,9 @@ public final class RestoreCommand implements Runnable {
     JsonNode result = RemoteOperation.runOperation(clusterOptions, "/v1/restore", request);
     for (JsonNode range : result.path("skipped_input")) {
       System.out.println("Skipped input of " + SafeText.escapeLine(range.asString()));
+    }
+    for (JsonNode position : result.path("moved_positions")) {
+      System.out.println("New position of " + SafeText.escapeLine(position.asString()));
     }
     for (JsonNode range : result.path("reread_input")) {
       System.out.println("Reading again from " + SafeText.escapeLine(range.asString()));
@@ -102,7 +129,10 @@ public final class RestoreCommand implements Runnable {
           empty,
           skipMissingInput,
           discardUnpublishedOutput,
-          takeOver.orElse(null));
+          takeOver.orElse(null),
+          positionsFile.map(PositionsFile::readPositions).orElse(null),
+          positionsAt.orElse(null),
+          sourceNames);
     } catch (IllegalArgumentException e) {
       throw new ConfigException(String.valueOf(e.getMessage()), e);
     }

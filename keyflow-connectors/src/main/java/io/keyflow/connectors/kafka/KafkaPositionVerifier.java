@@ -3,11 +3,14 @@ package io.keyflow.connectors.kafka;
 import io.keyflow.api.connector.PositionVerifier;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SplitPosition;
+import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.connectors.kafka.LogFingerprint.EpochStart;
 import io.keyflow.connectors.kafka.LogFingerprint.RecordSample;
 import io.keyflow.connectors.kafka.PartitionInspector.Leader;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.common.KafkaException;
@@ -56,6 +59,36 @@ final class KafkaPositionVerifier implements PositionVerifier {
   /** Looks for a leader with at least {@code minLeaderEpoch} before it accepts an earlier one. */
   Verdict diagnosePosition(ResumePosition stored, int minLeaderEpoch) throws IOException {
     return inspectPartition(stored, inspector -> verifyPosition(inspector, stored, minLeaderEpoch));
+  }
+
+  /** The position has no fingerprint, because the reader takes one at its first fetch. */
+  @Override
+  public ResumePosition resolveOffset(SplitPosition discovered, long offset) throws IOException {
+    ResumePosition position = ResumePosition.of(discovered.withOffset(offset));
+    return inspectPartition(
+        position,
+        inspector -> {
+          Leader leader = findLeader(inspector, discovered);
+          long startOffset = inspector.fetchStartOffset(leader);
+          long endOffset = inspector.fetchHighWatermark(leader);
+          if (offset < startOffset || offset > endOffset) {
+            throw new SplitUnavailableException(
+                "the offset is %d, expected %d to %d".formatted(offset, startOffset, endOffset));
+          }
+          return position;
+        });
+  }
+
+  @Override
+  public OptionalLong findOffsetAt(SplitPosition discovered, Instant time) throws IOException {
+    return inspectPartition(
+        ResumePosition.of(discovered),
+        inspector ->
+            OptionalLong.of(inspector.fetchOffsetAt(findLeader(inspector, discovered), time)));
+  }
+
+  private Leader findLeader(PartitionInspector inspector, SplitPosition split) throws IOException {
+    return inspector.findLeader(TopicClient.parseSplitId(topicName, split.splitId()), -1);
   }
 
   /** A topic whose policy has changed can still have the gaps of an earlier compaction. */
@@ -176,8 +209,9 @@ final class KafkaPositionVerifier implements PositionVerifier {
             : 0;
     return new Repair(
         new SplitPosition(position.splitId(), topicId.toString(), startOffset),
-        "it was recreated: the topic ID is %s, expected %s; any old input from offset %d is lost, and the new input starts at offset %d"
-            .formatted(topicId, position.identity(), position.offset(), startOffset));
+        "it was recreated, or belongs to another Kafka cluster: the topic ID is %s, expected %s, which was read up to offset %d"
+            .formatted(topicId, position.identity(), position.offset()),
+        /* requiresPosition= */ position.offset() > 0);
   }
 
   /** Returns the first offset at which the log lacks what was read, or else {@code offset}. */

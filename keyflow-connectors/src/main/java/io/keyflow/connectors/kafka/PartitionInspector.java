@@ -3,6 +3,7 @@ package io.keyflow.connectors.kafka;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -116,6 +117,15 @@ final class PartitionInspector implements AutoCloseable {
   /** A new leader refuses this request until its high watermark has reached the previous one. */
   long fetchHighWatermark(Leader leader) {
     return listOffset(leader, ListOffsetsRequest.LATEST_TIMESTAMP);
+  }
+
+  /** Returns the first offset whose timestamp is at least {@code time}, or the high watermark. */
+  long fetchOffsetAt(Leader leader, Instant time) {
+    // In the other order, a record that arrives between the requests would be skipped.
+    long highWatermark = fetchHighWatermark(leader);
+    // Kafka gives negative timestamps other meanings.
+    long offset = listOffset(leader, time.isBefore(Instant.EPOCH) ? 0 : time.toEpochMilli());
+    return offset < 0 ? highWatermark : offset;
   }
 
   /**
@@ -239,7 +249,7 @@ final class PartitionInspector implements AutoCloseable {
         sendRequest(
             leader,
             ListOffsetsRequest.Builder.forConsumer(
-                    /* requireTimestamp= */ false, IsolationLevel.READ_UNCOMMITTED)
+                    /* requireTimestamp= */ timestamp >= 0, IsolationLevel.READ_UNCOMMITTED)
                 .setTargetTimes(
                     ListOffsetsRequest.toListOffsetsTopics(Map.of(leader.partition(), target))),
             response ->

@@ -18,7 +18,7 @@ final class DamagedReplays {
   static InputRepair skipReplays(InputRepair repair, List<Replay> replays, CheckpointStore store)
       throws IOException {
     var manifest = repair.manifest().toBuilder();
-    List<String> skippedInput = new ArrayList<>(repair.skippedInput());
+    List<String> skippedInput = new ArrayList<>();
     ReplayPosition start = manifest.getInput().getReplay();
     for (Replay replay : Replays.listPending(replays, start)) {
       try {
@@ -40,6 +40,6 @@ final class DamagedReplays {
             .clearBlockIndex();
       }
     }
-    return new InputRepair(manifest.build(), skippedInput, repair.droppedSplits());
+    return repair.withManifest(manifest.build()).addSkippedInput(skippedInput);
   }
 }

@@ -20,6 +20,21 @@ public record DroppedSplits(long lastCheckpointId, Set<String> identities) {
   public static final DroppedSplits NONE = new DroppedSplits(0, Set.of());
   public static final String SAVEPOINT_PREFIX = "dropped-";
 
+  private static final String LOST_END_PREFIX = "end of ";
+  private static final String COPY_PREFIX = "copy of ";
+
+  /** Returns the entry for the lost end of a split with that identity. */
+  static String identifyLostEnd(String identity) {
+    return LOST_END_PREFIX + identity;
+  }
+
+  /**
+   * Returns the entry which states that the job may read a copy of the split with that identity.
+   */
+  static String identifyCopy(String identity) {
+    return COPY_PREFIX + identity;
+  }
+
   public static String getClusterPrefix(String clusterId) {
     return "replays/" + clusterId + "/" + SAVEPOINT_PREFIX;
   }
@@ -44,6 +59,25 @@ public record DroppedSplits(long lastCheckpointId, Set<String> identities) {
     Set<String> union = new TreeSet<>(identities);
     union.addAll(other.identities);
     return new DroppedSplits(Math.max(lastCheckpointId, other.lastCheckpointId), union);
+  }
+
+  /** Returns these splits and those that the restore of {@code checkpointId} drops. */
+  DroppedSplits addIdentities(long checkpointId, Set<String> added) {
+    return added.isEmpty() ? this : mergeWith(new DroppedSplits(checkpointId, added));
+  }
+
+  /** Returns whether some splits are known, and all have one of the {@code expected} identities. */
+  boolean hasOnlyIdentities(Set<String> expected) {
+    return !identities.isEmpty()
+        && identities.stream()
+            .allMatch(entry -> entry.startsWith(COPY_PREFIX) || expected.contains(entry));
+  }
+
+  /** Returns whether the job may read a copy of a split. An empty {@code identity} matches all. */
+  boolean mayReadCopy(String identity) {
+    return identity.isEmpty()
+        ? identities.stream().anyMatch(entry -> entry.startsWith(COPY_PREFIX))
+        : identities.contains(identifyCopy(identity));
   }
 
   /** Replaces the objects with {@code prefix}, all of which this must include. Blocks. */

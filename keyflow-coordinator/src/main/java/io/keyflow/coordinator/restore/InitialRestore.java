@@ -71,11 +71,12 @@ public final class InitialRestore implements LeaderService {
   }
 
   /** Coordinators that have lost their log must not return to an outdated savepoint (C7). */
-  private RestoreProcedure.Result restoreIfNew(ClusterMetadata metadata) throws IOException {
+  private RestoreResult restoreIfNew(ClusterMetadata metadata) throws IOException {
     String clusterId = metadata.getClusterId();
     for (CheckpointStore.ObjectInfo object : store.listAllObjects(ObjectNames.ROOT_PREFIX)) {
       if (!object.name().startsWith(ObjectNames.getClusterPrefix(clusterId))) {
-        throw new IOException("checkpoint.uri already contains " + object.name());
+        throw new RestoreException(
+            WaitReason.Code.STORE_NOT_EMPTY, "checkpoint.uri already contains " + object.name());
       }
     }
     return restores.restoreState(
@@ -85,14 +86,20 @@ public final class InitialRestore implements LeaderService {
   }
 
   private void scheduleRetry(Exception failure) {
-    // A refusal by the restore is a plain IOException without a cause; a failed request is not.
-    boolean isRefusal = failure.getClass() == IOException.class && failure.getCause() == null;
-    boolean isTransient = !isRefusal && !CorruptCheckpointException.isDataFailure(failure);
     nextStartNanos = environment.getClock().getElapsedNanos() + RETRY_DELAY.toNanos();
     waitReason =
         new WaitReason(
-            isTransient ? WaitReason.Code.STORE_UNAVAILABLE : WaitReason.Code.CHECKPOINT_UNREADABLE,
+            selectCode(failure),
             "Cannot restore checkpoint.initial-savepoint %s: %s"
                 .formatted(uri, Failures.describeFailure(failure)));
+  }
+
+  private static WaitReason.Code selectCode(Exception failure) {
+    if (failure instanceof RestoreException known) {
+      return known.getCode();
+    }
+    return CorruptCheckpointException.isDataFailure(failure)
+        ? WaitReason.Code.CHECKPOINT_UNREADABLE
+        : WaitReason.Code.STORE_UNAVAILABLE;
   }
 }

@@ -86,8 +86,11 @@ final class InputMigration {
     if (!match.describeReboundSources().isEmpty()) {
       changes.getAddedList().forEach(split -> descriptions.add(describeStart(split)));
     }
+    List<String> changedInput = new ArrayList<>(repair.changedInput());
+    changedInput.addAll(
+        ChangedTopics.describeReboundSplits(moved.getSplitsList(), discovered, sources));
     return new InputRepair(
-        replaceSplits(repair.manifest(), positions), descriptions, droppedSplits);
+        replaceSplits(repair.manifest(), positions), descriptions, droppedSplits, changedInput);
   }
 
   /** Gives the positions of {@code input} the present names of their splits. Blocks. */
@@ -218,7 +221,7 @@ final class InputMigration {
         .formatted(split.getId().getSource(), split.getId().getSplit(), split.getNextOffset());
   }
 
-  private static Manifest replaceSplits(Manifest manifest, List<SplitPosition> positions) {
+  static Manifest replaceSplits(Manifest manifest, List<SplitPosition> positions) {
     return manifest.toBuilder()
         .setInput(manifest.getInput().toBuilder().clearSplits().addAllSplits(positions))
         .build();

@@ -26,11 +26,14 @@ import java.util.stream.Stream;
  *
  * @param skippedInput empty if {@code manifest} is the original
  * @param droppedSplits the positions that {@code manifest} no longer has
+ * @param changedInput the splits that need a position from an operator, because they can have
+ *     records that the state reflects at other offsets
  */
 record InputRepair(
     Manifest manifest,
     List<String> skippedInput,
-    List<io.keyflow.protocol.manifest.SplitPosition> droppedSplits) {
+    List<io.keyflow.protocol.manifest.SplitPosition> droppedSplits,
+    List<String> changedInput) {
   /** Compares {@code original} with what the sources have now. Blocks. */
   static InputRepair planRepair(Manifest original, Map<String, Source> sources) throws IOException {
     Map<SplitId, Optional<Repair>> repairs = new HashMap<>();
@@ -39,11 +42,11 @@ record InputRepair(
     }
     InputPosition.Builder repaired = original.getInput().toBuilder().clearSplits();
     List<String> changes = new ArrayList<>();
+    List<String> changedInput = new ArrayList<>();
     List<io.keyflow.protocol.manifest.SplitPosition> droppedSplits = new ArrayList<>();
     for (var position : original.getInput().getSplitsList()) {
-      SplitId id = position.getId();
-      String prefix = "source %s, split %s: ".formatted(id.getSource(), id.getSplit());
-      Optional<Repair> repair = repairs.get(id);
+      String prefix = describeSplit(position);
+      Optional<Repair> repair = repairs.get(position.getId());
       if (repair == null) {
         changes.add(
             prefix
@@ -54,16 +57,65 @@ record InputRepair(
         repaired.addSplits(position);
       } else {
         changes.add(prefix + repair.get().description());
-        repaired.addSplits(
-            position.toBuilder()
-                .setIdentity(repair.get().position().identity())
-                .setNextOffset(repair.get().position().offset())
-                .clearFingerprint()
-                .clearRetryProgress()
-                .clearUnreadEnds());
+        SplitPosition target = repair.get().position();
+        repaired.addSplits(movePosition(position, target.identity(), target.offset(), ""));
+        boolean isOtherTopic =
+            !target.identity().equals(position.getIdentity())
+                && ChangedTopics.isPartition(position, sources);
+        if (position.getNextOffset() > 0 && (repair.get().requiresPosition() || isOtherTopic)) {
+          changedInput.add(changes.getLast());
+        }
       }
     }
-    return new InputRepair(original.toBuilder().setInput(repaired).build(), changes, droppedSplits);
+    return new InputRepair(
+        original.toBuilder().setInput(repaired).build(), changes, droppedSplits, changedInput);
+  }
+
+  /** Returns {@code position} at another offset, with its held records and its times. */
+  static io.keyflow.protocol.manifest.SplitPosition movePosition(
+      io.keyflow.protocol.manifest.SplitPosition position,
+      String identity,
+      long offset,
+      String fingerprint) {
+    return position.toBuilder()
+        .setIdentity(identity)
+        .setNextOffset(offset)
+        .setFingerprint(fingerprint)
+        .clearRetryProgress()
+        .clearUnreadEnds()
+        .build();
+  }
+
+  /** Returns the start of a description that concerns {@code split}. */
+  static String describeSplit(io.keyflow.protocol.manifest.SplitPosition split) {
+    return "source %s, split %s: ".formatted(split.getId().getSource(), split.getId().getSplit());
+  }
+
+  /** Returns the verifier of {@code source}, whose splits are {@code starts}. Blocks. */
+  static PositionVerifier openVerifier(Source source, List<SplitPosition> starts)
+      throws IOException {
+    PositionVerifier verifier = source.createPositionVerifier();
+    return verifier == null ? new OffsetRangeVerifier(source, starts) : verifier;
+  }
+
+  InputRepair withManifest(Manifest newManifest) {
+    return new InputRepair(newManifest, skippedInput, droppedSplits, changedInput);
+  }
+
+  InputRepair addSkippedInput(List<String> descriptions) {
+    return new InputRepair(
+        manifest,
+        Stream.concat(skippedInput.stream(), descriptions.stream()).toList(),
+        droppedSplits,
+        changedInput);
+  }
+
+  InputRepair addDroppedSplits(List<io.keyflow.protocol.manifest.SplitPosition> splits) {
+    return new InputRepair(
+        manifest,
+        skippedInput,
+        Stream.concat(droppedSplits.stream(), splits.stream()).toList(),
+        changedInput);
   }
 
   /**
@@ -100,9 +152,7 @@ record InputRepair(
     }
     Set<String> existingSplitIds = starts.stream().map(SplitPosition::splitId).collect(toSet());
     Map<SplitId, Optional<Repair>> repairs = new HashMap<>();
-    PositionVerifier ownVerifier = source.createPositionVerifier();
-    try (PositionVerifier verifier =
-        ownVerifier == null ? new OffsetRangeVerifier(source, starts) : ownVerifier) {
+    try (PositionVerifier verifier = openVerifier(source, starts)) {
       for (var stored : input.getSplitsList()) {
         SplitId id = stored.getId();
         if (id.getSource().equals(sourceName) && existingSplitIds.contains(id.getSplit())) {

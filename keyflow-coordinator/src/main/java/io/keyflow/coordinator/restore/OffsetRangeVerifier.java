@@ -7,6 +7,7 @@ import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitPosition;
+import io.keyflow.api.connector.SplitUnavailableException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,16 @@ final class OffsetRangeVerifier implements PositionVerifier {
   }
 
   @Override
+  public ResumePosition resolveOffset(SplitPosition discovered, long offset) throws IOException {
+    long endOffset = requireNonNull(rangesBySplitId.get(discovered.splitId())).endOffset();
+    if (offset < discovered.offset() || offset > endOffset) {
+      throw new SplitUnavailableException(
+          "the offset is %d, expected %d to %d".formatted(offset, discovered.offset(), endOffset));
+    }
+    return ResumePosition.of(discovered.withOffset(offset));
+  }
+
+  @Override
   public Optional<Repair> verifyPosition(ResumePosition stored) {
     long offset = stored.position().offset();
     AvailableRange range = requireNonNull(rangesBySplitId.get(stored.position().splitId()));
@@ -40,8 +51,8 @@ final class OffsetRangeVerifier implements PositionVerifier {
       return Optional.of(
           new Repair(
               start,
-              "it was recreated; any old input from offset %d is lost, and the new input starts at offset %d"
-                  .formatted(offset, start.offset())));
+              "it was recreated: its identity is %s, expected %s, which was read up to offset %d"
+                  .formatted(start.identity(), stored.position().identity(), offset)));
     }
     if (offset < start.offset()) {
       return Optional.of(

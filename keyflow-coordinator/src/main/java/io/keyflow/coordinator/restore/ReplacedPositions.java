@@ -23,7 +23,7 @@ final class ReplacedPositions {
       throws IOException {
     Manifest manifest = Manifest.newBuilder().setInput(replaced).build();
     if (replaced.getSplitsCount() == 0) {
-      return new InputRepair(manifest, List.of(), List.of());
+      return new InputRepair(manifest, List.of(), List.of(), List.of());
     }
     Set<SplitPosition> originals =
         replaced.getSplitsList().stream()
@@ -37,7 +37,7 @@ final class ReplacedPositions {
         position.clearCatchUpOffset().clearCatchUpFingerprint();
       }
     }
-    return new InputRepair(repaired.build(), repair.skippedInput(), repair.droppedSplits());
+    return repair.withManifest(repaired.build());
   }
 
   /**

@@ -1,7 +1,12 @@
 package io.keyflow.coordinator.restore;
 
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * @param skipMissingInput whether to move positions past input that the source no longer has
  * @param discardUnpublishedOutput whether to drop output that has not reached its sinks
  * @param takeOver the ID of a stopped cluster whose store and remaining output this one takes over
+ * @param positions they replace the state's own
+ * @param positionsAt an ISO 8601 time whose positions replace the state's own, or {@link #EARLIEST}
+ * @param sources those to which {@code positionsAt} applies. By default, all that support it
  */
 public record RestoreRequest(
     @Nullable String uri,
@@ -21,11 +29,90 @@ public record RestoreRequest(
     boolean empty,
     boolean skipMissingInput,
     boolean discardUnpublishedOutput,
-    @Nullable String takeOver) {
+    @Nullable String takeOver,
+    @Nullable List<SplitOffset> positions,
+    @Nullable String positionsAt,
+    @Nullable List<String> sources) {
+  /** Declares that the state reflects none of the records that the sources have now. */
+  public static final String EARLIEST = "earliest";
+
   public RestoreRequest {
     if (Collections.frequency(List.of(uri != null, checkpointId != null, empty), true) > 1) {
       throw new IllegalArgumentException(
           "A savepoint URI, a checkpoint ID and an empty state exclude each other");
+    }
+    if (Collections.frequency(List.of(positions != null, positionsAt != null, empty), true) > 1) {
+      throw new IllegalArgumentException(
+          "--positions, --positions-at and --empty exclude each other");
+    }
+    if (positions != null && !hasValues(positions)) {
+      throw new IllegalArgumentException("--positions needs at least one position, and no null");
+    }
+    if (sources != null && (positionsAt == null || !hasValues(sources))) {
+      throw new IllegalArgumentException("--source needs --positions-at and a source name");
+    }
+    var _ = parseTime(positionsAt);
+  }
+
+  /** Creates a request that keeps the state's own positions. */
+  public RestoreRequest(
+      @Nullable String uri,
+      @Nullable Long checkpointId,
+      boolean empty,
+      boolean skipMissingInput,
+      boolean discardUnpublishedOutput,
+      @Nullable String takeOver) {
+    this(
+        uri,
+        checkpointId,
+        empty,
+        skipMissingInput,
+        discardUnpublishedOutput,
+        takeOver,
+        null,
+        null,
+        null);
+  }
+
+  /** Returns whether the state can precede the one that it replaces. */
+  boolean selectsOlderState() {
+    return uri != null || checkpointId != null;
+  }
+
+  boolean replacesPositions() {
+    return positions != null || positionsAt != null;
+  }
+
+  /** Returns {@link #positionsAt}, unless that is absent or {@link #EARLIEST}. */
+  Optional<Instant> findPositionTime() {
+    return parseTime(positionsAt);
+  }
+
+  /** Returns the command that restores the same state with {@code option}, in backticks. */
+  String formatCommand(String option) {
+    return "`keyflow restore %s%s%s%s`"
+        .formatted(
+            uri == null ? "" : uri + " ",
+            checkpointId == null ? "" : "--checkpoint " + checkpointId + " ",
+            takeOver == null ? "" : "--take-over " + takeOver + " ",
+            option);
+  }
+
+  private static boolean hasValues(List<?> values) {
+    return !values.isEmpty() && values.stream().allMatch(Objects::nonNull);
+  }
+
+  private static Optional<Instant> parseTime(@Nullable String text) {
+    if (text == null || text.equals(EARLIEST)) {
+      return Optional.empty();
+    }
+    try {
+      return Optional.of(OffsetDateTime.parse(text).toInstant());
+    } catch (DateTimeParseException e) {
+      throw new IllegalArgumentException(
+          "--positions-at is '%s', expected %s or a time with its zone, such as 2027-01-09T14:30:00Z"
+              .formatted(text, EARLIEST),
+          e);
     }
   }
 }

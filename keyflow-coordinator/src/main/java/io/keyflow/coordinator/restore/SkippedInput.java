@@ -65,7 +65,8 @@ public final class SkippedInput {
   private final boolean isAnySkipped;
   private final long lastDropCheckpointId;
   private final boolean wasAnySplitDropped;
-  private final Set<String> droppedIdentities;
+  private final DroppedSplits earlierDrops;
+  private final boolean mayRepeatOrigins;
   private final CompactedInput compacted;
 
   /**
@@ -76,8 +77,9 @@ public final class SkippedInput {
    * @param starts those at which reading continues. The first of a split counts
    * @param lastDropCheckpointId after it, a split can have lost its position only by a rename. 0 if
    *     the restored state follows it, and {@code Long.MAX_VALUE} if it is unknown
-   * @param wasAnySplitDropped whether an earlier restore has dropped one, before or after the
-   *     restored state
+   * @param earlierDrops those of earlier restores, before or after the restored state
+   * @param mayRepeatOrigins whether the splits can have records at other offsets than before, as a
+   *     mirror does. An offset then does not tell whether a record is read again
    */
   SkippedInput(
       Map<String, Source> sources,
@@ -86,12 +88,13 @@ public final class SkippedInput {
       List<SplitPosition> starts,
       boolean isAnySkipped,
       long lastDropCheckpointId,
-      boolean wasAnySplitDropped,
-      Set<String> droppedIdentities,
+      DroppedSplits earlierDrops,
+      boolean mayRepeatOrigins,
       CompactedInput compacted) {
     this.compacted = compacted;
-    this.droppedIdentities = droppedIdentities;
-    this.wasAnySplitDropped = wasAnySplitDropped;
+    this.earlierDrops = earlierDrops;
+    this.mayRepeatOrigins = mayRepeatOrigins;
+    this.wasAnySplitDropped = earlierDrops.lastCheckpointId() > 0;
     this.sources = sources;
     this.lastDropCheckpointId = lastDropCheckpointId;
     this.previous = new Positions(previous.getSplitsList());
@@ -204,6 +207,10 @@ public final class SkippedInput {
 
   /** Returns whether {@code record} can derive from skipped input as well as from other input. */
   public boolean isOriginAmbiguous(ReplayRecord record) {
+    if ((mayRepeatOrigins || earlierDrops.mayReadCopy(record.getSplitIdentity()))
+        && includesOrigin(record)) {
+      return true;
+    }
     if (record.getPartition().isEmpty()) {
       return includesOrigin(record)
           && (record.getStage().isEmpty() ? !isAnySkipped : !isAllSkipped);
@@ -337,10 +344,10 @@ public final class SkippedInput {
     if (identity.isEmpty()) {
       return wasAnySplitDropped && !record.getPartition().isEmpty();
     }
-    if (droppedIdentities.contains(Truncation.identifyLostEnd(identity))) {
+    if (earlierDrops.identities().contains(DroppedSplits.identifyLostEnd(identity))) {
       return true;
     }
-    return droppedIdentities.contains(identity)
+    return earlierDrops.identities().contains(identity)
         && canBeRenamed(record)
         && (readIdentities.contains(identity)
             || previous.byIdentity().containsKey(identity)

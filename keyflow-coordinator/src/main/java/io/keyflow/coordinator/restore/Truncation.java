@@ -26,11 +26,6 @@ record Truncation(SplitPosition position, long endOffset) {
     return truncations;
   }
 
-  /** Returns the entry of {@link DroppedSplits} for the lost end of a split with that identity. */
-  static String identifyLostEnd(String identity) {
-    return "end of " + identity;
-  }
-
   String describeLoss() {
     return "source %s, split %s: it no longer has what was read at offsets %d to %d"
         .formatted(

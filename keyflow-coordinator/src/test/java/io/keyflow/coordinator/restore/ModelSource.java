@@ -9,14 +9,17 @@ import io.keyflow.api.connector.SourceReader;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Files or a topic's partitions, which a test renames, deletes and recreates. */
 final class ModelSource implements Source {
@@ -76,6 +79,19 @@ final class ModelSource implements Source {
         return matchesFilesByLength && read.position().offset() != getSplit(splitId).eventIds.size()
             ? Match.NONE
             : PositionVerifier.super.matchSplit(read, splitId);
+      }
+
+      // A record's timestamp is its event's ID, in seconds.
+      @Override
+      public OptionalLong findOffsetAt(SplitPosition discovered, Instant time) {
+        List<Integer> eventIds = getSplit(discovered.splitId()).eventIds;
+        return hasFiles
+            ? OptionalLong.empty()
+            : OptionalLong.of(
+                IntStream.range((int) discovered.offset(), eventIds.size())
+                    .filter(offset -> eventIds.get(offset) >= time.getEpochSecond())
+                    .findFirst()
+                    .orElse(eventIds.size()));
       }
 
       @Override

@@ -302,12 +302,9 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     operations = createBlockingOperations();
     restores =
         new RestoreProcedure(
-            operations,
-            deployment,
+            new RestoreContext(operations, deployment, services::readHeldEvents, process),
             Duration.ZERO,
             services::getStore,
-            services::readHeldEvents,
-            process,
             services.events::runFor);
     records = new RejectedRecordService(operations, store, process, Map.of(), List.of());
     coordinator.start();
@@ -327,8 +324,8 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     services.events.runFor(Duration.ofSeconds(seconds));
   }
 
-  RestoreProcedure.Result restoreState(RestoreRequest request) throws IOException {
-    RestoreProcedure.Result result = restores.restoreState(request, new OperationProgress());
+  RestoreResult restoreState(RestoreRequest request) throws IOException {
+    RestoreResult result = restores.restoreState(request, new OperationProgress());
     runForSeconds(1);
     return result;
   }

@@ -3,6 +3,7 @@ package io.keyflow.coordinator.restore;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Base class of tests that run an operator's procedures on one or more clusters. */
 abstract class RestoreScenario {
@@ -33,6 +34,11 @@ abstract class RestoreScenario {
 
   static RestoreRequest requestSavepoint(String uri, boolean skipMissingInput) {
     return new RestoreRequest(uri, null, false, skipMissingInput, false, null);
+  }
+
+  /** Restores {@code uri}, or the latest checkpoint, on a topic that has only new records. */
+  static RestoreRequest requestNewTopic(@Nullable String uri) {
+    return new RestoreRequest(uri, null, false, true, false, null, null, "earliest", null);
   }
 
   /** Runs {@code action} during the next read of a manifest from {@code store}. */

@@ -2,13 +2,18 @@ package io.keyflow.coordinator.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.Savepoints;
+import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.rejected.RecordSelection;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
+import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -17,6 +22,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -64,6 +70,17 @@ class RestoredRecordsModelTest {
     }
   }
 
+  /** Here a replaced topic is a mirror of its predecessor, whose records have other offsets. */
+  @ParameterizedTest
+  @MethodSource("listTopicSeeds")
+  void keepsEachEventOfAMirroredTopicOnce(int seed) throws Exception {
+    var run = new Run(seed);
+    run.hasMirrors = true;
+    for (int step = 0; step < STEP_COUNT; step++) {
+      run.performStep();
+    }
+  }
+
   private static final class Run {
     private final RandomGenerator random;
     private final RestoreFixture.Services services = new RestoreFixture.Services();
@@ -82,6 +99,10 @@ class RestoredRecordsModelTest {
 
     private RestoreFixture cluster;
     private int nameCount;
+    private boolean hasMirrors;
+
+    /** By topic ID, the difference between its offsets and those of the first topic. */
+    private final Map<String, Integer> offsetShifts = new HashMap<>();
 
     Run(int seed) {
       random = new SplittableRandom(seed);
@@ -151,8 +172,13 @@ class RestoredRecordsModelTest {
           certainIds.add(getEventId(record));
         } else if (record.path("kind").asString().equals(RecordSelection.AMBIGUOUS)) {
           ambiguousIds.add(getEventId(record));
-          if (!ambiguousForms.add(
-              record.deepCopy().retain("value", "stage", "partition", "split_identity"))) {
+          ObjectNode form =
+              record.deepCopy().retain("value", "stage", "partition", "split_identity");
+          if (hasMirrors) {
+            // A held event has no split identity, and has another offset in each mirror.
+            form.set("offset", record.path("offset"));
+          }
+          if (!ambiguousForms.add(form)) {
             multipliedIds.add(getEventId(record));
           }
         }
@@ -243,7 +269,9 @@ class RestoredRecordsModelTest {
 
     private void dropSplitAtRandom() {
       boolean dropsSplit = random.nextInt(source.hasFiles ? 2 : 8) == 0;
-      if (dropsSplit && !source.hasFiles) {
+      if (hasMirrors && (dropsSplit || random.nextInt(4) == 0)) {
+        mirrorTopic();
+      } else if (dropsSplit && !source.hasFiles) {
         trace.append("recreate the topic\n");
         createTopic();
       } else if (dropsSplit && !source.splitsByName.isEmpty()) {
@@ -255,6 +283,8 @@ class RestoredRecordsModelTest {
     }
 
     private void restoreState() throws IOException {
+      String latestName =
+          MetadataQueries.getDurableCheckpoint(cluster.getMetadata()).getManifestName();
       if (random.nextInt(5) == 0) {
         trace.append("lose the log\n");
         cluster.process.killProcess();
@@ -273,15 +303,69 @@ class RestoredRecordsModelTest {
         replayedIds.clear();
         pendingIds.clear();
       }
-      RestoreProcedure.Result result =
+      String manifestName =
+          uri != null
+              ? Savepoints.MANIFEST_NAME
+              : checkpointId != null ? retained.getFirst().getManifestName() : latestName;
+      RestoreResult result =
           cluster.restoreState(
-              new RestoreRequest(uri, checkpointId, choice == 0, true, false, null));
+              choice == 0
+                  ? new RestoreRequest(null, null, true, true, false, null)
+                  : createRequest(uri, checkpointId, manifestName));
       trace.append(
           "restore %s as %d, skipping %d\n"
               .formatted(
                   choice == 0 ? "--empty" : uri == null ? "checkpoint " + checkpointId : uri,
                   result.checkpointId(),
                   result.skippedInput().size()));
+    }
+
+    /** Gives the positions that an operator knows if the state has read an earlier topic. */
+    private RestoreRequest createRequest(
+        @Nullable String uri, @Nullable Long checkpointId, String manifestName) throws IOException {
+      List<SplitOffset> offsets = new ArrayList<>();
+      boolean isTopicChanged = false;
+      var manifests = new ManifestStore(uri == null ? cluster.store : services.getStore(uri));
+      for (SplitPosition stored : manifests.readManifest(manifestName).getInput().getSplitsList()) {
+        if (!source.hasFiles) {
+          ModelSource.Split split = source.getSplit(stored.getId().getSplit());
+          isTopicChanged |=
+              stored.getNextOffset() > 0 && !split.identity.equals(stored.getIdentity());
+          long offset =
+              stored.getNextOffset()
+                  + offsetShifts.getOrDefault(split.identity, 0)
+                  - offsetShifts.getOrDefault(stored.getIdentity(), 0);
+          offsets.add(
+              new SplitOffset(
+                  "input", stored.getId().getSplit(), Math.max(offset, split.startOffset)));
+        }
+      }
+      return new RestoreRequest(
+          uri,
+          checkpointId,
+          false,
+          true,
+          false,
+          null,
+          isTopicChanged && hasMirrors ? offsets : null,
+          isTopicChanged && !hasMirrors ? RestoreRequest.EARLIEST : null,
+          null);
+    }
+
+    private void mirrorTopic() {
+      Map<String, ModelSource.Split> originals = Map.copyOf(source.splitsByName);
+      int shift = 1 + random.nextInt(3);
+      trace.append("mirror the topic, %d offsets later\n".formatted(shift));
+      createTopic();
+      originals.forEach(
+          (name, original) -> {
+            ModelSource.Split copy = source.getSplit(name);
+            copy.eventIds.addAll(Collections.nCopies(shift, -1));
+            copy.eventIds.addAll(original.eventIds);
+            copy.startOffset = original.startOffset + shift;
+            offsetShifts.put(
+                copy.identity, offsetShifts.getOrDefault(original.identity, 0) + shift);
+          });
     }
 
     private void createTopic() {

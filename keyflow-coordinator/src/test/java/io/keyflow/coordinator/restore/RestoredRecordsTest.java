@@ -302,9 +302,9 @@ class RestoredRecordsTest extends RestoreScenario {
     replayOffset(11);
     cluster.completeCheckpoint(20, "alerts");
     services.splitIdentity = "recreated";
-    cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+    cluster.restoreState(requestNewTopic(null));
 
-    cluster.restoreState(requestSavepoint("savepoint", true));
+    cluster.restoreState(requestNewTopic("savepoint"));
 
     assertOnlyReplayableOffsets(11, 12);
   }
@@ -512,7 +512,7 @@ class RestoredRecordsTest extends RestoreScenario {
     replayOffset(1);
     cluster.completeCheckpoint(10, "alerts");
     services.splitIdentity = "recreated";
-    cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+    cluster.restoreState(requestNewTopic(null));
     cluster.writeSavepoint("savepoint");
     loseLog();
     cluster.restoreState(LATEST);
@@ -532,7 +532,7 @@ class RestoredRecordsTest extends RestoreScenario {
     replayOffset(1);
     cluster.completeCheckpoint(10, "alerts");
     services.splitIdentity = "recreated";
-    cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+    cluster.restoreState(requestNewTopic(null));
     cluster.writeSavepoint("newer");
     cluster.restoreState(requestSavepoint("older", true));
     assertOnlyReplayableOffsets(1);
@@ -569,7 +569,7 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster.heldEventOffsets = List.of(2);
     rejectOffsets(10, 1);
     services.splitIdentity = "recreated";
-    cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
+    cluster.restoreState(requestNewTopic(null));
     cluster.completeCheckpoint(10, "alerts");
   }
 

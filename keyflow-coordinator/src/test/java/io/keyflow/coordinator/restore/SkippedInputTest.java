@@ -64,8 +64,8 @@ class SkippedInputTest {
             List.of(remaining.toBuilder().clearNextOffset().build()),
             true,
             0,
+            DroppedSplits.NONE,
             false,
-            Set.of(),
             CompactedInput.NONE);
     ReplayRecord record =
         ReplayRecord.newBuilder()
@@ -92,8 +92,8 @@ class SkippedInputTest {
             List.of(remaining.toBuilder().clearNextOffset().build()),
             true,
             2,
-            true,
-            Set.of(droppedIdentity),
+            new DroppedSplits(2, Set.of(droppedIdentity)),
+            false,
             CompactedInput.NONE);
     ReplayRecord record =
         ReplayRecord.newBuilder()
@@ -128,8 +128,8 @@ class SkippedInputTest {
             List.of(start),
             true,
             2,
-            true,
-            Set.of(),
+            new DroppedSplits(2, Set.of()),
+            false,
             CompactedInput.NONE)
         .includesOrigin(
             ReplayRecord.newBuilder()

@@ -1,0 +1,58 @@
+package io.keyflow.coordinator.restore;
+
+import io.keyflow.checkpoint.CheckpointReader;
+import io.keyflow.checkpoint.HeldEventReader;
+import io.keyflow.checkpoint.ManifestStore;
+import io.keyflow.checkpoint.ObjectNames;
+import io.keyflow.coordinator.config.JobDeployment;
+import io.keyflow.coordinator.metadata.MetadataQueries;
+import io.keyflow.coordinator.operation.CoordinatorOperations;
+import io.keyflow.protocol.metadata.ClusterMetadata;
+import io.keyflow.protocol.metadata.CompletedCheckpoint;
+import io.keyflow.runtime.NodeEnvironment;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** The cluster on which a restore runs. Thread-safe. The methods that read the store block. */
+record RestoreContext(
+    CoordinatorOperations operations,
+    JobDeployment deployment,
+    Function<CheckpointReader, HeldEventReader> heldEventReaderFactory,
+    NodeEnvironment environment) {
+  ClusterMetadata getMetadata() {
+    return operations.getMetadata();
+  }
+
+  long getDurableCheckpointId() {
+    return MetadataQueries.getDurableCheckpointId(getMetadata()).value();
+  }
+
+  RandomGenerator getRandom() {
+    return environment.getRandom();
+  }
+
+  /** Returns the highest manifest of a cluster without a log. */
+  Optional<String> findLastManifestName(Optional<String> clusterId) throws IOException {
+    if (clusterId.isEmpty()) {
+      return Optional.empty();
+    }
+    String prefix = ObjectNames.getClusterPrefix(clusterId.get());
+    return deployment.store().listAllObjects(prefix).stream()
+            .anyMatch(object -> ObjectNames.parseManifestId(object.name()).isPresent())
+        ? Optional.of(new ManifestStore(deployment.store()).findManifestName(prefix, null))
+        : Optional.empty();
+  }
+
+  /** Opens the highest checkpoint of a cluster without a log. */
+  ReplacedCheckpoint openLastCheckpoint(Optional<String> clusterId) throws IOException {
+    return ReplacedCheckpoint.openCheckpoint(
+        deployment.store(), findLastManifestName(clusterId), heldEventReaderFactory);
+  }
+
+  ReplacedCheckpoint openCheckpoint(CompletedCheckpoint checkpoint) throws IOException {
+    return ReplacedCheckpoint.openCheckpoint(
+        deployment.store(), Optional.of(checkpoint.getManifestName()), heldEventReaderFactory);
+  }
+}

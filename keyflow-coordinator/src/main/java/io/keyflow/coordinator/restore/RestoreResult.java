@@ -1,0 +1,26 @@
+package io.keyflow.coordinator.restore;
+
+import java.util.List;
+
+/**
+ * A committed restore.
+ *
+ * @param skippedInput every position that was moved past missing input, with what is lost
+ * @param movedPositions every position that the operator has replaced by another
+ * @param rereadInput the offsets that the replaced state reflected and the restored one does not
+ * @param keptRecordCount what was held of dropped splits and skipped input, and the rejected
+ *     records of a savepoint, of skipped input and of a cluster whose log is lost, that the restore
+ *     has stored
+ */
+public record RestoreResult(
+    long checkpointId,
+    long sourceCheckpointId,
+    List<String> skippedInput,
+    List<String> movedPositions,
+    List<String> rereadInput,
+    long keptRecordCount) {
+  RestoreResult withRereadInput(List<String> ranges) {
+    return new RestoreResult(
+        checkpointId, sourceCheckpointId, skippedInput, movedPositions, ranges, keptRecordCount);
+  }
+}
