@@ -134,7 +134,7 @@ final class WindowFunction<T, A> implements KeyedFunction<T, WindowResult<A>>, P
 
   private boolean mayDropEvent(StageContext<?> context) {
     return latePolicy == LatePolicy.DROP
-        && !context.isReplayed()
+        && !context.isResubmitted()
         && requireNonNull(origins).hasEventTime(context.findSourceName());
   }
 

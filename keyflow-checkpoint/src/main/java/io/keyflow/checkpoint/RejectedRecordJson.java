@@ -63,11 +63,11 @@ public final class RejectedRecordJson implements RecordAttributes.Visitor {
   }
 
   /**
-   * Notes that the record derives from a replay or from a held event, so that another split can
-   * have taken its origin's name. Must precede {@link #addOrigin}.
+   * Notes that the record derives from a resubmission or from a held event, so that another split
+   * can have taken its origin's name. Must precede {@link #addOrigin}.
    */
-  public RejectedRecordJson addHistory(boolean isReplayed, boolean wasHeld) {
-    addFlag("from_replay", isReplayed);
+  public RejectedRecordJson addHistory(boolean isResubmitted, boolean wasHeld) {
+    addFlag("from_replay", isResubmitted);
     addFlag("was_held", wasHeld);
     return this;
   }
@@ -129,7 +129,7 @@ public final class RejectedRecordJson implements RecordAttributes.Visitor {
     return this;
   }
 
-  /** Declares that the content is incomplete, so that the record is never replayed. */
+  /** Declares that the content is incomplete, so that the record is never resubmitted. */
   public RejectedRecordJson markTruncated() {
     isTruncated = true;
     return this;

@@ -12,7 +12,8 @@ public interface StageContext<O> extends KeyedContext<O> {
   void emitWithTimestamp(O output, long timestamp);
 
   /**
-   * Returns whether the current event derives from an operator's replay, and so is never dropped.
+   * Returns whether the current event derives from an operator's resubmission, and so is never
+   * dropped.
    */
-  boolean isReplayed();
+  boolean isResubmitted();
 }

@@ -75,7 +75,7 @@ abstract class ChangeCommand implements Callable<Integer> {
       name = "replay",
       description =
           "Feeds stored records to the job exactly once, and retries held events and refused output now.")
-  static final class Replay extends ChangeCommand {
+  static final class Resubmit extends ChangeCommand {
     @Override
     String getPath() {
       return "/v1/rejected/replay";

@@ -8,7 +8,7 @@ import picocli.CommandLine.Command;
     description = "Manages rejected records, held events and output that a sink refuses.",
     subcommands = {
       ListCommand.class,
-      ChangeCommand.Replay.class,
+      ChangeCommand.Resubmit.class,
       ChangeCommand.Delete.class,
       ChangeCommand.SetAside.class
     })

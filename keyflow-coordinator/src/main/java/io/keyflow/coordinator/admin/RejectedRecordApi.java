@@ -72,7 +72,7 @@ public record RejectedRecordApi(
         routes.createGetRoute("/v1/rejected", this::getLatestRecords),
         routes.createGetRoute("/v1/rejected/records", Permission.ADMIN, this::listRecords),
         routes.createPostRoute(
-            "/v1/rejected/replay", request -> startCommand(request, service::replayRecords)),
+            "/v1/rejected/replay", request -> startCommand(request, service::resubmitRecords)),
         routes.createPostRoute(
             "/v1/rejected/delete", request -> startCommand(request, service::deleteRecords)),
         routes.createPostRoute(

@@ -149,8 +149,8 @@ public final class CheckpointImport {
                     .toList())
             .setInput(
                 imported.getInput().toBuilder()
-                    .setReplay(
-                        importer.amendReplayPosition(
+                    .setResubmission(
+                        importer.amendResubmissionPosition(
                             OutputQueries.computeRestoredPosition(
                                 metadata, imported, header.getCheckpointId()))))
             .setStateBytes(imported.getStateBytes())

@@ -13,7 +13,7 @@ import io.keyflow.protocol.control.HeldEvent;
 import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.control.HeldEventsRequest.Action;
 import io.keyflow.protocol.health.AccessReport.Outcome;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -71,7 +71,7 @@ public record HeldEventRecords(CoordinatorOperations operations) implements Held
   }
 
   @Override
-  public long countQueuedRecords(List<ReplayRecord> sourceRecords) {
+  public long countQueuedRecords(List<ResubmittedRecord> sourceRecords) {
     HeldEventsRequest.Builder request =
         HeldEventsRequest.newBuilder()
             .setAction(Action.ACTION_FIND_ORIGINS)

@@ -327,7 +327,7 @@ public final class Membership implements LeaderComponent {
               case KIND_SOURCE_DATA_LOST -> WaitReason.Code.SOURCE_DATA_LOST;
               case KIND_CHECKPOINT_UNREADABLE -> WaitReason.Code.CHECKPOINT_UNREADABLE;
               case KIND_STORE_UNAVAILABLE -> WaitReason.Code.STORE_UNAVAILABLE;
-              case KIND_REPLAY_UNREADABLE -> WaitReason.Code.STORE_UNAVAILABLE;
+              case KIND_RESUBMISSION_UNREADABLE -> WaitReason.Code.STORE_UNAVAILABLE;
               case KIND_SLOW_VIEW -> WaitReason.Code.SLOW_VIEW;
               case KIND_OUTPUT_BUFFER_FULL -> WaitReason.Code.OUTPUT_BUFFER_FULL;
               case KIND_MEMORY_FULL -> WaitReason.Code.MEMORY_FULL;

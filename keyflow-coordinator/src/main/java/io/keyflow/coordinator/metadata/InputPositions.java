@@ -6,7 +6,7 @@ import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
-import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,11 +25,11 @@ public final class InputPositions {
   public static InputPosition mergePositions(InputPosition previous, List<InputPosition> parts) {
     Map<SplitId, SplitPosition> positions = MetadataQueries.indexBySplit(previous);
     Map<String, StageWatermark> watermarks = new TreeMap<>();
-    ReplayPosition replay = previous.getReplay();
+    ResubmissionPosition resubmission = previous.getResubmission();
     for (InputPosition part : parts) {
       positions.putAll(MetadataQueries.indexBySplit(part));
-      if (part.hasReplay()) {
-        replay = part.getReplay();
+      if (part.hasResubmission()) {
+        resubmission = part.getResubmission();
       }
       for (StageWatermark watermark : part.getWatermarksList()) {
         watermarks.merge(watermark.getStage(), watermark, JobTime::mergeClocks);
@@ -38,7 +38,7 @@ public final class InputPositions {
     return InputPosition.newBuilder()
         .addAllSplits(positions.values())
         .addAllWatermarks(watermarks.values())
-        .setReplay(replay)
+        .setResubmission(resubmission)
         .build();
   }
 

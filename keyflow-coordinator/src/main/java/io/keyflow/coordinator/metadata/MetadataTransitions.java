@@ -137,7 +137,7 @@ final class MetadataTransitions {
     current.getRetainedWorkersList().stream()
         .filter(worker -> worker.getCheckpointId() > checkpoint.getCheckpointId())
         .forEach(next::addRetainedWorkers);
-    OutputTransitions.setAsideReplayedOutput(current, checkpoint.getCheckpointId(), next);
+    OutputTransitions.setAsideResubmittedOutput(current, checkpoint.getCheckpointId(), next);
     if (command.getDropsReflectedInput()) {
       next.setDroppedInputCheckpointId(checkpoint.getCheckpointId());
     }
@@ -147,10 +147,10 @@ final class MetadataTransitions {
     if (command.hasImportedJob()) {
 
       next.setInput(
-              ReplayPositions.applyRestore(
+              ResubmissionPositions.applyRestore(
                   InputPositions.applyRestore(command.getInput(), getReplacedInput(command)),
                   current.getInput(),
-                  next.getOutput().getReplaysList()))
+                  next.getOutput().getResubmissionsList()))
           .setJob(command.getImportedJob())
           .setMinAttempt(Math.max(current.getMinAttempt(), command.getMinAttempt()))
           .setSuspended(false);

@@ -1,20 +1,20 @@
 package io.keyflow.coordinator.metadata;
 
 import io.keyflow.checkpoint.OutputRecords;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.protocol.rejected.SinkState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Values about output and replays that derive from {@link ClusterMetadata}. */
+/** Values about output and resubmissions that derive from {@link ClusterMetadata}. */
 public final class OutputQueries {
   /** Receives rejected records in addition to the store, and has its own progress. */
   public static final String DEAD_LETTER_SINK = "$dead-letter";
@@ -82,23 +82,24 @@ public final class OutputQueries {
     return counts;
   }
 
-  /** Returns the replays that the latest checkpoint does not reflect entirely. */
-  public static List<Replay> listPendingReplays(ClusterMetadata metadata) {
-    return Replays.listPending(
-        metadata.getOutput().getReplaysList(), metadata.getInput().getReplay());
+  /** Returns the resubmissions that the latest checkpoint does not reflect entirely. */
+  public static List<Resubmission> listPendingResubmissions(ClusterMetadata metadata) {
+    return Resubmissions.listPending(
+        metadata.getOutput().getResubmissionsList(), metadata.getInput().getResubmission());
   }
 
   /**
-   * Returns the replay position of {@code restored} once it becomes checkpoint {@code
-   * checkpointId}. Later replays run again, without the records whose input is read again.
+   * Returns the resubmission position of {@code restored} once it becomes checkpoint {@code
+   * checkpointId}. Later resubmissions run again, without the records whose input is read again.
    */
-  public static ReplayPosition computeRestoredPosition(
+  public static ResubmissionPosition computeRestoredPosition(
       ClusterMetadata metadata, Manifest restored, long checkpointId) {
     boolean isOwn = restored.getClusterId().equals(metadata.getClusterId());
-    ReplayPosition.Builder position =
+    ResubmissionPosition.Builder position =
         isOwn
-            ? restored.getInput().getReplay().toBuilder()
-            : ReplayPosition.newBuilder().setSequence(metadata.getOutput().getCatalogVersion() + 1);
+            ? restored.getInput().getResubmission().toBuilder()
+            : ResubmissionPosition.newBuilder()
+                .setSequence(metadata.getOutput().getCatalogVersion() + 1);
     long restoredId = isOwn ? restored.getCheckpointId() : 0;
     if (restoredId < MetadataQueries.getDurableCheckpointId(metadata).value()) {
       position
@@ -109,10 +110,10 @@ public final class OutputQueries {
     return position.build();
   }
 
-  /** Returns whether a restore of {@code restored} would need a replay that has expired. */
-  public static boolean hasExpiredReplays(ClusterMetadata metadata, Manifest restored) {
+  /** Returns whether a restore of {@code restored} would need a resubmission that has expired. */
+  public static boolean hasExpiredResubmissions(ClusterMetadata metadata, Manifest restored) {
     return restored.getClusterId().equals(metadata.getClusterId())
-        && metadata.getOutput().getExpiredReplaySequence()
-            >= Math.max(1, restored.getInput().getReplay().getSequence());
+        && metadata.getOutput().getExpiredResubmissionSequence()
+            >= Math.max(1, restored.getInput().getResubmission().getSequence());
   }
 }

@@ -7,7 +7,7 @@ import io.keyflow.protocol.rejected.OmitRecords;
 import io.keyflow.protocol.rejected.OutputCommand;
 import io.keyflow.protocol.rejected.OutputState;
 import io.keyflow.protocol.rejected.RemoveRecords;
-import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.protocol.rejected.SinkState;
 import java.util.Map;
 
@@ -35,8 +35,9 @@ final class OutputTransitions {
               Math.max(sink.getSetAsideCheckpointId(), command.getSetAsideCheckpointId()));
       case OMIT_RECORDS -> omitRecords(command.getOmitRecords(), sink);
       case REMOVE_RECORDS -> removeRecords(command.getRemoveRecords(), next.getOutputBuilder());
-      case EXPIRED_REPLAY_SEQUENCE ->
-          expireReplays(current, command.getExpiredReplaySequence(), next.getOutputBuilder());
+      case EXPIRED_RESUBMISSION_SEQUENCE ->
+          expireResubmissions(
+              current, command.getExpiredResubmissionSequence(), next.getOutputBuilder());
       case COUNT_OUTPUT -> countOutput(command.getCountOutput(), next);
       case RETENTION_TIME_MILLIS ->
           next.getOutputBuilder()
@@ -69,11 +70,11 @@ final class OutputTransitions {
         });
   }
 
-  /** Keeps replayed output that its sink still refuses from blocking that sink again. */
-  static void setAsideReplayedOutput(
+  /** Keeps resubmitted output that its sink still refuses from blocking that sink again. */
+  static void setAsideResubmittedOutput(
       ClusterMetadata current, long durableCheckpointId, ClusterMetadata.Builder next) {
-    for (Replay replay : OutputQueries.listPendingReplays(current)) {
-      for (String sink : replay.getSinksList()) {
+    for (Resubmission resubmission : OutputQueries.listPendingResubmissions(current)) {
+      for (String sink : resubmission.getSinksList()) {
         next.getOutputBuilder()
             .putSinks(
                 sink,
@@ -96,20 +97,22 @@ final class OutputTransitions {
       output
           .setCatalogVersion(command.getCatalogVersion())
           .setCatalogName(command.getCatalogName());
-      if (command.hasReplay()) {
-        output.addReplays(
-            command.getReplay().toBuilder()
+      if (command.hasResubmission()) {
+        output.addResubmissions(
+            command.getResubmission().toBuilder()
                 .setRetentionStartMillis(output.getRetentionTimeMillis()));
       }
     }
   }
 
-  private static void expireReplays(
+  private static void expireResubmissions(
       ClusterMetadata current, long sequence, OutputState.Builder output) {
-    long pendingSequence = current.getInput().getReplay().getSequence();
-    while (output.getReplaysCount() > 0
-        && output.getReplays(0).getSequence() <= Math.min(sequence, pendingSequence - 1)) {
-      output.setExpiredReplaySequence(output.getReplays(0).getSequence()).removeReplays(0);
+    long pendingSequence = current.getInput().getResubmission().getSequence();
+    while (output.getResubmissionsCount() > 0
+        && output.getResubmissions(0).getSequence() <= Math.min(sequence, pendingSequence - 1)) {
+      output
+          .setExpiredResubmissionSequence(output.getResubmissions(0).getSequence())
+          .removeResubmissions(0);
     }
   }
 

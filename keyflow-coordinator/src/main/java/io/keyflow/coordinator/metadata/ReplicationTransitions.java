@@ -48,8 +48,8 @@ record ReplicationTransitions(ClusterMetadata current, ClusterMetadata.Builder n
                   current.getInput(), current.getReplicatedCheckpoint().getInput()));
       ReplicatedCheckpoint lost = current.getReplicatedCheckpoint();
       next.setInput(
-          ReplayPositions.addCatchUpPosition(
-              next.getInput(), lost.getInput(), current.getOutput().getReplaysList()));
+          ResubmissionPositions.addCatchUpPosition(
+              next.getInput(), lost.getInput(), current.getOutput().getResubmissionsList()));
       next.setInput(InputPositions.advanceJobTime(next.getInput(), lost.getInput()));
     }
     next.clearReservedCheckpointId();

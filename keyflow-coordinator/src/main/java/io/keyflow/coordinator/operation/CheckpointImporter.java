@@ -3,7 +3,7 @@ package io.keyflow.coordinator.operation;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
-import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
 import java.io.IOException;
 
 /** Supplies the content of an operator's restore. Runs on the blocking executor. */
@@ -25,8 +25,11 @@ public interface CheckpointImporter {
     return true;
   }
 
-  /** Returns the replay position of the imported checkpoint, which is normally {@code position}. */
-  default ReplayPosition amendReplayPosition(ReplayPosition position) {
+  /**
+   * Returns the resubmission position of the imported checkpoint, which is normally {@code
+   * position}.
+   */
+  default ResubmissionPosition amendResubmissionPosition(ResubmissionPosition position) {
     return position;
   }
 

@@ -27,8 +27,8 @@ public final class SplitIdentities {
   }
 
   /**
-   * Changes only a line that starts with its origin. One that was stored, replayed or held before
-   * does not, because its split's name can have passed to another since.
+   * Changes only a line that starts with its origin. One that was stored, resubmitted or held
+   * before does not, because its split's name can have passed to another since.
    */
   public byte[] addIdentity(byte[] line) {
     ByteBuffer prefix = findPrefix(line);

@@ -58,7 +58,7 @@ final class AttemptPlans {
     startReadUpToMillis = MetadataQueries.getReadUpToMillis(metadata);
     hasCatchUpOffsets =
         startPositions.values().stream().anyMatch(SplitPosition::hasCatchUpOffset)
-            || startInput.getReplay().getCatchUpSequence() > 0;
+            || startInput.getResubmission().getCatchUpSequence() > 0;
     // Every attempt from one checkpoint starts at the same job time, on every leader.
     startJobMillis =
         metadata.getCheckpointsCount() == 0

@@ -144,7 +144,7 @@ public final class WorkerNotifier implements LeaderComponent {
       if (context.getAssignment().getWorkersCount() > 0
           && context.getAssignment().getWorkers(0).getWorker().getIncarnation()
               == worker.getIncarnation()) {
-        state.addAllReplays(OutputQueries.listPendingReplays(metadata));
+        state.addAllResubmissions(OutputQueries.listPendingResubmissions(metadata));
       }
       ClusterState current = state.build();
       // The next trigger or repetition is early enough for the cleared fields.

@@ -15,7 +15,7 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.OutputState;
 import io.keyflow.protocol.rejected.RefusedRecords;
 import io.keyflow.protocol.rejected.RejectedCatalog;
-import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.Resubmission;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -165,15 +165,15 @@ public final class ControlObjects {
         .orElse(0);
   }
 
-  /** Lists every replay of a cluster whose log is lost, oldest first. */
-  List<Replay> listAllReplays(String clusterId) throws IOException {
+  /** Lists every resubmission of a cluster whose log is lost, oldest first. */
+  List<Resubmission> listAllResubmissions(String clusterId) throws IOException {
     String prefix = getPrefix(clusterId);
-    List<Replay> replays = new ArrayList<>();
+    List<Resubmission> resubmissions = new ArrayList<>();
     for (CheckpointStore.ObjectInfo object : store.listAllObjects(prefix)) {
       Matcher matcher = FILE_NAME.matcher(object.name().substring(prefix.length()));
       if (matcher.matches() && "replay".equals(matcher.group(2))) {
-        replays.add(
-            Replay.newBuilder()
+        resubmissions.add(
+            Resubmission.newBuilder()
                 .setSequence(Long.parseLong(requireNonNull(matcher.group(1))))
                 .setObjectName(object.name())
                 .setSizeBytes(object.sizeBytes())
@@ -181,10 +181,10 @@ public final class ControlObjects {
                 .build());
       }
     }
-    return replays;
+    return resubmissions;
   }
 
-  String createReplayName(String clusterId, long sequence) {
+  String createResubmissionName(String clusterId, long sequence) {
     return createName(clusterId, sequence, "replay");
   }
 
@@ -193,7 +193,9 @@ public final class ControlObjects {
     OutputState output = metadata.getOutput();
     Set<String> referenced = new HashSet<>(Set.of(output.getCatalogName()));
     referenced.add(getCommitMarkerName(output.getCatalogName()));
-    output.getReplaysList().forEach(replay -> referenced.add(replay.getObjectName()));
+    output
+        .getResubmissionsList()
+        .forEach(resubmission -> referenced.add(resubmission.getObjectName()));
     long firstUnpublishedId =
         MetadataQueries.getUnpublishedCheckpoints(metadata).stream()
             .mapToLong(CompletedCheckpoint::getCheckpointId)

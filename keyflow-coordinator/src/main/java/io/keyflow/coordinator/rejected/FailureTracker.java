@@ -1,11 +1,11 @@
 package io.keyflow.coordinator.rejected;
 
 import io.keyflow.checkpoint.CheckpointObjectReader;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  *
  * <p>A record that fails again has a new ID, and possibly a later stage. So input is recognized by
  * its source offset, and output by its content. Events without an existing split cannot be told
- * apart, so any new failure of such an event counts against one that was replayed.
+ * apart, so any new failure of such an event counts against one that was resubmitted.
  *
  * <p>Thread ownership: confined to the command's thread.
  */
@@ -59,16 +59,16 @@ final class FailureTracker {
   void addEarlierRecord(JsonNode listed, boolean isSelected) {
     earlierIds.add(listed.path("id").asString());
     if (isSelected && !listed.has("sink")) {
-      selectedQueues.add(identifyQueue(RecordJson.createReplayRecord(listed, 0)));
+      selectedQueues.add(identifyQueue(RecordJson.createResubmittedRecord(listed, 0)));
     }
   }
 
   /** Adds a record that is held or refused after the command. */
   void addWaitingRecord(JsonNode listed) {
     if (listed.has("sink")) {
-      return; // Replayed output that is refused is stored instead.
+      return; // Resubmitted output that is refused is stored instead.
     }
-    ReplayRecord record = RecordJson.createReplayRecord(listed, 0);
+    ResubmittedRecord record = RecordJson.createResubmittedRecord(listed, 0);
     blockedQueues.add(identifyQueue(record));
     hasHeldKeys |= !record.getStage().isEmpty();
     if (!earlierIds.contains(listed.path("id").asString())) {
@@ -78,7 +78,7 @@ final class FailureTracker {
 
   /** Adds a record that was stored during the command. */
   void addStoredRecord(JsonNode listed) {
-    ReplayRecord record = RecordJson.createReplayRecord(listed, 0);
+    ResubmittedRecord record = RecordJson.createResubmittedRecord(listed, 0);
     failedOrigins.add(identifyOrigin(record));
     if (listed.has("sink")) {
       outputCount++;
@@ -98,34 +98,39 @@ final class FailureTracker {
   }
 
   /**
-   * Counts the records of a replay that have failed, or wait behind a held event. Call it last.
+   * Counts the records of a resubmission that have failed, or wait behind a held event. Call it
+   * last.
    *
    * @param queuedRecordCounter asks the workers about source records, whose keys only the job knows
    */
   long countFailedRecords(
-      CheckpointObjectReader replay, ToLongFunction<List<ReplayRecord>> queuedRecordCounter)
+      CheckpointObjectReader resubmission,
+      ToLongFunction<List<ResubmittedRecord>> queuedRecordCounter)
       throws IOException {
     var failures = new DigestMultiset(failedOrigins.build());
     long[] failedCount = {0};
-    List<ReplayRecord> sourceRecords = new ArrayList<>();
-    replay.readBlocks(
-        replay.readIndex(),
+    List<ResubmittedRecord> sourceRecords = new ArrayList<>();
+    resubmission.readBlocks(
+        resubmission.readIndex(),
         (_, entry, content) -> {
-          for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
+          for (ResubmittedRecord record :
+              Resubmissions.decodeBlock(content, entry.rawSizeBytes())) {
             if (failures.removeDigest(identifyOrigin(record))
                 || (mayLoseOrigin(record)
-                    && failures.removeDigest(identifyOrigin(ReplayRecord.getDefaultInstance())))
+                    && failures.removeDigest(
+                        identifyOrigin(ResubmittedRecord.getDefaultInstance())))
                 || (!record.getStage().isEmpty()
                     && blockedQueues.contains(identifyQueue(record)))) {
               failedCount[0]++;
             } else if (hasHeldKeys && record.getStage().isEmpty() && record.getSink().isEmpty()) {
               sourceRecords.add(
-                  ReplayRecord.newBuilder()
+                  ResubmittedRecord.newBuilder()
                       .setPartition(record.getPartition())
                       .setOffset(record.getOffset())
                       .build());
               if (mayLoseOrigin(record)) {
-                sourceRecords.add(ReplayRecord.newBuilder().setOffset(record.getOffset()).build());
+                sourceRecords.add(
+                    ResubmittedRecord.newBuilder().setOffset(record.getOffset()).build());
               }
             }
             if (sourceRecords.size() >= RECORDS_PER_LOOKUP) {
@@ -139,7 +144,7 @@ final class FailureTracker {
   }
 
   /** An event carries its origin only if the job reads that split. */
-  private boolean mayLoseOrigin(ReplayRecord record) {
+  private boolean mayLoseOrigin(ResubmittedRecord record) {
     return !record.getPartition().isEmpty()
         && !readSplits.contains(
             SplitId.newBuilder()
@@ -149,8 +154,8 @@ final class FailureTracker {
   }
 
   /** Omits the source's name, which an upgrade can have changed. */
-  private long identifyOrigin(ReplayRecord record) {
-    ReplayRecord.Builder identity = ReplayRecord.newBuilder();
+  private long identifyOrigin(ResubmittedRecord record) {
+    ResubmittedRecord.Builder identity = ResubmittedRecord.newBuilder();
     if (!record.getSink().isEmpty()) {
       identity.setSink(record.getSink()).setKey(record.getKey()).setValue(record.getValue());
     } else if (splitNames.contains(record.getPartition())) {
@@ -160,10 +165,13 @@ final class FailureTracker {
   }
 
   /** Identifies the key whose events wait in order, or else the source record itself. */
-  private long identifyQueue(ReplayRecord record) {
+  private long identifyQueue(ResubmittedRecord record) {
     return record.getStage().isEmpty()
         ? identifyOrigin(record)
         : DigestMultiset.computeDigest(
-            ReplayRecord.newBuilder().setStage(record.getStage()).setKey(record.getKey()).build());
+            ResubmittedRecord.newBuilder()
+                .setStage(record.getStage())
+                .setKey(record.getKey())
+                .build());
   }
 }

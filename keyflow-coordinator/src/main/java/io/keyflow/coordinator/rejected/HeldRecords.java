@@ -1,6 +1,6 @@
 package io.keyflow.coordinator.rejected;
 
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +40,7 @@ public interface HeldRecords {
   Outcome rejectRecords(RecordSelection selection) throws IOException;
 
   /** Returns how many of {@code sourceRecords} have an event that waits at a held key. */
-  default long countQueuedRecords(List<ReplayRecord> sourceRecords) {
+  default long countQueuedRecords(List<ResubmittedRecord> sourceRecords) {
     return 0;
   }
 }

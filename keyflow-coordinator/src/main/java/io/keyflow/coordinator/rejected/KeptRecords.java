@@ -11,8 +11,8 @@ import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.RemoveRecords;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -51,8 +51,8 @@ public final class KeptRecords {
   private final SkippedInput skipped;
   private final boolean isStateEmpty;
 
-  /** Another cluster's savepoint of release 0.2.0 does not tell which replays it reflects. */
-  private final boolean areReplaysUnknown;
+  /** Another cluster's savepoint of release 0.2.0 does not tell which resubmissions it reflects. */
+  private final boolean areResubmissionsUnknown;
 
   private final RepeatedRejections repetitions;
 
@@ -65,7 +65,7 @@ public final class KeptRecords {
    */
   private final OccurrenceCounts occurrenceCounts;
 
-  /** The records in the replaced state's past that no replay has produced. */
+  /** The records in the replaced state's past that no resubmission has produced. */
   private final DigestCounts firstRejectionCounts;
 
   /** The records that the replaced state holds, or lists as replayable. */
@@ -104,7 +104,7 @@ public final class KeptRecords {
     this.isOwn = isOwn;
     this.replaced = replaced;
     this.skipped = skipped;
-    this.areReplaysUnknown = !isOwn && !restored.hasRejectedRecords();
+    this.areResubmissionsUnknown = !isOwn && !restored.hasRejectedRecords();
     this.isStateEmpty = restored.getObjectsCount() == 0;
     this.supersededDigests = indexSupersededRecords();
     this.occurrenceCounts = new OccurrenceCounts(supersededDigests);
@@ -121,10 +121,10 @@ public final class KeptRecords {
   public CheckpointObject writeRecords(CheckpointStore store, String objectName, long checkpointId)
       throws IOException {
     LongPredicate isSuperseded = this::isSuperseded;
-    ReplayPosition firstReplay = ReplayPosition.getDefaultInstance();
+    ResubmissionPosition firstResubmission = ResubmissionPosition.getDefaultInstance();
     if (isOwn && skipped.mayLackInput()) {
-      stored.visitReplays(
-          firstReplay,
+      stored.visitResubmissions(
+          firstResubmission,
           id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint),
           (_, record) -> repetitions.addContinuedRecord(record));
     }
@@ -133,14 +133,15 @@ public final class KeptRecords {
           checkpointId, skipped, (_, record) -> repetitions.addHeldOrigin(record));
       repetitions.indexOrigins();
       stored.visitFiles(isSuperseded, (_, record) -> addRejection(record, false));
-      stored.visitReplays(firstReplay, isSuperseded, (_, record) -> addRejection(record, true));
+      stored.visitResubmissions(
+          firstResubmission, isSuperseded, (_, record) -> addRejection(record, true));
       replaced.visitHeldRecords(checkpointId, skipped, (_, record) -> addRejection(record, false));
     }
     if (!supersededDigests.isEmpty()) {
       visitSavepoint(
           line -> {
             ObjectNode json = RecordJson.parseRecord(line, line.length);
-            long digest = computeDigest(RecordJson.createReplayRecord(json, 0));
+            long digest = computeDigest(RecordJson.createResubmittedRecord(json, 0));
             if (supersededDigests.containsDigest(digest)) {
               savepointCountsByDigest.incrementCount(
                   addAmbiguity(digest, RecordJson.isAmbiguous(json)));
@@ -155,7 +156,7 @@ public final class KeptRecords {
                   addAmbiguity(computeDigest(record), RecordJson.isAmbiguous(json)));
       LongPredicate isContinued = id -> StoredRecords.precedesCheckpoint(id, ownCheckpoint);
       stored.visitFiles(isContinued, counter);
-      stored.visitReplays(ownCheckpoint.getInput().getReplay(), isContinued, counter);
+      stored.visitResubmissions(ownCheckpoint.getInput().getResubmission(), isContinued, counter);
     }
     try (var writer = new KeptRecordWriter(store, objectName, checkpointId)) {
       // The second pass keeps an ambiguous copy from displacing a replayable one.
@@ -205,13 +206,14 @@ public final class KeptRecords {
           }
         };
     stored.visitFiles(this::isSuperseded, indexer);
-    stored.visitReplays(ReplayPosition.getDefaultInstance(), this::isSuperseded, indexer);
+    stored.visitResubmissions(
+        ResubmissionPosition.getDefaultInstance(), this::isSuperseded, indexer);
     return new DigestMultiset(digests.build());
   }
 
-  private void addRejection(ReplayRecord record, boolean isReplayed) {
+  private void addRejection(ResubmittedRecord record, boolean isResubmitted) {
     if (skipped.mayIncludeOrigin(record)) {
-      repetitions.addRejection(record, computeDigest(record), isReplayed);
+      repetitions.addRejection(record, computeDigest(record), isResubmitted);
     }
   }
 
@@ -234,7 +236,7 @@ public final class KeptRecords {
           boolean isUnresolved = json.has("id") || record.getCheckpointId() == checkpointId;
           if (addOccurrence(record, wasAmbiguous, isUnresolved)) {
             List<Long> formerIds = new ArrayList<>();
-            // A replay is immutable, so its record remains available under its former IDs.
+            // A resubmission is immutable, so its record remains available under its former IDs.
             if (json.has("id")) {
               getMovedNumbers(json).set(parseIdNumber(json));
               formerIds.addAll(record.getFormerCheckpointIdsList());
@@ -249,12 +251,13 @@ public final class KeptRecords {
           }
         };
     stored.visitFiles(this::isSuperseded, selector);
-    stored.visitReplays(ReplayPosition.getDefaultInstance(), this::isSuperseded, selector);
+    stored.visitResubmissions(
+        ResubmissionPosition.getDefaultInstance(), this::isSuperseded, selector);
     replaced.visitHeldRecords(checkpointId, skipped, selector);
   }
 
   /** An ambiguous record that remains listed needs no second copy. */
-  private void countAmbiguousRecord(ObjectNode json, ReplayRecord record) {
+  private void countAmbiguousRecord(ObjectNode json, ResubmittedRecord record) {
     if (RecordJson.isAmbiguous(json) && deferredDigests.getCount(computeDigest(record)) > 0) {
       keptCountsByDigest.incrementCount(computeDigest(record));
     }
@@ -265,7 +268,7 @@ public final class KeptRecords {
   }
 
   /** Returns whether {@code record} is needed, and updates its ambiguity in {@code json}. */
-  private boolean selectRecord(ObjectNode json, ReplayRecord record, long checkpointId) {
+  private boolean selectRecord(ObjectNode json, ResubmittedRecord record, long checkpointId) {
     long digest = computeDigest(record);
     Optional<Long> formerId =
         record.getFormerCheckpointIdsList().stream()
@@ -288,7 +291,7 @@ public final class KeptRecords {
     }
     boolean followsState =
         isOwn
-            && !record.getFromReplay()
+            && !record.getFromResubmission()
             && !repetitions.isSuperseded(ownCheckpoint.getCheckpointId())
             && !repetitions.isSuperseded(record.getCheckpointId());
     // The checkpoint of an empty restore has no position, but has the records of skipped input.
@@ -298,7 +301,7 @@ public final class KeptRecords {
     boolean mayBeInState =
         mayDeriveFromTimer
             || skipped.mayBeOfDroppedSplit(record)
-            || (areReplaysUnknown && !json.has("id"))
+            || (areResubmissionsUnknown && !json.has("id"))
             || (!followsState
                 && (lacksPositions
                     || skipped.isSplitDropped(record)
@@ -323,12 +326,13 @@ public final class KeptRecords {
   /** Returns whether a kept record stands for the savepoint's {@code line}. Each does so once. */
   private boolean removeKeptOccurrence(byte[] line) {
     ObjectNode json = RecordJson.parseRecord(line, line.length);
-    long digest = computeDigest(RecordJson.createReplayRecord(json, 0));
+    long digest = computeDigest(RecordJson.createResubmittedRecord(json, 0));
     return writtenCountsByDigest.decrementCount(addAmbiguity(digest, RecordJson.isAmbiguous(json)));
   }
 
   /** Returns false for a repetition of a record that is already kept. */
-  private boolean addOccurrence(ReplayRecord record, boolean wasAmbiguous, boolean isUnresolved) {
+  private boolean addOccurrence(
+      ResubmittedRecord record, boolean wasAmbiguous, boolean isUnresolved) {
     long digest = computeDigest(record);
     // An ambiguous record can repeat a replayable one of its checkpoint.
     int count =
@@ -336,7 +340,7 @@ public final class KeptRecords {
             digest, 2 * record.getCheckpointId() + (wasAmbiguous ? 1 : 0));
     boolean isCurrent = !wasAmbiguous && !repetitions.isSuperseded(record.getCheckpointId());
     boolean lacksOrigin = record.getPartition().isEmpty();
-    if (isCurrent && lacksOrigin && !record.getFromReplay()) {
+    if (isCurrent && lacksOrigin && !record.getFromResubmission()) {
       count = Math.max(count, firstRejectionCounts.incrementCount(digest));
     }
     // Version 0.1.0, which stored no payload, listed a record again after a restore.
@@ -373,13 +377,13 @@ public final class KeptRecords {
   }
 
   /** Omits what can differ when the same input is rejected again. */
-  private long computeDigest(ReplayRecord record) {
-    ReplayRecord.Builder identity =
+  private long computeDigest(ResubmittedRecord record) {
+    ResubmittedRecord.Builder identity =
         skipped.normalizeOrigin(record).toBuilder()
             .clearCheckpointId()
             .clearFormerCheckpointIds()
             .clearPartitionShared()
-            .clearFromReplay()
+            .clearFromResubmission()
             .clearLate();
     if (skipped.hasStableSplitName(record)) {
       identity.clearSplitIdentity();

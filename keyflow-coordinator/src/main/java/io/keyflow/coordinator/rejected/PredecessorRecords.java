@@ -5,13 +5,13 @@ import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.BlockEntry;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.OutputRecords;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.rejected.RejectedCatalog;
 import io.keyflow.protocol.rejected.RemovedLines;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,11 +27,11 @@ import java.util.stream.LongStream;
  * Copies the rejected records of a cluster whose log is lost to the cluster that continues from one
  * of its checkpoints. The copies become visible when that restore commits.
  *
- * <p>Only the log said whether the catalogs and replays since the last sweep had committed, so this
- * class relies on neither. A line that no sweep has removed is copied, unless a replay has its
- * record. The records of the replays that the checkpoint does not reflect are stored again. So each
- * record is either in the restored state or listed once; at worst, one whose deletion was
- * interrupted is listed again.
+ * <p>Only the log said whether the catalogs and resubmissions since the last sweep had committed,
+ * so this class relies on neither. A line that no sweep has removed is copied, unless a
+ * resubmission has its record. The records of the resubmissions that the checkpoint does not
+ * reflect are stored again. So each record is either in the restored state or listed once; at
+ * worst, one whose deletion was interrupted is listed again.
  *
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
@@ -42,7 +42,7 @@ public final class PredecessorRecords {
   private final CheckpointStore store;
   private final ControlObjects objects;
   private final Manifest restored;
-  private final ReplayPosition position;
+  private final ResubmissionPosition position;
   private final String clusterId;
   private final Map<String, LineWriter> writersBySink = new TreeMap<>();
   private final List<String> damageDescriptions = new ArrayList<>();
@@ -54,7 +54,7 @@ public final class PredecessorRecords {
     this.store = store;
     this.objects = new ControlObjects(store, random);
     this.restored = restored;
-    this.position = restored.getInput().getReplay();
+    this.position = restored.getInput().getResubmission();
     this.clusterId = clusterId;
   }
 
@@ -67,60 +67,64 @@ public final class PredecessorRecords {
     if (predecessorId.isEmpty()) {
       return 0;
     }
-    DigestMultiset replayed = copyUnappliedReplays(listIntactReplays(predecessorId));
+    DigestMultiset resubmitted = copyUnappliedResubmissions(listIntactResubmissions(predecessorId));
     List<Optional<RejectedCatalog>> catalogs = objects.readAllCatalogs(predecessorId);
     RemainingFiles remaining = RemainingFiles.readFilesWithoutLog(store, objects, predecessorId);
     for (RejectedFile file : remaining.files()) {
       if (!isInputReadAgain(file.checkpointId())) {
-        copyFile(file, remaining.copyRemovedIndexes(file), catalogs, replayed);
+        copyFile(file, remaining.copyRemovedIndexes(file), catalogs, resubmitted);
       }
     }
     return recordCount;
   }
 
   /**
-   * Describes the damaged replays for which {@link #copyRecords} can have lost or repeated records.
+   * Describes the damaged resubmissions for which {@link #copyRecords} can have lost or repeated
+   * records.
    */
   public List<String> describeDamage() {
     return List.copyOf(damageDescriptions);
   }
 
-  private List<Replay> listIntactReplays(String predecessorId) throws IOException {
+  private List<Resubmission> listIntactResubmissions(String predecessorId) throws IOException {
     long sweptSequence = objects.readCommittedVersion(predecessorId);
-    List<Replay> replays = new ArrayList<>();
-    for (Replay replay : objects.listAllReplays(predecessorId)) {
+    List<Resubmission> resubmissions = new ArrayList<>();
+    for (Resubmission resubmission : objects.listAllResubmissions(predecessorId)) {
       try {
-        CheckpointObjectReader reader = Replays.openReplay(store, replay);
+        CheckpointObjectReader reader = Resubmissions.openResubmission(store, resubmission);
         reader.readBlocks(reader.readIndex(), (_, _, _) -> {});
-        replays.add(replay);
+        resubmissions.add(resubmission);
       } catch (IOException e) {
-        StoredRecords.skipDamagedObject(replay.getObjectName(), e);
-        if (replay.getSequence() >= position.getSequence()
-            || replay.getSequence() > sweptSequence) {
+        StoredRecords.skipDamagedObject(resubmission.getObjectName(), e);
+        if (resubmission.getSequence() >= position.getSequence()
+            || resubmission.getSequence() > sweptSequence) {
           damageDescriptions.add(
               "the damaged replay %s: its records are lost, or listed again"
-                  .formatted(replay.getObjectName()));
+                  .formatted(resubmission.getObjectName()));
         }
       }
     }
-    return replays;
+    return resubmissions;
   }
 
   private boolean isInputReadAgain(long checkpointId) {
     return checkpointId > restored.getCheckpointId()
-        || Replays.isSuperseded(position, checkpointId);
+        || Resubmissions.isSuperseded(position, checkpointId);
   }
 
-  /** Returns the records of all replays, applied or not. */
-  private DigestMultiset copyUnappliedReplays(List<Replay> replays) throws IOException {
+  /** Returns the records of all resubmissions, applied or not. */
+  private DigestMultiset copyUnappliedResubmissions(List<Resubmission> resubmissions)
+      throws IOException {
     Map<Long, long[]> digestsBySequence = new TreeMap<>();
     try {
-      for (Replay replay : replays) {
-        // A command that did not commit, and was repeated, has left two replays with one sequence.
-        long[] earlier = digestsBySequence.getOrDefault(replay.getSequence(), new long[0]);
-        LongStream added = copyUnappliedRecords(replay, new DigestMultiset(Arrays.stream(earlier)));
+      for (Resubmission resubmission : resubmissions) {
+        // A command that did not commit, and was repeated, has left two resubmissions with one
+        // sequence.
+        long[] earlier = digestsBySequence.getOrDefault(resubmission.getSequence(), new long[0]);
+        LongStream added =
+            copyUnappliedRecords(resubmission, new DigestMultiset(Arrays.stream(earlier)));
         digestsBySequence.put(
-            replay.getSequence(), LongStream.concat(Arrays.stream(earlier), added).toArray());
+            resubmission.getSequence(), LongStream.concat(Arrays.stream(earlier), added).toArray());
       }
       for (LineWriter writer : writersBySink.values()) {
         writer.commitFile();
@@ -133,22 +137,23 @@ public final class PredecessorRecords {
     return new DigestMultiset(digestsBySequence.values().stream().flatMapToLong(Arrays::stream));
   }
 
-  /** Returns the digests of the replay's records, without the {@code earlier} ones. */
-  private LongStream copyUnappliedRecords(Replay replay, DigestMultiset earlier)
+  /** Returns the digests of the resubmission's records, without the {@code earlier} ones. */
+  private LongStream copyUnappliedRecords(Resubmission resubmission, DigestMultiset earlier)
       throws IOException {
-    CheckpointObjectReader reader = Replays.openReplay(store, replay);
+    CheckpointObjectReader reader = Resubmissions.openResubmission(store, resubmission);
     List<BlockEntry> blocks = reader.readIndex();
     int appliedBlockCount =
-        replay.getSequence() < position.getSequence()
+        resubmission.getSequence() < position.getSequence()
             ? blocks.size()
-            : replay.getSequence() == position.getSequence() ? position.getBlockIndex() : 0;
+            : resubmission.getSequence() == position.getSequence() ? position.getBlockIndex() : 0;
     LongStream.Builder digests = LongStream.builder();
     int[] blockIndex = {0};
     reader.readBlocks(
         blocks,
         (_, entry, content) -> {
           boolean isApplied = blockIndex[0]++ < appliedBlockCount;
-          for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
+          for (ResubmittedRecord record :
+              Resubmissions.decodeBlock(content, entry.rawSizeBytes())) {
             long digest = computeDigest(record);
             if (!earlier.removeDigest(digest)) {
               digests.add(digest);
@@ -164,7 +169,7 @@ public final class PredecessorRecords {
   /**
    * The ID after the restored checkpoint's is free, because the new cluster's IDs are far higher.
    */
-  private void storeRecord(ReplayRecord record) throws IOException {
+  private void storeRecord(ResubmittedRecord record) throws IOException {
     String sink = record.getSink().isEmpty() ? OutputRecords.REJECTED_SINK : record.getSink();
     LineWriter writer = writersBySink.get(sink);
     if (writer == null) {
@@ -173,7 +178,7 @@ public final class PredecessorRecords {
               store, RejectedFile.getName(clusterId, restored.getCheckpointId() + 1, sink));
       writersBySink.put(sink, writer);
     }
-    ByteWriter json = Replays.formatFailedRecord(record, UNAPPLIED_CAUSE).finishJson();
+    ByteWriter json = Resubmissions.formatFailedRecord(record, UNAPPLIED_CAUSE).finishJson();
     writer.writeLine(json.getArray(), json.getPosition());
     recordCount++;
   }
@@ -183,9 +188,10 @@ public final class PredecessorRecords {
       RejectedFile file,
       BitSet committedRemovals,
       List<Optional<RejectedCatalog>> catalogs,
-      DigestMultiset replayed)
+      DigestMultiset resubmitted)
       throws IOException {
-    // The catalogs tell which of two equal records a replay has. A corrupt one can have removed
+    // The catalogs tell which of two equal records a resubmission has. A corrupt one can have
+    // removed
     // any.
     boolean isFileRemoved =
         catalogs.stream()
@@ -207,7 +213,7 @@ public final class PredecessorRecords {
             lines.isBlank()
                 || committedRemovals.get(lines.getLineIndex())
                 || ((isFileRemoved || removedIndexes.get(lines.getLineIndex()))
-                    && replayed.removeDigest(computeDigest(file, lines)));
+                    && resubmitted.removeDigest(computeDigest(file, lines)));
         writer.writeLine(lines.getLine().getArray(), isOmitted ? 0 : lines.getLine().getPosition());
         recordCount += isOmitted ? 0 : 1;
       }
@@ -218,14 +224,14 @@ public final class PredecessorRecords {
   }
 
   /** Omits the fields that are not content. */
-  static long computeDigest(ReplayRecord record) {
+  static long computeDigest(ResubmittedRecord record) {
     return DigestMultiset.computeDigest(
         record.toBuilder().clearPartitionShared().clearLate().clearSink().build());
   }
 
   private long computeDigest(RejectedFile file, LineReader lines) {
     return computeDigest(
-        RecordJson.createReplayRecord(
+        RecordJson.createResubmittedRecord(
             RecordJson.describeRecord(file, lines, position), file.checkpointId()));
   }
 }

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.keyflow.checkpoint.Replays;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.checkpoint.Resubmissions;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
@@ -21,7 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Parses and shortens the JSON of stored records, and converts it for a replay. */
+/** Parses and shortens the JSON of stored records, and converts it for a resubmission. */
 public final class RecordJson {
   /** Below Kafka's default limit of 1 MiB per request. */
   private static final int MAX_DEAD_LETTER_BYTES = 900_000;
@@ -144,7 +144,8 @@ public final class RecordJson {
   }
 
   /** Parses the reader's line, and adds the fields that a listing shows. */
-  static ObjectNode describeRecord(RejectedFile file, LineReader lines, ReplayPosition position) {
+  static ObjectNode describeRecord(
+      RejectedFile file, LineReader lines, ResubmissionPosition position) {
     ObjectNode record =
         JSON.createObjectNode()
             .put("id", file.getIdPrefix() + (lines.getLineIndex() + 1))
@@ -153,7 +154,8 @@ public final class RecordJson {
     if (record.has("sink")) {
       record.put("kind", RecordSelection.OUTPUT);
     }
-    boolean isUsable = isComplete(record) && !Replays.isSuperseded(position, file.checkpointId());
+    boolean isUsable =
+        isComplete(record) && !Resubmissions.isSuperseded(position, file.checkpointId());
     if (isUsable && record.has(AMBIGUOUS_SINCE)) {
       record.put("kind", RecordSelection.AMBIGUOUS);
     }
@@ -161,52 +163,54 @@ public final class RecordJson {
   }
 
   /** Returns a record without a checkpoint ID. */
-  static ReplayRecord parseLine(byte[] line) {
-    return createReplayRecord(parseRecord(line, line.length), 0);
+  static ResubmittedRecord parseLine(byte[] line) {
+    return createResubmittedRecord(parseRecord(line, line.length), 0);
   }
 
-  static ReplayRecord createReplayRecord(JsonNode record, long checkpointId) {
-    ReplayRecord.Builder replay =
-        ReplayRecord.newBuilder()
+  static ResubmittedRecord createResubmittedRecord(JsonNode record, long checkpointId) {
+    ResubmittedRecord.Builder resubmission =
+        ResubmittedRecord.newBuilder()
             .setCheckpointId(checkpointId)
             .setSource(record.path("source").asString(""))
             .setPartition(record.path("partition").asString(""))
             .setSplitIdentity(record.path("split_identity").asString(""))
-            .setFromReplay(record.has("from_replay"))
+            .setFromResubmission(record.has("from_replay"))
             .setOffset(record.path("offset").asLong(0))
             .setStage(record.path("stage").asString(""))
             .setSink(record.path("sink").asString(""))
             .setSinkUri(record.path("sink_uri").asString(""));
     if (record.has("stage")) {
-      findBytes(record, "payload").ifPresent(replay::setPayload);
-      findBytes(record, "schema").ifPresent(replay::setSchema);
-      replay.setInputNames(record.path("input_names").asString(""));
-      replay.setRenderedWithoutCodec(
+      findBytes(record, "payload").ifPresent(resubmission::setPayload);
+      findBytes(record, "schema").ifPresent(resubmission::setSchema);
+      resubmission.setInputNames(record.path("input_names").asString(""));
+      resubmission.setRenderedWithoutCodec(
           record.has("rendered_without_codec")
-              || (!replay.hasPayload()
+              || (!resubmission.hasPayload()
                   && record.path("cause").asString("").contains("worker.function-timeout")));
-      replay.setLate(
+      resubmission.setLate(
           record.has("late")
               || COUNTED_EVENT_CAUSE.matcher(record.path("cause").asString("")).lookingAt());
     }
     if (record.has("input")) {
-      replay.setInputIndex(record.path("input").asInt());
+      resubmission.setInputIndex(record.path("input").asInt());
     }
     Matcher lateEvent = LATE_EVENT_CAUSE.matcher(record.path("cause").asString(""));
     if (record.has("timestamp")) {
-      replay.setTimestampMillis(record.path("timestamp").asLong());
+      resubmission.setTimestampMillis(record.path("timestamp").asLong());
     } else if (record.has("stage") && lateEvent.lookingAt()) {
-      replay.setTimestampMillis(Long.parseLong(requireNonNull(lateEvent.group(1))));
+      resubmission.setTimestampMillis(Long.parseLong(requireNonNull(lateEvent.group(1))));
     }
-    record.path(FORMER_CHECKPOINT_IDS).forEach(id -> replay.addFormerCheckpointIds(id.asLong()));
-    findBytes(record, "key").ifPresent(replay::setKey);
-    findBytes(record, "value").ifPresent(replay::setValue);
+    record
+        .path(FORMER_CHECKPOINT_IDS)
+        .forEach(id -> resubmission.addFormerCheckpointIds(id.asLong()));
+    findBytes(record, "key").ifPresent(resubmission::setKey);
+    findBytes(record, "value").ifPresent(resubmission::setValue);
     for (JsonNode header : record.path("headers")) {
-      ReplayRecord.Header.Builder copy = replay.addHeadersBuilder();
+      ResubmittedRecord.Header.Builder copy = resubmission.addHeadersBuilder();
       findBytes(header, "name").ifPresent(copy::setName);
       findBytes(header, "value").ifPresent(copy::setValue);
     }
-    return replay.build();
+    return resubmission.build();
   }
 
   /** A result that a stage could not send has no key. */

@@ -8,8 +8,8 @@ import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.RejectedCatalog;
 import io.keyflow.protocol.rejected.RemoveRecords;
 import io.keyflow.protocol.rejected.RemovedLines;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
@@ -41,7 +41,7 @@ public final class RejectedRecordEditor {
     this(store, environment, Map.of());
   }
 
-  /** {@code sinkUris} are the job's present bindings, which a replay of output follows. */
+  /** {@code sinkUris} are the job's present bindings, which a resubmission of output follows. */
   public RejectedRecordEditor(
       CheckpointStore store, NodeEnvironment environment, Map<String, String> sinkUris) {
     this.sinkUris = new TreeMap<>(sinkUris);
@@ -50,15 +50,20 @@ public final class RejectedRecordEditor {
     this.clock = environment.getClock();
   }
 
-  /** Writes the objects of a deletion or a replay. {@code progress} receives the bytes read. */
+  /**
+   * Writes the objects of a deletion or a resubmission. {@code progress} receives the bytes read.
+   */
   public Removal prepareRemoval(
-      ClusterMetadata metadata, RecordSelection selection, boolean isReplay, LongConsumer progress)
+      ClusterMetadata metadata,
+      RecordSelection selection,
+      boolean isResubmission,
+      LongConsumer progress)
       throws IOException {
     return prepareRemoval(
         metadata,
         file -> file.mayMatch(selection),
         selection::matches,
-        isReplay,
+        isResubmission,
         RecordSelection.AMBIGUOUS.equals(selection.kind()),
         progress);
   }
@@ -67,20 +72,21 @@ public final class RejectedRecordEditor {
       ClusterMetadata metadata,
       Predicate<RejectedFile> mayMatch,
       Predicate<JsonNode> selection,
-      boolean isReplay,
-      boolean replaysAmbiguous,
+      boolean isResubmission,
+      boolean resubmitsAmbiguous,
       LongConsumer progress)
       throws IOException {
     long baseVersion = metadata.getOutput().getCatalogVersion();
-    long version = Math.max(baseVersion + 1, metadata.getInput().getReplay().getSequence());
+    long version = Math.max(baseVersion + 1, metadata.getInput().getResubmission().getSequence());
     String clusterId = metadata.getClusterId();
     RemainingFiles remaining = RemainingFiles.readFiles(store, objects, metadata);
     RejectedCatalog.Builder catalog = remaining.catalog().toBuilder().clearFiles();
-    try (ReplayWriter replay =
-        isReplay
-            ? new ReplayWriter(store, objects.createReplayName(clusterId, version), version)
+    try (ResubmissionWriter resubmission =
+        isResubmission
+            ? new ResubmissionWriter(
+                store, objects.createResubmissionName(clusterId, version), version)
             : null) {
-      var scan = new Scan(selection, metadata.getInput(), replay, replaysAmbiguous);
+      var scan = new Scan(selection, metadata.getInput(), resubmission, resubmitsAmbiguous);
       for (RejectedFile file : remaining.files()) {
         catalog.putCoveredCheckpointIds(
             file.sink(), RejectedFile.getLastCheckpointId(metadata, file.sink()));
@@ -100,8 +106,8 @@ public final class RejectedRecordEditor {
               .setBaseVersion(baseVersion)
               .setCatalogVersion(version)
               .setCatalogName(objects.writeCatalog(clusterId, version, catalog.build()));
-      if (replay != null) {
-        command.setReplay(replay.commitReplay(clock.getWallMillis()));
+      if (resubmission != null) {
+        command.setResubmission(resubmission.commitResubmission(clock.getWallMillis()));
       }
       return new Removal(Optional.of(command.build()), scan.recordCount, scan.skippedCount);
     }
@@ -124,7 +130,7 @@ public final class RejectedRecordEditor {
   }
 
   /** Output follows its destination to a renamed or rebound sink (R3). */
-  private String findPresentSink(ReplayRecord record) {
+  private String findPresentSink(ResubmittedRecord record) {
     List<String> names =
         sinkUris.keySet().stream()
             .filter(name -> record.getSinkUri().equals(sinkUris.get(name)))
@@ -149,10 +155,10 @@ public final class RejectedRecordEditor {
 
   private final class Scan {
     private final Predicate<JsonNode> selection;
-    private final ReplayPosition position;
+    private final ResubmissionPosition position;
     private final Map<String, Long> positionCountsBySplitName;
-    private final @Nullable ReplayWriter replay;
-    private final boolean replaysAmbiguous;
+    private final @Nullable ResubmissionWriter resubmission;
+    private final boolean resubmitsAmbiguous;
     private long recordCount;
     private long skippedCount;
     private final Map<Long, Long> firstCheckpointIdsByDigest = new HashMap<>();
@@ -160,16 +166,16 @@ public final class RejectedRecordEditor {
     Scan(
         Predicate<JsonNode> selection,
         InputPosition input,
-        @Nullable ReplayWriter replay,
-        boolean replaysAmbiguous) {
+        @Nullable ResubmissionWriter resubmission,
+        boolean resubmitsAmbiguous) {
       this.selection = selection;
-      this.position = input.getReplay();
+      this.position = input.getResubmission();
       this.positionCountsBySplitName =
           input.getSplitsList().stream()
               .collect(
                   Collectors.groupingBy(split -> split.getId().getSplit(), Collectors.counting()));
-      this.replay = replay;
-      this.replaysAmbiguous = replaysAmbiguous;
+      this.resubmission = resubmission;
+      this.resubmitsAmbiguous = resubmitsAmbiguous;
     }
 
     /** Returns the file's new catalog entry, or empty if none of its records remains. */
@@ -199,33 +205,35 @@ public final class RejectedRecordEditor {
     /**
      * Version 0.1.0, whose records have no timestamp, did not note that a restore read input again.
      */
-    private boolean isRepetition(JsonNode record, ReplayRecord replayed) {
+    private boolean isRepetition(JsonNode record, ResubmittedRecord resubmitted) {
       if (record.has("timestamp") || !record.has("partition")) {
         return false;
       }
       Long firstId =
           firstCheckpointIdsByDigest.putIfAbsent(
-              DigestMultiset.computeDigest(replayed.toBuilder().clearCheckpointId().build()),
-              replayed.getCheckpointId());
-      return firstId != null && firstId != replayed.getCheckpointId();
+              DigestMultiset.computeDigest(resubmitted.toBuilder().clearCheckpointId().build()),
+              resubmitted.getCheckpointId());
+      return firstId != null && firstId != resubmitted.getCheckpointId();
     }
 
     private boolean takeRecord(JsonNode record, RejectedFile file) throws IOException {
       if (!selection.test(record)) {
         return false;
       }
-      if (replay != null) {
-        if (!record.path("replayable").asBoolean() && !replaysAmbiguous) {
+      if (resubmission != null) {
+        if (!record.path("replayable").asBoolean() && !resubmitsAmbiguous) {
           skippedCount++;
           return false;
         }
-        ReplayRecord replayed = RecordJson.createReplayRecord(record, file.checkpointId());
-        boolean isShared = positionCountsBySplitName.getOrDefault(replayed.getPartition(), 0L) > 1;
-        if (!isRepetition(record, replayed)) {
-          replay.writeRecord(
-              replayed.toBuilder()
+        ResubmittedRecord resubmitted =
+            RecordJson.createResubmittedRecord(record, file.checkpointId());
+        boolean isShared =
+            positionCountsBySplitName.getOrDefault(resubmitted.getPartition(), 0L) > 1;
+        if (!isRepetition(record, resubmitted)) {
+          resubmission.writeRecord(
+              resubmitted.toBuilder()
                   .setPartitionShared(isShared)
-                  .setSink(findPresentSink(replayed))
+                  .setSink(findPresentSink(resubmitted))
                   .build());
         }
       }

@@ -96,7 +96,7 @@ public final class RejectedRecordLister {
           }
           scannedBytes += lines.getLine().getPosition();
           ObjectNode record =
-              RecordJson.describeRecord(file, lines, metadata.getInput().getReplay());
+              RecordJson.describeRecord(file, lines, metadata.getInput().getResubmission());
           if (selection.matches(record)) {
             records.add(isFull ? record : RecordJson.shortenRecord(record));
           }
@@ -114,7 +114,8 @@ public final class RejectedRecordLister {
         try (var lines = new LineReader(store, file, 0, 0)) {
           while (lines.readLine()) {
             if (!lines.isBlank()) {
-              visitor.accept(RecordJson.describeRecord(file, lines, later.getInput().getReplay()));
+              visitor.accept(
+                  RecordJson.describeRecord(file, lines, later.getInput().getResubmission()));
             }
           }
         }

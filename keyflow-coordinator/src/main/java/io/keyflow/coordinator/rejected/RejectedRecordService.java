@@ -2,7 +2,7 @@ package io.keyflow.coordinator.rejected;
 
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.OutputRecords;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CoordinatorOperations;
@@ -12,7 +12,7 @@ import io.keyflow.coordinator.store.OwnerCheck;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.rejected.RemoveRecords;
-import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.runtime.NodeEnvironment;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -34,13 +34,13 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RejectedRecordService {
   public static final int MAX_PAGE_SIZE = 10_000;
 
-  private static final Duration REPLAY_TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RESUBMISSION_TIMEOUT = Duration.ofMinutes(2);
 
   /**
    * The outcome of a command.
    *
    * @param recordCount stored records that were passed to the job or deleted
-   * @param skippedCount selected stored records that cannot be replayed, and remain
+   * @param skippedCount selected stored records that cannot be resubmitted, and remain
    * @param waitingRecordCount held or refused records that the job was asked to retry or set aside
    * @param failedCount the part of {@code recordCount} that is rejected, held or refused again
    * @param waitingFailedCount the part of {@code waitingRecordCount} whose retry has failed
@@ -103,9 +103,10 @@ public final class RejectedRecordService {
   }
 
   /**
-   * Commits a replay, which the job applies exactly once, and waits for that if the job is running.
+   * Commits a resubmission, which the job applies exactly once, and waits for that if the job is
+   * running.
    */
-  public Result replayRecords(RecordSelection selection, OperationProgress progress)
+  public Result resubmitRecords(RecordSelection selection, OperationProgress progress)
       throws IOException {
     FailureTracker failures = trackFailures(selection);
     Removal removal = removeRecords(selection, true, progress);
@@ -114,9 +115,12 @@ public final class RejectedRecordService {
       retried = retried.add(held.retryRecords(selection));
     }
     progress.startPhase("replaying records");
-    Replay replay =
-        removal.command().map(RemoveRecords::getReplay).orElse(Replay.getDefaultInstance());
-    boolean isApplied = waitUntilApplied(replay);
+    Resubmission resubmission =
+        removal
+            .command()
+            .map(RemoveRecords::getResubmission)
+            .orElse(Resubmission.getDefaultInstance());
+    boolean isApplied = waitUntilApplied(resubmission);
     progress.startPhase("checking the outcome");
     collectNewFailures(failures);
     return new Result(
@@ -126,7 +130,7 @@ public final class RejectedRecordService {
         removal.recordCount() == 0
             ? 0
             : failures.countFailedRecords(
-                Replays.openReplay(store, replay),
+                Resubmissions.openResubmission(store, resubmission),
                 records ->
                     heldRecords.stream().mapToLong(held -> held.countQueuedRecords(records)).sum()),
         // A failure policy can reject an event after its retry, which also ends its holding.
@@ -169,21 +173,23 @@ public final class RejectedRecordService {
     return new Result(0, 0, recordCount, 0, 0, outcome.pendingCount() > 0);
   }
 
-  /** Returns whether a listing now shows every record of {@code replay} that has failed again. */
-  private boolean waitUntilApplied(Replay replay) throws IOException {
+  /**
+   * Returns whether a listing now shows every record of {@code resubmission} that has failed again.
+   */
+  private boolean waitUntilApplied(Resubmission resubmission) throws IOException {
     Predicate<ClusterMetadata> isApplied =
         metadata ->
-            OutputQueries.listPendingReplays(metadata).isEmpty()
-                && (replay.getRecordCount() == 0 || MetadataQueries.isServing(metadata));
+            OutputQueries.listPendingResubmissions(metadata).isEmpty()
+                && (resubmission.getRecordCount() == 0 || MetadataQueries.isServing(metadata));
     MetadataWaiter.waitUntil(
-        operations, REPLAY_TIMEOUT, isApplied.or(ClusterMetadata::getSuspended));
+        operations, RESUBMISSION_TIMEOUT, isApplied.or(ClusterMetadata::getSuspended));
     ClusterMetadata metadata = operations.getMetadata();
     long checkpointId = MetadataQueries.getDurableCheckpointId(metadata).value();
     boolean isPublished =
         isApplied.test(metadata)
             && MetadataWaiter.waitUntilPublished(
                 operations, OutputRecords.REJECTED_SINK, checkpointId);
-    for (String sink : replay.getSinksList()) {
+    for (String sink : resubmission.getSinksList()) {
       isPublished =
           isPublished && MetadataWaiter.waitUntilPublished(operations, sink, checkpointId);
     }
@@ -248,12 +254,14 @@ public final class RejectedRecordService {
   }
 
   private Removal removeRecords(
-      RecordSelection selection, boolean isReplay, OperationProgress progress) throws IOException {
+      RecordSelection selection, boolean isResubmission, OperationProgress progress)
+      throws IOException {
     progress.startPhase("selecting records");
     operations.claimStore(false).join();
     waitUntilKeptRecordsStored(selection);
     Removal removal =
-        editor.prepareRemoval(operations.getMetadata(), selection, isReplay, progress::addBytes);
+        editor.prepareRemoval(
+            operations.getMetadata(), selection, isResubmission, progress::addBytes);
     OwnerCheck.checkOwner(store, operations.getMetadata());
     if (!removal.commitRemoval(operations).join()) {
       throw new IOException(

@@ -16,7 +16,8 @@ import java.util.Map;
 
 /**
  * Warns while the job rejects much of its input. The window counts only seconds with input, so the
- * warning outlasts a burst, until valid input follows or an operator replays or deletes records.
+ * warning outlasts a burst, until valid input follows or an operator resubmissions or deletes
+ * records.
  *
  * <p>Thread ownership: confined to the control thread.
  */

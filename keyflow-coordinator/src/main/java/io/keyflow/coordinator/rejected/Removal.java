@@ -7,10 +7,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A prepared replay or deletion. It has no effect until the log has applied its command.
+ * A prepared resubmission or deletion. It has no effect until the log has applied its command.
  *
  * @param command empty if no record is removed
- * @param skippedCount selected records that cannot be replayed, and remain
+ * @param skippedCount selected records that cannot be resubmitted, and remain
  */
 public record Removal(Optional<RemoveRecords> command, long recordCount, long skippedCount) {
   /** Completes with false if another removal came first, so that this one has no effect. */

@@ -1,10 +1,10 @@
 package io.keyflow.coordinator.rejected;
 
 import io.keyflow.api.graph.JobGraph;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.coordinator.restore.SkippedInput;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -12,9 +12,9 @@ import java.util.Set;
 import java.util.stream.LongStream;
 
 /**
- * Finds the rejected records whose replay would repeat that of another record with the same origin.
- * One source record is rejected again, possibly by another stage or in another form, after a replay
- * and after a restore that reads it again.
+ * Finds the rejected records whose resubmission would repeat that of another record with the same
+ * origin. One source record is rejected again, possibly by another stage or in another form, after
+ * a resubmission and after a restore that reads it again.
  *
  * <p>Thread ownership: confined to one thread.
  */
@@ -26,25 +26,26 @@ public final class RepeatedRejections {
       String splitIdentity,
       long keyDigest,
       long typeDigest,
-      boolean isReplayed) {
-    Rejection(ReplayRecord record, boolean isReplayed) {
+      boolean isResubmitted) {
+    Rejection(ResubmittedRecord record, boolean isResubmitted) {
       this(
           record.getCheckpointId(),
           record.getStage().intern(),
           record.getSplitIdentity().intern(),
-          DigestMultiset.computeDigest(ReplayRecord.newBuilder().setKey(record.getKey()).build()),
           DigestMultiset.computeDigest(
-              ReplayRecord.newBuilder()
+              ResubmittedRecord.newBuilder().setKey(record.getKey()).build()),
+          DigestMultiset.computeDigest(
+              ResubmittedRecord.newBuilder()
                   .setSchema(record.getSchema())
                   .setInputNames(record.getInputNames())
                   .build()),
-          isReplayed);
+          isResubmitted);
     }
   }
 
   private final JobGraph graph;
   private final SkippedInput skipped;
-  private final ReplayPosition position;
+  private final ResubmissionPosition position;
   private final LongStream.Builder originBuilder = LongStream.builder();
   private final LongStream.Builder trackedOriginBuilder = LongStream.builder();
   private DigestMultiset origins = new DigestMultiset(LongStream.empty());
@@ -74,20 +75,20 @@ public final class RepeatedRejections {
   private long firstOriginLossCheckpointId = Long.MAX_VALUE;
 
   /** {@code position} is that of the state that the restore replaces. */
-  public RepeatedRejections(JobGraph graph, ReplayPosition position, SkippedInput skipped) {
+  public RepeatedRejections(JobGraph graph, ResubmissionPosition position, SkippedInput skipped) {
     this.graph = graph;
     this.skipped = skipped;
     this.position = position;
   }
 
   /** Tracks the origin of {@code record} if it can have been rejected again. */
-  void addOrigin(ReplayRecord record, long digest, boolean isReplayed) {
-    if (isReplayed && !record.getPartition().isEmpty() && skipped.mayLoseOrigin(record)) {
+  void addOrigin(ResubmittedRecord record, long digest, boolean isResubmitted) {
+    if (isResubmitted && !record.getPartition().isEmpty() && skipped.mayLoseOrigin(record)) {
       firstOriginLossCheckpointId = Math.min(firstOriginLossCheckpointId, record.getCheckpointId());
     }
     long origin = identifyOrigin(record);
     originBuilder.add(origin);
-    if (isReplayed || Replays.isSuperseded(position, record.getCheckpointId())) {
+    if (isResubmitted || Resubmissions.isSuperseded(position, record.getCheckpointId())) {
       hasTrackedOrigin = true;
       trackedOriginBuilder.add(origin);
       if (!record.getPartition().isEmpty() && !skipped.hasStableSplitName(record)) {
@@ -99,10 +100,10 @@ public final class RepeatedRejections {
   }
 
   /**
-   * Adds a replayed record of the restored state's past. A restore can have kept it ahead of the
+   * Adds a resubmitted record of the restored state's past. A restore can have kept it ahead of the
    * position of a compacted partition.
    */
-  void addContinuedRecord(ReplayRecord record) {
+  void addContinuedRecord(ResubmittedRecord record) {
     if (!record.getPartition().isEmpty()
         && !skipped.canBeRenamed(record)
         && skipped.mayIncludeOrigin(record)) {
@@ -110,7 +111,7 @@ public final class RepeatedRejections {
     }
   }
 
-  void addHeldOrigin(ReplayRecord record) {
+  void addHeldOrigin(ResubmittedRecord record) {
     originBuilder.add(identifyOrigin(record));
   }
 
@@ -120,8 +121,8 @@ public final class RepeatedRejections {
     trackedOrigins = new DigestMultiset(trackedOriginBuilder.build());
   }
 
-  /** Adds a listed, held or replayed record, after {@link #indexOrigins}. */
-  void addRejection(ReplayRecord record, long digest, boolean isReplayed) {
+  /** Adds a listed, held or resubmitted record, after {@link #indexOrigins}. */
+  void addRejection(ResubmittedRecord record, long digest, boolean isResubmitted) {
     if (!record.getPartition().isEmpty() && !digestsByOffset.isEmpty()) {
       digestsByOffset.computeIfPresent(
           identifyOffset(record), (_, other) -> mergeDigests(other, digest));
@@ -131,13 +132,13 @@ public final class RepeatedRejections {
         && origins.hasDigestAt(origins.findFirstIndex(origin) + 1, origin)) {
       rejectionsByOrigin
           .computeIfAbsent(origin, _ -> HashSet.newHashSet(2))
-          .add(new Rejection(record, isReplayed));
+          .add(new Rejection(record, isResubmitted));
     }
   }
 
   /** Returns whether the replaced state does not continue {@code checkpointId}. */
   boolean isSuperseded(long checkpointId) {
-    return Replays.isSuperseded(position, checkpointId);
+    return Resubmissions.isSuperseded(position, checkpointId);
   }
 
   boolean isEmpty() {
@@ -148,14 +149,14 @@ public final class RepeatedRejections {
    * Returns whether another record can stand for the same event, although the origins do not show
    * it.
    */
-  boolean mayBeRepetition(ReplayRecord record, long digest) {
+  boolean mayBeRepetition(ResubmittedRecord record, long digest) {
     if (!record.getPartition().isEmpty()) {
-      return (record.getFromReplay() && keptOrigins.contains(identifyOrigin(record)))
+      return (record.getFromResubmission() && keptOrigins.contains(identifyOrigin(record)))
           || (!digestsByOffset.isEmpty() && mayHaveOtherName(record, digest));
     }
     long checkpointId = record.getCheckpointId();
     if (!record.getStage().isEmpty()
-        && (Replays.isSuperseded(position, checkpointId)
+        && (Resubmissions.isSuperseded(position, checkpointId)
             || checkpointId > firstOriginLossCheckpointId)) {
       return true;
     }
@@ -164,7 +165,7 @@ public final class RepeatedRejections {
         && rejections.stream().anyMatch(other -> other.checkpointId() > checkpointId);
   }
 
-  boolean isRepetition(ReplayRecord record) {
+  boolean isRepetition(ResubmittedRecord record) {
     if (record.getPartition().isEmpty()) {
       return false;
     }
@@ -173,7 +174,7 @@ public final class RepeatedRejections {
         .anyMatch(other -> hasSameSplit(record, other) && isCoveredBy(rejection, other));
   }
 
-  private boolean mayHaveOtherName(ReplayRecord record, long digest) {
+  private boolean mayHaveOtherName(ResubmittedRecord record, long digest) {
     if (record.getSplitIdentity().isEmpty()) {
       // The replaced state's offsets do not show which files a superseded state had read.
       return (isSuperseded(record.getCheckpointId()) && skipped.canBeRenamed(record))
@@ -184,25 +185,26 @@ public final class RepeatedRejections {
   }
 
   /** {@code other} has the split name and the offset of {@code record}. */
-  private boolean hasSameSplit(ReplayRecord record, Rejection other) {
+  private boolean hasSameSplit(ResubmittedRecord record, Rejection other) {
     if (!record.getSplitIdentity().isEmpty() && !other.splitIdentity().isEmpty()) {
       return record.getSplitIdentity().equals(other.splitIdentity());
     }
     return skipped.hasStableSplitName(record)
-        || (record.getFromReplay()
-            && other.isReplayed()
+        || (record.getFromResubmission()
+            && other.isResubmitted()
             && other.checkpointId() < record.getCheckpointId());
   }
 
   private boolean isCoveredBy(Rejection rejection, Rejection other) {
-    boolean isOtherCurrent = !Replays.isSuperseded(position, other.checkpointId());
+    boolean isOtherCurrent = !Resubmissions.isSuperseded(position, other.checkpointId());
     boolean isOtherEarlier = other.checkpointId() < rejection.checkpointId();
     boolean isSameStage = other.stage().equals(rejection.stage());
-    if (!Replays.isSuperseded(position, rejection.checkpointId())) {
-      // The replaced state has read its input once, so only a replay repeats a rejection in it.
+    if (!Resubmissions.isSuperseded(position, rejection.checkpointId())) {
+      // The replaced state has read its input once, so only a resubmission repeats a rejection in
+      // it.
       return isOtherCurrent
           && isOtherEarlier
-          && other.isReplayed()
+          && other.isResubmitted()
           && (isSameStage
               ? other.keyDigest() == rejection.keyDigest()
                   && other.typeDigest() != rejection.typeDigest()
@@ -234,27 +236,30 @@ public final class RepeatedRejections {
     return first == second ? first : 0;
   }
 
-  private long identifyOffset(ReplayRecord record) {
+  private long identifyOffset(ResubmittedRecord record) {
     return DigestMultiset.computeDigest(reduceToOffset(record).build());
   }
 
-  private long identifyLine(ReplayRecord record) {
+  private long identifyLine(ResubmittedRecord record) {
     return DigestMultiset.computeDigest(
         reduceToOffset(record).setSplitIdentity(record.getSplitIdentity()).build());
   }
 
   /** Keeps the split's name only if that cannot change. */
-  private ReplayRecord.Builder reduceToOffset(ReplayRecord record) {
-    return ReplayRecord.newBuilder()
+  private ResubmittedRecord.Builder reduceToOffset(ResubmittedRecord record) {
+    return ResubmittedRecord.newBuilder()
         .setPartition(skipped.canBeRenamed(record) ? "" : record.getPartition())
         .setOffset(record.getOffset());
   }
 
-  /** Without an origin, uses what a replay preserves: output's content, or an event's timestamp. */
-  private long identifyOrigin(ReplayRecord record) {
-    ReplayRecord.Builder origin = ReplayRecord.newBuilder();
+  /**
+   * Without an origin, uses what a resubmission preserves: output's content, or an event's
+   * timestamp.
+   */
+  private long identifyOrigin(ResubmittedRecord record) {
+    ResubmittedRecord.Builder origin = ResubmittedRecord.newBuilder();
     if (!record.getPartition().isEmpty()) {
-      ReplayRecord normalized = skipped.normalizeOrigin(record);
+      ResubmittedRecord normalized = skipped.normalizeOrigin(record);
       origin
           .setSource(normalized.getSource())
           .setPartition(normalized.getPartition())

@@ -7,8 +7,8 @@ import io.keyflow.coordinator.restore.SkippedInput;
 import io.keyflow.protocol.manifest.HeldRecord;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.LongStream;
@@ -33,7 +33,8 @@ public record ReplacedState(
     StoredRecords.Visitor adapter =
         (_, record) -> visitor.accept(record.getPartition(), record.getOffset());
     stored.visitFiles(id -> id > restoredId, adapter);
-    stored.visitReplays(ReplayPosition.getDefaultInstance(), id -> id > restoredId, adapter);
+    stored.visitResubmissions(
+        ResubmissionPosition.getDefaultInstance(), id -> id > restoredId, adapter);
     if (mayHoldEvents()) {
       heldEvents.visitEvents(event -> visitLine(finishLine(event), 0, adapter));
     }
@@ -59,7 +60,7 @@ public record ReplacedState(
     heldEvents.visitEvents(
         event -> {
           byte[] line = finishLine(event);
-          ReplayRecord record = RecordJson.parseLine(line);
+          ResubmittedRecord record = RecordJson.parseLine(line);
           if (!restoredDigests.removeDigest(DigestMultiset.computeDigest(record))) {
             // A held event has only the name of its split, which another can have taken since.
             if (record.getPartition().isEmpty()
@@ -70,7 +71,7 @@ public record ReplacedState(
               ObjectNode json =
                   RecordJson.parseRecord(line, line.length).put("split_identity", UNKNOWN_IDENTITY);
               RecordJson.markAmbiguous(json, checkpointId);
-              visitor.visitRecord(json, RecordJson.createReplayRecord(json, checkpointId));
+              visitor.visitRecord(json, RecordJson.createResubmittedRecord(json, checkpointId));
             }
           }
         });
@@ -94,7 +95,7 @@ public record ReplacedState(
   private static void visitLine(byte[] line, long checkpointId, StoredRecords.Visitor visitor)
       throws IOException {
     ObjectNode json = RecordJson.parseRecord(line, line.length);
-    visitor.visitRecord(json, RecordJson.createReplayRecord(json, checkpointId));
+    visitor.visitRecord(json, RecordJson.createResubmittedRecord(json, checkpointId));
   }
 
   private static byte[] finishLine(RejectedRecordJson record) {

@@ -5,7 +5,7 @@ import io.keyflow.coordinator.operation.CoordinatorOperations;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.OutputCommand;
 import io.keyflow.protocol.rejected.OutputState;
-import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.runtime.NodeEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -15,7 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Frees the space of removed records and of old replays, also after a failover interrupted that.
+ * Frees the space of removed records and of old resubmissions, also after a failover interrupted
+ * that.
  *
  * <p>Thread ownership: confined to the leader's control thread.
  */
@@ -23,14 +24,14 @@ public final class StoreSweeper {
   private static final Logger LOG = LoggerFactory.getLogger(StoreSweeper.class);
 
   /** Kafka's default retention, which limits the age of a useful savepoint in the same way. */
-  private static final Duration REPLAY_RETENTION = Duration.ofDays(7);
+  private static final Duration RESUBMISSION_RETENTION = Duration.ofDays(7);
 
   private static final Duration RETENTION_TIME_STEP = Duration.ofMinutes(10);
-  private static final int MAX_RETAINED_REPLAY_COUNT = 1000;
+  private static final int MAX_RETAINED_RESUBMISSION_COUNT = 1000;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(5);
 
   private record Version(
-      long catalogVersion, long expiredReplaySequence, long refusalCheckpointId) {}
+      long catalogVersion, long expiredResubmissionSequence, long refusalCheckpointId) {}
 
   private final NodeEnvironment environment;
   private final RejectedRecordEditor editor;
@@ -55,12 +56,12 @@ public final class StoreSweeper {
 
   public void advance(ClusterMetadata metadata) {
     advanceRetentionTime(metadata.getOutput());
-    expireOldestReplay(metadata);
+    expireOldestResubmission(metadata);
     OutputState output = metadata.getOutput();
     var version =
         new Version(
             output.getCatalogVersion(),
-            output.getExpiredReplaySequence(),
+            output.getExpiredResubmissionSequence(),
             output.getSinksMap().values().stream()
                 .mapToLong(
                     sink ->
@@ -92,7 +93,7 @@ public final class StoreSweeper {
   /** No wall clock decides an expiry, because it can jump. */
   private void advanceRetentionTime(OutputState output) {
     long nowNanos = environment.getClock().getElapsedNanos();
-    if (output.getReplaysCount() == 0) {
+    if (output.getResubmissionsCount() == 0) {
       countedUntilNanos = nowNanos;
     } else if (nowNanos - countedUntilNanos >= RETENTION_TIME_STEP.toNanos()) {
       long timeMillis =
@@ -106,24 +107,24 @@ public final class StoreSweeper {
     }
   }
 
-  private void expireOldestReplay(ClusterMetadata metadata) {
-    List<Replay> replays = metadata.getOutput().getReplaysList();
-    if (replays.isEmpty()) {
+  private void expireOldestResubmission(ClusterMetadata metadata) {
+    List<Resubmission> resubmissions = metadata.getOutput().getResubmissionsList();
+    if (resubmissions.isEmpty()) {
       return;
     }
-    long sequence = replays.getFirst().getSequence();
+    long sequence = resubmissions.getFirst().getSequence();
     long ageMillis =
         metadata.getOutput().getRetentionTimeMillis()
-            - replays.getFirst().getRetentionStartMillis();
+            - resubmissions.getFirst().getRetentionStartMillis();
     if (sequence > requestedExpirySequence
-        && sequence < metadata.getInput().getReplay().getSequence()
-        && (ageMillis > REPLAY_RETENTION.plus(RETENTION_TIME_STEP).toMillis()
-            || replays.size() > MAX_RETAINED_REPLAY_COUNT)) {
+        && sequence < metadata.getInput().getResubmission().getSequence()
+        && (ageMillis > RESUBMISSION_RETENTION.plus(RETENTION_TIME_STEP).toMillis()
+            || resubmissions.size() > MAX_RETAINED_RESUBMISSION_COUNT)) {
       requestedExpirySequence = sequence;
       var _ =
           operations.updateOutput(
-              OutputCommand.newBuilder().setExpiredReplaySequence(sequence).build(),
-              next -> next.getOutput().getExpiredReplaySequence() >= sequence);
+              OutputCommand.newBuilder().setExpiredResubmissionSequence(sequence).build(),
+              next -> next.getOutput().getExpiredResubmissionSequence() >= sequence);
     }
   }
 }

@@ -4,14 +4,14 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.CorruptCheckpointException;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.protocol.manifest.CheckpointObject;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.rejected.RejectedCatalog;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import io.keyflow.runtime.Failures;
 import java.io.IOException;
 import java.util.BitSet;
@@ -25,8 +25,8 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Reads one cluster's rejected records and replays for a savepoint or a restore. Both must remain
- * possible on a damaged store, so a corrupt or missing catalog or replay is skipped.
+ * Reads one cluster's rejected records and resubmissions for a savepoint or a restore. Both must
+ * remain possible on a damaged store, so a corrupt or missing catalog or resubmission is skipped.
  *
  * <p>Thread ownership: confined to one thread. Every method blocks.
  */
@@ -36,37 +36,41 @@ public final class StoredRecords {
   @FunctionalInterface
   interface Visitor {
     /** Receives both forms of a record. {@code json} has an ID if the record is listed. */
-    void visitRecord(ObjectNode json, ReplayRecord record) throws IOException;
+    void visitRecord(ObjectNode json, ResubmittedRecord record) throws IOException;
   }
 
   private final CheckpointStore store;
   private final RemainingFiles remaining;
-  private final List<Replay> replays;
+  private final List<Resubmission> resubmissions;
   private final boolean hasCatalog;
 
-  /** The records of any later replay can still be among the remaining ones. */
+  /** The records of any later resubmission can still be among the remaining ones. */
   private long lastRemovedSequence = Long.MAX_VALUE;
 
   private StoredRecords(
-      CheckpointStore store, RemainingFiles remaining, List<Replay> replays, boolean hasCatalog) {
+      CheckpointStore store,
+      RemainingFiles remaining,
+      List<Resubmission> resubmissions,
+      boolean hasCatalog) {
     this.store = store;
     this.remaining = remaining;
-    this.replays = replays;
+    this.resubmissions = resubmissions;
     this.hasCatalog = hasCatalog;
   }
 
   public static StoredRecords openWithLog(
       CheckpointStore store, RandomGenerator random, ClusterMetadata metadata) throws IOException {
-    List<Replay> replays = metadata.getOutput().getReplaysList();
+    List<Resubmission> resubmissions = metadata.getOutput().getResubmissionsList();
     try {
       return new StoredRecords(
           store,
           RemainingFiles.readFiles(store, new ControlObjects(store, random), metadata),
-          replays,
+          resubmissions,
           true);
     } catch (IOException e) {
       skipDamagedObject(metadata.getOutput().getCatalogName(), e);
-      return new StoredRecords(store, listAllFiles(store, metadata.getClusterId()), replays, false);
+      return new StoredRecords(
+          store, listAllFiles(store, metadata.getClusterId()), resubmissions, false);
     }
   }
 
@@ -74,7 +78,8 @@ public final class StoredRecords {
       CheckpointStore store, RandomGenerator random, String clusterId) throws IOException {
     var objects = new ControlObjects(store, random);
     RemainingFiles remaining = RemainingFiles.readFilesWithoutLog(store, objects, clusterId);
-    var records = new StoredRecords(store, remaining, objects.listAllReplays(clusterId), false);
+    var records =
+        new StoredRecords(store, remaining, objects.listAllResubmissions(clusterId), false);
     records.lastRemovedSequence = objects.readCommittedVersion(clusterId);
     return records;
   }
@@ -94,11 +99,11 @@ public final class StoredRecords {
   /** Writes the records that the state of {@code checkpoint} lacks to a savepoint. */
   public CheckpointObject copyToSavepoint(
       Manifest checkpoint, CheckpointStore target, String objectName) throws IOException {
-    ReplayPosition position = checkpoint.getInput().getReplay();
+    ResubmissionPosition position = checkpoint.getInput().getResubmission();
     LongPredicate isIncluded = id -> precedesCheckpoint(id, checkpoint);
     try (var writer = new KeptRecordWriter(target, objectName, checkpoint.getCheckpointId())) {
       Visitor copier = (json, _) -> writer.writeRecord(json, List.of());
-      visitReplays(position, isIncluded, copier);
+      visitResubmissions(position, isIncluded, copier);
       visitFiles(isIncluded, copier);
       return writer.commitObject();
     }
@@ -107,11 +112,11 @@ public final class StoredRecords {
   /** Returns whether {@code checkpoint} continues the checkpoint {@code earlierId}. */
   static boolean precedesCheckpoint(long earlierId, Manifest checkpoint) {
     return earlierId <= checkpoint.getCheckpointId()
-        && !Replays.isSuperseded(checkpoint.getInput().getReplay(), earlierId);
+        && !Resubmissions.isSuperseded(checkpoint.getInput().getResubmission(), earlierId);
   }
 
-  boolean hasReplays() {
-    return !replays.isEmpty();
+  boolean hasResubmissions() {
+    return !resubmissions.isEmpty();
   }
 
   boolean hasCatalog() {
@@ -128,10 +133,10 @@ public final class StoredRecords {
         while (lines.readLine()) {
           if (!lines.isBlank() && !removed.get(lines.getLineIndex())) {
             ObjectNode json =
-                RecordJson.describeRecord(file, lines, ReplayPosition.getDefaultInstance());
-            ReplayRecord record;
+                RecordJson.describeRecord(file, lines, ResubmissionPosition.getDefaultInstance());
+            ResubmittedRecord record;
             try {
-              record = RecordJson.createReplayRecord(json, file.checkpointId());
+              record = RecordJson.createResubmittedRecord(json, file.checkpointId());
             } catch (IllegalArgumentException | JacksonException e) {
               LOG.warn(
                   "Continuing without the damaged record {}: {}", json.path("id"), e.toString());
@@ -144,37 +149,41 @@ public final class StoredRecords {
     }
   }
 
-  /** Visits the replayed records from {@code start} on, except those that are still listed. */
-  void visitReplays(ReplayPosition start, LongPredicate checkpointFilter, Visitor visitor)
+  /** Visits the resubmitted records from {@code start} on, except those that are still listed. */
+  void visitResubmissions(
+      ResubmissionPosition start, LongPredicate checkpointFilter, Visitor visitor)
       throws IOException {
     LongStream.Builder digests = LongStream.builder();
-    if (!replays.isEmpty() && replays.getLast().getSequence() > lastRemovedSequence) {
+    if (!resubmissions.isEmpty() && resubmissions.getLast().getSequence() > lastRemovedSequence) {
       visitFiles(
           checkpointFilter, (_, record) -> digests.add(PredecessorRecords.computeDigest(record)));
     }
     var listed = new DigestMultiset(digests.build());
-    for (Replay replay : Replays.listPending(replays, start)) {
-      boolean mayBeListed = replay.getSequence() > lastRemovedSequence;
+    for (Resubmission resubmission : Resubmissions.listPending(resubmissions, start)) {
+      boolean mayBeListed = resubmission.getSequence() > lastRemovedSequence;
       listed.undoRemovals();
-      CheckpointObjectReader reader = Replays.openReplay(store, replay);
-      int firstIndex = replay.getSequence() == start.getSequence() ? start.getBlockIndex() : 0;
+      CheckpointObjectReader reader = Resubmissions.openResubmission(store, resubmission);
+      int firstIndex =
+          resubmission.getSequence() == start.getSequence() ? start.getBlockIndex() : 0;
       try {
         reader.readBlocks(
             reader.readIndex().stream().skip(firstIndex).toList(),
             (_, entry, content) -> {
-              for (ReplayRecord record : Replays.decodeBlock(content, entry.rawSizeBytes())) {
+              for (ResubmittedRecord record :
+                  Resubmissions.decodeBlock(content, entry.rawSizeBytes())) {
                 if (checkpointFilter.test(record.getCheckpointId())
                     && !(mayBeListed
                         && listed.removeDigest(PredecessorRecords.computeDigest(record)))) {
                   ByteWriter line =
-                      Replays.formatRecord(record, PredecessorRecords.UNAPPLIED_CAUSE).finishJson();
+                      Resubmissions.formatRecord(record, PredecessorRecords.UNAPPLIED_CAUSE)
+                          .finishJson();
                   visitor.visitRecord(
                       RecordJson.parseRecord(line.getArray(), line.getPosition()), record);
                 }
               }
             });
       } catch (IOException e) {
-        skipDamagedObject(replay.getObjectName(), e);
+        skipDamagedObject(resubmission.getObjectName(), e);
       }
     }
   }

@@ -1,5 +1,5 @@
 /**
- * Stores, lists, replays and deletes rejected records. The entry point is {@link
+ * Stores, lists, resubmissions and deletes rejected records. The entry point is {@link
  * io.keyflow.coordinator.rejected.RejectedRecordService}.
  */
 @NullMarked

@@ -29,7 +29,8 @@ record ImportPlan(
     InputRepair reachable,
     DroppedSplits knownDrops) {
   /**
-   * Returns the checkpoint whose rejected records and replays continue, or the default instance.
+   * Returns the checkpoint whose rejected records and resubmissions continue, or the default
+   * instance.
    */
   Manifest getContinuedCheckpoint() {
     return isOwn ? input.getManifest() : Manifest.getDefaultInstance();

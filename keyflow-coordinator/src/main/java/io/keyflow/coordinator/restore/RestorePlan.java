@@ -192,10 +192,10 @@ record RestorePlan(
   /**
    * Throws if the restore could repeat input, or loses some without the operator's confirmation.
    *
-   * @param hasExpiredReplays whether replays that the state must repeat were deleted
+   * @param hasExpiredResubmissions whether resubmissions that the state must repeat were deleted
    * @param damage what the loss would also cost in the replaced checkpoint
    */
-  void checkInput(InputPlan input, boolean hasExpiredReplays, List<String> damage)
+  void checkInput(InputPlan input, boolean hasExpiredResubmissions, List<String> damage)
       throws RestoreException {
     long restoredId = input.getManifest().getCheckpointId();
     if (!input.repair().changedInput().isEmpty()) {
@@ -210,7 +210,7 @@ record RestorePlan(
         request.replacesPositions()
             ? "Adding --skip-missing-input"
             : request.formatCommand("--skip-missing-input");
-    if (hasExpiredReplays && !request.skipMissingInput()) {
+    if (hasExpiredResubmissions && !request.skipMissingInput()) {
       throw new RestoreException(
           WaitReason.Code.SOURCE_DATA_LOST,
           "Rejected records were replayed after checkpoint %d, and their copies have expired. %s continues without them."

@@ -250,18 +250,20 @@ public final class RestoreProcedure {
 
     private InputPlan checkInput(Manifest manifest) throws IOException {
       InputPlan input = planner.planInput(manifest);
-      boolean hasExpiredReplays = false;
+      boolean hasExpiredResubmissions = false;
       if (manifest.getClusterId().equals(plan.metadata().getClusterId())
           && !SavepointMarkers.isMarkerMissing(deployment.store(), manifest)) {
         ClusterMetadata metadata = operations.getMetadata();
         input =
             input.withRepair(
-                DamagedReplays.skipReplays(
-                    input.repair(), metadata.getOutput().getReplaysList(), deployment.store()));
-        hasExpiredReplays = OutputQueries.hasExpiredReplays(metadata, manifest);
+                DamagedResubmissions.skipResubmissions(
+                    input.repair(),
+                    metadata.getOutput().getResubmissionsList(),
+                    deployment.store()));
+        hasExpiredResubmissions = OutputQueries.hasExpiredResubmissions(metadata, manifest);
       }
       boolean reportsDamage = plan.hasUnconfirmedLoss(input) && request.selectsOlderState();
-      plan.checkInput(input, hasExpiredReplays, reportsDamage ? describeDamage() : List.of());
+      plan.checkInput(input, hasExpiredResubmissions, reportsDamage ? describeDamage() : List.of());
       return input;
     }
 

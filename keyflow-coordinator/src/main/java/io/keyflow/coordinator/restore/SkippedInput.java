@@ -4,7 +4,7 @@ import io.keyflow.api.connector.Source;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,12 +26,12 @@ public final class SkippedInput {
           positions.stream().collect(Collectors.groupingBy(SplitPosition::getIdentity)));
     }
 
-    Optional<SplitPosition> findPosition(ReplayRecord record) {
+    Optional<SplitPosition> findPosition(ResubmittedRecord record) {
       return selectPosition(record, bySplitName.getOrDefault(record.getPartition(), List.of()));
     }
 
     static Optional<SplitPosition> selectPosition(
-        ReplayRecord record, List<SplitPosition> candidates) {
+        ResubmittedRecord record, List<SplitPosition> candidates) {
       return candidates.stream()
           .filter(position -> position.getId().getSource().equals(record.getSource()))
           .findFirst()
@@ -135,7 +135,7 @@ public final class SkippedInput {
    * Returns whether neither the replaced state nor the restored one is known to have the record's
    * split.
    */
-  public boolean isSplitDropped(ReplayRecord record) {
+  public boolean isSplitDropped(ResubmittedRecord record) {
 
     return !record.getPartition().isEmpty()
         && Stream.of(previous, reflected)
@@ -147,17 +147,17 @@ public final class SkippedInput {
   }
 
   /** Returns whether the name of the record's split has always meant the same data. */
-  public boolean hasStableSplitName(ReplayRecord record) {
+  public boolean hasStableSplitName(ResubmittedRecord record) {
     return !wasAnySplitDropped && !canBeRenamed(record);
   }
 
   /** Returns whether the record's split keeps its position under a new name, as a file does. */
-  public boolean canBeRenamed(ReplayRecord record) {
+  public boolean canBeRenamed(ResubmittedRecord record) {
     return canBeRenamed(record.getSource(), record.getPartition(), record.getSplitIdentity());
   }
 
   /** Returns whether a held event can derive from an earlier split with the name of its origin. */
-  public boolean mayPrecedeSplit(ReplayRecord event) {
+  public boolean mayPrecedeSplit(ResubmittedRecord event) {
     return previous
         .findPosition(event)
         .filter(position -> event.getOffset() < position.getNextOffset())
@@ -165,13 +165,13 @@ public final class SkippedInput {
   }
 
   /** Returns whether compaction keeps the job from reading the origin of {@code record} again. */
-  public boolean isOriginCompacted(ReplayRecord record) {
+  public boolean isOriginCompacted(ResubmittedRecord record) {
     return matchesUnreadOrigin(
         record, start -> compacted.containsOffset(start.getId(), record.getOffset()));
   }
 
   /** Returns whether compaction can remove the origin of {@code record} before the job reads it. */
-  private boolean mayCompactOrigin(ReplayRecord record) {
+  private boolean mayCompactOrigin(ResubmittedRecord record) {
     return matchesUnreadOrigin(
         record,
         start ->
@@ -183,7 +183,8 @@ public final class SkippedInput {
    * Returns whether the restored state precedes {@code record}, and its split's start meets {@code
    * condition}.
    */
-  private boolean matchesUnreadOrigin(ReplayRecord record, Predicate<SplitPosition> condition) {
+  private boolean matchesUnreadOrigin(
+      ResubmittedRecord record, Predicate<SplitPosition> condition) {
     if (!compacted.mayLackInput()) {
       return false;
     }
@@ -201,12 +202,12 @@ public final class SkippedInput {
   }
 
   /** Returns whether {@code record} is lost, or can be, unless the restore keeps it. */
-  public boolean mayIncludeOrigin(ReplayRecord record) {
+  public boolean mayIncludeOrigin(ResubmittedRecord record) {
     return includesOrigin(record) || isOriginAmbiguous(record);
   }
 
   /** Returns whether {@code record} can derive from skipped input as well as from other input. */
-  public boolean isOriginAmbiguous(ReplayRecord record) {
+  public boolean isOriginAmbiguous(ResubmittedRecord record) {
     if ((mayRepeatOrigins || earlierDrops.mayReadCopy(record.getSplitIdentity()))
         && includesOrigin(record)) {
       return true;
@@ -252,10 +253,10 @@ public final class SkippedInput {
   }
 
   /**
-   * Returns whether a replay of {@code record} can have failed without an origin, because the job
-   * no longer had its split.
+   * Returns whether a resubmission of {@code record} can have failed without an origin, because the
+   * job no longer had its split.
    */
-  public boolean mayLoseOrigin(ReplayRecord record) {
+  public boolean mayLoseOrigin(ResubmittedRecord record) {
     return !sources.containsKey(record.getSource())
         || previous
             .findPosition(record)
@@ -269,7 +270,7 @@ public final class SkippedInput {
   /**
    * Gives {@code record} the latest names of its source and split, if only one split can be its.
    */
-  public ReplayRecord normalizeOrigin(ReplayRecord record) {
+  public ResubmittedRecord normalizeOrigin(ResubmittedRecord record) {
     List<SplitPosition> candidates =
         hasUniqueIdentity(record)
             ? listByIdentity(previous, record)
@@ -287,7 +288,7 @@ public final class SkippedInput {
   /**
    * Output and the events of timers have no origin, so any skipped input can have produced them.
    */
-  boolean includesOrigin(ReplayRecord record) {
+  boolean includesOrigin(ResubmittedRecord record) {
     if (record.getPartition().isEmpty()) {
       return mayLackInput() && !(record.getSink().isEmpty() && record.getStage().isEmpty());
     }
@@ -304,8 +305,8 @@ public final class SkippedInput {
 
   /** Divides the offsets of {@code split} that the replaced state has read. */
   private OffsetBounds computeBounds(SplitPosition split) {
-    ReplayRecord origin =
-        ReplayRecord.newBuilder()
+    ResubmittedRecord origin =
+        ResubmittedRecord.newBuilder()
             .setSource(split.getId().getSource())
             .setPartition(split.getId().getSplit())
             .setSplitIdentity(split.getIdentity())
@@ -318,7 +319,7 @@ public final class SkippedInput {
         : new OffsetBounds(skippedStart, skippedEnd, skippedEnd < readEnd ? readEnd : skippedStart);
   }
 
-  private Optional<Long> findOffset(Positions positions, ReplayRecord origin) {
+  private Optional<Long> findOffset(Positions positions, ResubmittedRecord origin) {
     return positions
         .findPosition(origin)
         .filter(position -> position.getIdentity().equals(origin.getSplitIdentity()))
@@ -336,10 +337,10 @@ public final class SkippedInput {
 
   /**
    * Returns whether a split that an earlier restore has dropped can be mistaken for one with a
-   * position. Release 0.2.0 stored no identity, a stage does not know that of a held or replayed
+   * position. Release 0.2.0 stored no identity, a stage does not know that of a held or resubmitted
    * event, and files with the same first line share one.
    */
-  public boolean mayBeOfDroppedSplit(ReplayRecord record) {
+  public boolean mayBeOfDroppedSplit(ResubmittedRecord record) {
     String identity = record.getSplitIdentity();
     if (identity.isEmpty()) {
       return wasAnySplitDropped && !record.getPartition().isEmpty();
@@ -363,7 +364,7 @@ public final class SkippedInput {
   }
 
   /** Release 0.2.0 stored no identity, and files with the same first line share one. */
-  private boolean hasUniqueIdentity(ReplayRecord record) {
+  private boolean hasUniqueIdentity(ResubmittedRecord record) {
     return !record.getSplitIdentity().isEmpty()
         && Stream.of(previous, reflected, starts)
             .map(positions -> listByIdentity(positions, record))
@@ -372,19 +373,19 @@ public final class SkippedInput {
                     splits.stream().map(split -> split.getId().getSplit()).distinct().count() <= 1);
   }
 
-  private Optional<Long> findOffsetByIdentity(Positions positions, ReplayRecord record) {
+  private Optional<Long> findOffsetByIdentity(Positions positions, ResubmittedRecord record) {
     return Positions.selectPosition(record, listByIdentity(positions, record))
         .map(SplitPosition::getNextOffset);
   }
 
-  private List<SplitPosition> listByIdentity(Positions positions, ReplayRecord record) {
+  private List<SplitPosition> listByIdentity(Positions positions, ResubmittedRecord record) {
     return positions.byIdentity().getOrDefault(record.getSplitIdentity(), List.of()).stream()
         .filter(position -> hasSameData(position, record))
         .toList();
   }
 
   /** The partitions of a topic share an identity, and a file keeps its identity when renamed. */
-  private boolean hasSameData(SplitPosition position, ReplayRecord record) {
+  private boolean hasSameData(SplitPosition position, ResubmittedRecord record) {
     String splitName = position.getId().getSplit();
     if (splitName.equals(record.getPartition())) {
       return true;
@@ -400,7 +401,7 @@ public final class SkippedInput {
             });
   }
 
-  private boolean includesOriginByName(ReplayRecord record) {
+  private boolean includesOriginByName(ResubmittedRecord record) {
     Optional<SplitPosition> restored = reflected.findPosition(record);
     if (restored.isPresent() && record.getOffset() < restored.get().getNextOffset()) {
       return false;

@@ -9,7 +9,7 @@ import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.operation.CheckpointImporter;
 import io.keyflow.coordinator.operation.MetadataWaiter;
-import io.keyflow.coordinator.rejected.InheritedReplay;
+import io.keyflow.coordinator.rejected.InheritedResubmission;
 import io.keyflow.coordinator.rejected.KeptRecords;
 import io.keyflow.coordinator.rejected.PredecessorRecords;
 import io.keyflow.coordinator.rejected.RejectedRecordEditor;
@@ -23,7 +23,7 @@ import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompleteCheckpoint;
 import io.keyflow.protocol.rejected.RemoveRecords;
-import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +56,7 @@ final class StateImport implements CheckpointImporter {
   private final CompletableFuture<RestoreResult> result = new CompletableFuture<>();
   private final List<String> damageDescriptions = new ArrayList<>();
   private Optional<RemoveRecords> removal = Optional.empty();
-  private ReplayPosition replayPosition = ReplayPosition.getDefaultInstance();
+  private ResubmissionPosition resubmissionPosition = ResubmissionPosition.getDefaultInstance();
   private List<SplitPosition> replacedSplits = List.of();
   private boolean isCatalogDropped;
   private boolean dropsReflectedInput;
@@ -86,8 +86,8 @@ final class StateImport implements CheckpointImporter {
   }
 
   @Override
-  public ReplayPosition amendReplayPosition(ReplayPosition position) {
-    return replayPosition;
+  public ResubmissionPosition amendResubmissionPosition(ResubmissionPosition position) {
+    return resubmissionPosition;
   }
 
   @Override
@@ -108,7 +108,7 @@ final class StateImport implements CheckpointImporter {
     ImportPlan plan = planImport(input, clusterId, checkpointId);
     Manifest continued = plan.getContinuedCheckpoint();
     Manifest.Builder manifest = input.getManifest().toBuilder();
-    replayPosition =
+    resubmissionPosition =
         OutputQueries.computeRestoredPosition(context.getMetadata(), continued, checkpointId);
     long keptCount = keepOrphanedRecords(plan, manifest, objectNames);
     dropDamagedCatalog();
@@ -131,7 +131,7 @@ final class StateImport implements CheckpointImporter {
     dropsReflectedInput = !plan.listDroppedIdentities().isEmpty();
     plan.listAllDrops().writeObject(store, DroppedSplits.getClusterPrefix(clusterId));
     if (restore.findLostCluster().isPresent()) {
-      inheritReplays(continued, clusterId, checkpointId);
+      inheritResubmissions(continued, clusterId, checkpointId);
     }
     if (restore.request().selectsOlderState()) {
       replacedSplits = plan.reachable().manifest().getInput().getSplitsList();
@@ -262,7 +262,7 @@ final class StateImport implements CheckpointImporter {
             replaced,
             skipped,
             new RepeatedRejections(
-                context.deployment().graph(), replaced.input().getReplay(), skipped));
+                context.deployment().graph(), replaced.input().getResubmission(), skipped));
     CheckpointObject object = records.writeRecords(store, objectName, plan.checkpointId());
     removal =
         records
@@ -271,17 +271,17 @@ final class StateImport implements CheckpointImporter {
     return object;
   }
 
-  private void inheritReplays(Manifest continued, String clusterId, long checkpointId)
+  private void inheritResubmissions(Manifest continued, String clusterId, long checkpointId)
       throws IOException {
     StoredRecords predecessor =
         StoredRecords.openWithoutLog(
             store, context.getRandom(), restore.findLostCluster().orElseThrow());
-    Optional<InheritedReplay> replay =
-        InheritedReplay.copyReplays(
+    Optional<InheritedResubmission> resubmission =
+        InheritedResubmission.copyResubmissions(
             predecessor, continued, store, context.environment(), clusterId, checkpointId);
-    if (replay.isPresent()) {
-      removal = Optional.of(replay.get().command());
-      replayPosition = replay.get().position();
+    if (resubmission.isPresent()) {
+      removal = Optional.of(resubmission.get().command());
+      resubmissionPosition = resubmission.get().position();
     }
   }
 

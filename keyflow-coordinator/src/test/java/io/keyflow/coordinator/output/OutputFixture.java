@@ -23,7 +23,7 @@ import io.keyflow.protocol.metadata.CompletedCheckpoint;
 import io.keyflow.protocol.metadata.InitializeCluster;
 import io.keyflow.protocol.metadata.MetadataCommand;
 import io.keyflow.protocol.rejected.OutputCommand;
-import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.testsupport.runtime.EventQueue;
 import io.keyflow.testsupport.runtime.SimulatedNetwork;
@@ -114,10 +114,10 @@ final class OutputFixture {
             .setCheckpointId(id)
             .setManifestName(id + ".manifest")
             .setOutputRecordCount(valuesBySink.values().stream().mapToInt(List::size).sum()),
-        getMetadata().getInput().getReplay());
+        getMetadata().getInput().getResubmission());
   }
 
-  void completeCheckpoint(CompletedCheckpoint.Builder checkpoint, ReplayPosition position) {
+  void completeCheckpoint(CompletedCheckpoint.Builder checkpoint, ResubmissionPosition position) {
     applyCommand(
         MetadataCommand.newBuilder()
             .setAllocateCheckpoint(
@@ -127,7 +127,7 @@ final class OutputFixture {
             .setCompleteCheckpoint(
                 CompleteCheckpoint.newBuilder()
                     .setCheckpoint(checkpoint)
-                    .setInput(InputPosition.newBuilder().setReplay(position))));
+                    .setInput(InputPosition.newBuilder().setResubmission(position))));
   }
 
   void applyCommand(MetadataCommand.Builder command) {

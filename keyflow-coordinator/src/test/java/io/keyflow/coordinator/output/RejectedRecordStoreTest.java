@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.checkpoint.ManifestStore;
 import io.keyflow.checkpoint.OutputRecords;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.coordinator.rejected.PredecessorRecords;
 import io.keyflow.coordinator.rejected.RecordPage;
@@ -16,9 +16,9 @@ import io.keyflow.coordinator.rejected.Removal;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.ClusterMetadata;
 import io.keyflow.protocol.metadata.CompletedCheckpoint;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -64,7 +64,7 @@ class RejectedRecordStoreTest {
   }
 
   @Test
-  void replaysEachRecordOnceWhenCommandsAreRepeatedOrConcurrent() throws IOException {
+  void resubmitsEachRecordOnceWhenCommandsAreRepeatedOrConcurrent() throws IOException {
     rejectRecords(1, createLine(0, "a"), createLine(1, "b"));
     Removal concurrent =
         editor.prepareRemoval(leader.getMetadata(), RecordSelection.ALL, true, _ -> {});
@@ -76,7 +76,7 @@ class RejectedRecordStoreTest {
     assertThat(removeRecords(RecordSelection.ALL, true).recordCount()).isEqualTo(1);
     leader.runForSeconds(1);
 
-    assertThat(readReplays()).extracting(ReplayRecord::getOffset).containsExactly(1L, 0L);
+    assertThat(readResubmissions()).extracting(ResubmittedRecord::getOffset).containsExactly(1L, 0L);
     assertThat(leader.store.listAllObjects("rejected/")).isEmpty();
     assertThat(leader.store.listAllObjects("replays/"))
         .map(object -> object.name().substring(object.name().lastIndexOf('.')))
@@ -99,7 +99,7 @@ class RejectedRecordStoreTest {
   }
 
   @Test
-  void replaysOnlyCompleteRecordsAndDeletesAny() throws IOException {
+  void resubmitsOnlyCompleteRecordsAndDeletesAny() throws IOException {
     rejectRecords(
         1,
         "{\"source\":\"s\",\"partition\":\"p\",\"offset\":0,\"cause\":\"c\",\"value_base64\":\"/w==\"}",
@@ -111,7 +111,7 @@ class RejectedRecordStoreTest {
         "damaged");
 
     assertThat(removeRecords(RecordSelection.ALL, true).skippedCount()).isEqualTo(5);
-    assertThat(readReplays())
+    assertThat(readResubmissions())
         .satisfiesExactly(
             binary -> assertThat(binary.getValue().toByteArray()).containsExactly(0xFF),
             late -> assertThat(late.getTimestampMillis()).isEqualTo(-5));
@@ -120,7 +120,7 @@ class RejectedRecordStoreTest {
   }
 
   @Test
-  void doesNotReplayRecordsWhoseInputARestoreReadsAgain() throws IOException {
+  void doesNotResubmitRecordsWhoseInputARestoreReadsAgain() throws IOException {
     rejectRecords(1, createLine(0, "a"));
     rejectRecords(2, createLine(1, "a"));
     Manifest restored = new ManifestStore(leader.store).readManifest("1.manifest");
@@ -130,31 +130,31 @@ class RejectedRecordStoreTest {
     rejectRecords(4, createLine(1, "a"));
 
     assertThat(removeRecords(RecordSelection.ALL, true).skippedCount()).isEqualTo(1);
-    assertThat(readReplays()).extracting(ReplayRecord::getCheckpointId).containsExactly(1L, 4L);
+    assertThat(readResubmissions()).extracting(ResubmittedRecord::getCheckpointId).containsExactly(1L, 4L);
   }
 
   @Test
-  void expiresOnlyFinishedReplaysAndThenRefusesToRestoreEarlierState() throws IOException {
+  void expiresOnlyFinishedResubmissionsAndThenRefusesToRestoreEarlierState() throws IOException {
     rejectRecords(1, createLine(0, "a"));
     Manifest earlier = new ManifestStore(leader.store).readManifest("1.manifest");
     removeRecords(RecordSelection.ALL, true);
     leader.events.runFor(Duration.ofDays(8));
     leader.runForSeconds(1);
-    assertThat(readReplays()).hasSize(1);
-    assertThat(OutputQueries.hasExpiredReplays(leader.getMetadata(), earlier)).isFalse();
+    assertThat(readResubmissions()).hasSize(1);
+    assertThat(OutputQueries.hasExpiredResubmissions(leader.getMetadata(), earlier)).isFalse();
 
     leader.completeCheckpoint(
         CompletedCheckpoint.newBuilder().setCheckpointId(2),
-        ReplayPosition.newBuilder().setSequence(2).build());
+        ResubmissionPosition.newBuilder().setSequence(2).build());
     leader.runForSeconds(1);
 
     assertThat(leader.store.listAllObjects("replays/"))
         .noneMatch(object -> object.name().endsWith(".replay"));
-    assertThat(OutputQueries.hasExpiredReplays(leader.getMetadata(), earlier)).isTrue();
+    assertThat(OutputQueries.hasExpiredResubmissions(leader.getMetadata(), earlier)).isTrue();
   }
 
   /**
-   * Offset 0 was never replayed, 1 is in the state, 2 waits in a replay, and 3 in two that did not
+   * Offset 0 was never resubmitted, 1 is in the state, 2 waits in a resubmission, and 3 in two that did not
    * commit.
    */
   @ParameterizedTest
@@ -173,7 +173,7 @@ class RejectedRecordStoreTest {
     }
     Manifest.Builder restored =
         Manifest.newBuilder().setClusterId(OutputFixture.CLUSTER_ID).setCheckpointId(4);
-    restored.getInputBuilder().getReplayBuilder().setSequence(2);
+    restored.getInputBuilder().getResubmissionBuilder().setSequence(2);
     leader.store.writeObject(
         "rejected/successor/000000000003.jsonl",
         createLine(9, "of a restore that failed").getBytes(UTF_8));
@@ -196,7 +196,7 @@ class RejectedRecordStoreTest {
   }
 
   @Test
-  void replaysNoRecordWithoutItsHeadersAndMarksOnlyLateEvents() throws IOException {
+  void resubmitsNoRecordWithoutItsHeadersAndMarksOnlyLateEvents() throws IOException {
     rejectRecords(
         1,
         createLine(0, "a").replace("}", ",\"headers_truncated\":true}"),
@@ -205,9 +205,9 @@ class RejectedRecordStoreTest {
 
     assertThat(removeRecords(RecordSelection.ALL, true).skippedCount()).isOne();
 
-    assertThat(readReplays())
-        .allMatch(ReplayRecord::hasLate)
-        .map(ReplayRecord::getLate)
+    assertThat(readResubmissions())
+        .allMatch(ResubmittedRecord::hasLate)
+        .map(ResubmittedRecord::getLate)
         .containsExactly(true, false);
   }
 
@@ -225,11 +225,11 @@ class RejectedRecordStoreTest {
                 .commitRemoval(leader.operations))
         .isCompletedWithValue(true);
 
-    assertThat(readReplays()).singleElement().matches(ReplayRecord::getPartitionShared);
+    assertThat(readResubmissions()).singleElement().matches(ResubmittedRecord::getPartitionShared);
   }
 
   @Test
-  void replaysOutputToTheSinkThatHasItsTopicNow() throws IOException {
+  void resubmitsOutputToTheSinkThatHasItsTopicNow() throws IOException {
     rejectRecords(
         1, "{\"sink\":\"a\",\"sink_uri\":\"kafka:first\",\"cause\":\"c\",\"value\":\"v\"}");
     var swapped =
@@ -242,17 +242,17 @@ class RejectedRecordStoreTest {
                 .commitRemoval(leader.operations))
         .isCompletedWithValue(true);
 
-    assertThat(readReplays()).map(ReplayRecord::getSink).containsExactly("b");
+    assertThat(readResubmissions()).map(ResubmittedRecord::getSink).containsExactly("b");
   }
 
   @Test
-  void replaysARecordOnceThatARestoreOfThatVersionHasRejectedAgain() throws IOException {
+  void resubmitsARecordOnceThatARestoreOfThatVersionHasRejectedAgain() throws IOException {
     rejectRecords(3, createLine(0, "a"));
     rejectRecords(8, createLine(0, "a"), createLine(1, "a"));
 
     removeRecords(RecordSelection.ALL, true);
 
-    assertThat(readReplays()).map(ReplayRecord::getOffset).containsExactly(0L, 1L);
+    assertThat(readResubmissions()).map(ResubmittedRecord::getOffset).containsExactly(0L, 1L);
     assertThat(listIds()).isEmpty();
   }
 
@@ -278,19 +278,19 @@ class RejectedRecordStoreTest {
     leader.runForSeconds(1);
   }
 
-  private Removal removeRecords(RecordSelection selection, boolean isReplay) throws IOException {
-    Removal removal = editor.prepareRemoval(leader.getMetadata(), selection, isReplay, _ -> {});
+  private Removal removeRecords(RecordSelection selection, boolean isResubmission) throws IOException {
+    Removal removal = editor.prepareRemoval(leader.getMetadata(), selection, isResubmission, _ -> {});
     assertThat(removal.commitRemoval(leader.operations)).isCompletedWithValue(true);
     return removal;
   }
 
-  private List<ReplayRecord> readReplays() throws IOException {
-    List<ReplayRecord> records = new ArrayList<>();
-    for (Replay replay : leader.getMetadata().getOutput().getReplaysList()) {
-      var reader = Replays.openReplay(leader.store, replay);
+  private List<ResubmittedRecord> readResubmissions() throws IOException {
+    List<ResubmittedRecord> records = new ArrayList<>();
+    for (Resubmission resubmission : leader.getMetadata().getOutput().getResubmissionsList()) {
+      var reader = Resubmissions.openResubmission(leader.store, resubmission);
       reader.readBlocks(
           reader.readIndex(),
-          (_, entry, block) -> records.addAll(Replays.decodeBlock(block, entry.rawSizeBytes())));
+          (_, entry, block) -> records.addAll(Resubmissions.decodeBlock(block, entry.rawSizeBytes())));
     }
     return records;
   }

@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.keyflow.checkpoint.CheckpointObjectReader;
 import io.keyflow.checkpoint.OutputRecords;
 import io.keyflow.checkpoint.RejectedRecordJson;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.OutputQueries;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ import java.util.random.RandomGenerator;
  */
 final class ModelJob {
   /** {@code splitName} is empty if the event has lost its origin. */
-  record Event(int id, String splitName, long offset, boolean isReplayed, boolean wasHeld) {}
+  record Event(int id, String splitName, long offset, boolean isResubmitted, boolean wasHeld) {}
 
   /** {@code readIds} are the events that this state has received, or has knowingly skipped. */
   record State(List<Integer> appliedIds, List<Event> heldEvents, Set<Integer> readIds) {}
@@ -52,7 +52,7 @@ final class ModelJob {
         MetadataQueries.getDurableCheckpoint(cluster.getMetadata()).getStateBytes(), EMPTY_STATE);
   }
 
-  /** Retries the held events, processes all replays and input, and completes a checkpoint. */
+  /** Retries the held events, processes all resubmissions and input, and completes a checkpoint. */
   void processInput(RestoreFixture cluster, Set<Integer> sentIds) throws IOException {
     State restored = getDurableState(cluster);
     state =
@@ -60,15 +60,18 @@ final class ModelJob {
     rejectedLines.clear();
     restored.heldEvents.forEach(this::processEvent);
     InputPosition input = cluster.getMetadata().getInput();
-    for (Replay replay : OutputQueries.listPendingReplays(cluster.getMetadata())) {
-      CheckpointObjectReader reader = Replays.openReplay(cluster.store, replay);
+    for (Resubmission resubmission :
+        OutputQueries.listPendingResubmissions(cluster.getMetadata())) {
+      CheckpointObjectReader reader = Resubmissions.openResubmission(cluster.store, resubmission);
       reader.readBlocks(
           reader.readIndex(),
           (_, entry, content) ->
-              Replays.decodeBlock(content, entry.rawSizeBytes()).stream()
+              Resubmissions.decodeBlock(content, entry.rawSizeBytes()).stream()
                   .filter(
-                      record -> !Replays.isSuperseded(input.getReplay(), record.getCheckpointId()))
-                  .forEach(this::replayRecord));
+                      record ->
+                          !Resubmissions.isSuperseded(
+                              input.getResubmission(), record.getCheckpointId()))
+                  .forEach(this::resubmitRecord));
     }
     input.getSplitsList().forEach(this::readSplit);
     statesBySize.put((long) services.heldEventsByStateSize.size(), state);
@@ -122,9 +125,9 @@ final class ModelJob {
     }
   }
 
-  private void replayRecord(ReplayRecord record) {
+  private void resubmitRecord(ResubmittedRecord record) {
     if (record.getStage().isEmpty() && random.nextBoolean()) {
-      rejectRecord(Replays.formatFailedRecord(record, "The replay failed"));
+      rejectRecord(Resubmissions.formatFailedRecord(record, "The replay failed"));
     } else {
       int id = Integer.parseInt(record.getValue().toStringUtf8());
       processEvent(new Event(id, record.getPartition(), record.getOffset(), true, false));
@@ -138,12 +141,12 @@ final class ModelJob {
       case 1 ->
           rejectRecord(
               formatEvent(
-                  new Event(event.id, name, event.offset, event.isReplayed, event.wasHeld)));
+                  new Event(event.id, name, event.offset, event.isResubmitted, event.wasHeld)));
       default ->
           state.heldEvents.add(
               event.wasHeld
                   ? event
-                  : new Event(event.id, name, event.offset, event.isReplayed, true));
+                  : new Event(event.id, name, event.offset, event.isResubmitted, true));
     }
   }
 
@@ -152,7 +155,7 @@ final class ModelJob {
   }
 
   private static RejectedRecordJson formatEvent(Event event) {
-    var json = new RejectedRecordJson().addHistory(event.isReplayed, event.wasHeld);
+    var json = new RejectedRecordJson().addHistory(event.isResubmitted, event.wasHeld);
     if (!event.splitName.isEmpty()) {
       json.addOrigin("input", event.splitName, event.offset);
     }

@@ -336,7 +336,10 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
     operations.resumeJob().join();
   }
 
-  /** Completes a checkpoint that has read every split up to {@code nextOffset}, and all replays. */
+  /**
+   * Completes a checkpoint that has read every split up to {@code nextOffset}, and all
+   * resubmissions.
+   */
   void completeCheckpoint(long nextOffset, String sink, String... values) throws IOException {
     completeCheckpoint(
         _ -> nextOffset, Services.createHeldEvents(heldEventOffsets), sink, List.of(values));
@@ -365,7 +368,7 @@ final class RestoreFixture implements ReplicatedLog, CoordinatorGroup {
                 split.setNextOffset(nextOffsetBySplitName.applyAsLong(split.getId().getSplit())));
     manifest
         .getInputBuilder()
-        .getReplayBuilder()
+        .getResubmissionBuilder()
         .setSequence(metadata.getOutput().getCatalogVersion() + 1);
     manifest.setStateBytes(services.heldEventsByStateSize.size());
     services.heldEventsByStateSize.add(heldEvents);

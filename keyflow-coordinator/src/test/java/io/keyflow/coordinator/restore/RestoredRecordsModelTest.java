@@ -29,9 +29,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * Runs random replays, renames, deletions, lost logs and restores. After each, no event is applied,
- * held or replayable twice, none has equal ambiguous records, and none that a restore must keep is
- * missing.
+ * Runs random resubmissions, renames, deletions, lost logs and restores. After each, no event is
+ * applied, held or replayable twice, none has equal ambiguous records, and none that a restore must
+ * keep is missing.
  */
 @Tag("long")
 class RestoredRecordsModelTest {
@@ -88,7 +88,7 @@ class RestoredRecordsModelTest {
     private final ModelJob job;
     private final List<String> savepoints = new ArrayList<>();
     private final Set<Integer> sentIds = new HashSet<>();
-    private final Set<Integer> replayedIds = new HashSet<>();
+    private final Set<Integer> resubmittedIds = new HashSet<>();
     private final IdentityHashMap<ModelJob.State, Set<Integer>> presentIdsByState =
         new IdentityHashMap<>();
     private final Set<Long> caughtUpCheckpointIds = new HashSet<>();
@@ -120,7 +120,7 @@ class RestoredRecordsModelTest {
       boolean isRestore = false;
       switch (random.nextInt(12)) {
         case 0, 1 -> sendEvents();
-        case 2, 3, 4 -> replayRecords();
+        case 2, 3, 4 -> resubmitRecords();
         case 5, 6 -> writeSavepoint();
         case 7 -> renameFileOrDeleteRecords();
         default -> {
@@ -137,7 +137,7 @@ class RestoredRecordsModelTest {
       // A state cannot tell the input that it has skipped from the input that it has applied.
       Set<Integer> requiredIds = new HashSet<>(pendingIds);
       if (isRestore) {
-        requiredIds.addAll(replayedIds);
+        requiredIds.addAll(resubmittedIds);
         requiredIds.removeAll(job.getDurableState(cluster).readIds());
         requiredIds.addAll(presentIdsByState.getOrDefault(job.getDurableState(cluster), Set.of()));
         if (source.hasCompactPolicy) {
@@ -223,11 +223,11 @@ class RestoredRecordsModelTest {
       sentIds.add(sentIds.size());
     }
 
-    private void replayRecords() throws IOException {
+    private void resubmitRecords() throws IOException {
       trace.append("replay\n");
       listRecords().stream()
           .filter(record -> record.path("replayable").asBoolean())
-          .forEach(record -> replayedIds.add(getEventId(record)));
+          .forEach(record -> resubmittedIds.add(getEventId(record)));
       var editor = new RejectedRecordEditor(cluster.store, cluster.process);
       var _ =
           editor
@@ -300,7 +300,7 @@ class RestoredRecordsModelTest {
               : null;
       if (checkpointId != null && !caughtUpCheckpointIds.contains(checkpointId)) {
         // Input that is deleted before it is read again is lost like any unread input.
-        replayedIds.clear();
+        resubmittedIds.clear();
         pendingIds.clear();
       }
       String manifestName =

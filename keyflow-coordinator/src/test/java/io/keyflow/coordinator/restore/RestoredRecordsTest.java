@@ -36,17 +36,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
-/** After any restore, a rejected record is read again, replayed again or listed as replayable. */
+/**
+ * After any restore, a rejected record is read again, resubmitted again or listed as replayable.
+ */
 class RestoredRecordsTest extends RestoreScenario {
   private static final String TIMER_EVENT = "{\"stage\":\"stock\",\"key\":\"1\",\"value\":\"v\"}";
 
   @Test
-  void savepointOfBeforeALostLogBringsBackItsListedAndReplayedRecords() throws Exception {
+  void savepointOfBeforeALostLogBringsBackItsListedAndResubmittedRecords() throws Exception {
     rejectOffsets(10, 1, 2);
     cluster.writeSavepoint("savepoint");
     loseLog();
     cluster.restoreState(LATEST);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
 
     cluster.restoreState(requestSavepoint("savepoint", false));
@@ -63,7 +65,7 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster = new RestoreFixture(services, "second", "other", EMPTY_LOG, INITIAL_SAVEPOINT);
     cluster.restoreState(requestSavepoint("savepoint", false));
     assertOnlyReplayableOffsets(1, 2);
-    replayOffset(1);
+    resubmitOffset(1);
     rejectOffsets(20, 15);
     cluster.writeSavepoint("return");
     cluster = first;
@@ -77,9 +79,9 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  void savepointHasTheRecordsOfAReplayThatItsStateLacks() throws Exception {
+  void savepointHasTheRecordsOfAResubmissionThatItsStateLacks() throws Exception {
     rejectOffsets(10, 1);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.writeSavepoint("savepoint");
     cluster = new RestoreFixture(services, "second", "other", EMPTY_LOG, INITIAL_SAVEPOINT);
 
@@ -91,10 +93,10 @@ class RestoredRecordsTest extends RestoreScenario {
   @ParameterizedTest
   @CsvSource({"false,rejected true", "true,ambiguous false"})
   void keepsTheRecordsBeforeAnotherClustersSavepointThatHasNoList(
-      boolean isReplayed, String expectedKind) throws Exception {
+      boolean isResubmitted, String expectedKind) throws Exception {
     rejectOffsets(10, 1);
-    if (isReplayed) {
-      replayOffset(1);
+    if (isResubmitted) {
+      resubmitOffset(1);
       cluster.completeCheckpoint(10, "alerts");
     }
     cluster.writeSavepoint("savepoint");
@@ -119,8 +121,8 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster.completeCheckpoint(10, "alerts");
     cluster.writeSavepoint("savepoint");
     rejectOffsets(20, 11, 12, 13);
-    replayOffset(11);
-    replayOffset(12);
+    resubmitOffset(11);
+    resubmitOffset(12);
     rejectOffsets(20, 12);
     services.source.setStartOffset(0, 20);
     if (isLogLost) {
@@ -135,9 +137,9 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  void keepsNeitherARecordThatIsReadAgainNorTheResultOfAReplay() throws Exception {
+  void keepsNeitherARecordThatIsReadAgainNorTheResultOfAResubmission() throws Exception {
     rejectOffsets(20, 1, 15);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(
         20, OutputRecords.REJECTED_SINK, createLine(1).replace("{", "{\"stage\":\"parcels\","));
     services.source.setStartOffset(0, 10);
@@ -156,7 +158,7 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster.writeSavepoint("savepoint");
     services.source.setStartOffset(0, 10);
     cluster.restoreState(EMPTY);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
 
     cluster.restoreState(requestSavepoint("savepoint", false));
@@ -183,14 +185,14 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  void newerSavepointGetsAReplayedRecordWhoseOriginalWasDeleted() throws Exception {
+  void newerSavepointGetsAResubmittedRecordWhoseOriginalWasDeleted() throws Exception {
     cluster.writeSavepoint("older");
     rejectOffsets(10, 1);
     cluster.writeSavepoint("newer");
     cluster.restoreState(requestSavepoint("older", false));
     cluster.records.deleteRecords(selectOffset(1), new OperationProgress());
     rejectOffsets(10, 1);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
 
     cluster.restoreState(requestSavepoint("newer", false));
@@ -255,15 +257,15 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  void wallClockThatJumpsAheadExpiresNoReplay() throws IOException {
+  void wallClockThatJumpsAheadExpiresNoResubmission() throws IOException {
     rejectOffsets(10, 1);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
 
     cluster.process.getClock().setWallOffset(Duration.ofDays(8));
     cluster.runForSeconds(3600);
 
-    assertThat(cluster.getMetadata().getOutput().getReplaysList()).hasSize(1);
+    assertThat(cluster.getMetadata().getOutput().getResubmissionsList()).hasSize(1);
   }
 
   @ParameterizedTest
@@ -284,10 +286,10 @@ class RestoredRecordsTest extends RestoreScenario {
 
   @ParameterizedTest
   @CsvSource({"audit,input,2", "stock,input other,1"})
-  void keepsASiblingStagesRecordButNotAReplayThatAnUpgradedStageRejected(
+  void keepsASiblingStagesRecordButNotAResubmissionThatAnUpgradedStageRejected(
       String stage, String inputNames, int expectedCount) throws IOException {
     rejectInStage("stock", "input");
-    replayOffset(1);
+    resubmitOffset(1);
     rejectInStage(stage, inputNames);
     services.source.setStartOffset(0, 10);
 
@@ -299,7 +301,7 @@ class RestoredRecordsTest extends RestoreScenario {
     cluster.completeCheckpoint(10, "alerts");
     cluster.writeSavepoint("savepoint");
     rejectOffsets(20, 11, 12);
-    replayOffset(11);
+    resubmitOffset(11);
     cluster.completeCheckpoint(20, "alerts");
     services.splitIdentity = "recreated";
     cluster.restoreState(requestNewTopic(null));
@@ -335,20 +337,21 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  void restoreSkipsACorruptReplayOnlyAsMissingInput() throws IOException {
+  void restoreSkipsACorruptResubmissionOnlyAsMissingInput() throws IOException {
     rejectOffsets(10, 1, 2);
-    replayOffset(1);
-    replayOffset(2);
-    var replays = cluster.getMetadata().getOutput().getReplaysList();
+    resubmitOffset(1);
+    resubmitOffset(2);
+    var resubmissions = cluster.getMetadata().getOutput().getResubmissionsList();
     cluster.store.writeObject(
-        replays.getFirst().getObjectName(), new byte[(int) replays.getFirst().getSizeBytes()]);
+        resubmissions.getFirst().getObjectName(),
+        new byte[(int) resubmissions.getFirst().getSizeBytes()]);
 
     assertThatThrownBy(() -> cluster.restoreState(LATEST))
-        .hasMessageContaining(replays.getFirst().getObjectName());
+        .hasMessageContaining(resubmissions.getFirst().getObjectName());
     cluster.restoreState(new RestoreRequest(null, null, false, true, false, null));
 
-    assertThat(OutputQueries.listPendingReplays(cluster.getMetadata()))
-        .containsExactly(replays.getLast());
+    assertThat(OutputQueries.listPendingResubmissions(cluster.getMetadata()))
+        .containsExactly(resubmissions.getLast());
   }
 
   @Test
@@ -394,9 +397,9 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  void keepsARecordOfSkippedInputThatWasReplayedBeforeALostLog() throws IOException {
+  void keepsARecordOfSkippedInputThatWasResubmittedBeforeALostLog() throws IOException {
     rejectOffsets(10, 1);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
     services.source.setStartOffset(0, 10);
     loseLog();
@@ -422,16 +425,16 @@ class RestoredRecordsTest extends RestoreScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replayedRecordSurvivesTwoLostLogsAndIsNotAppliedAgain(boolean restoresSavepoint)
+  void resubmittedRecordSurvivesTwoLostLogsAndIsNotAppliedAgain(boolean restoresSavepoint)
       throws Exception {
     rejectOffsets(10, 1);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
     cluster.writeSavepoint("savepoint");
     for (int lossCount = 0; lossCount < 2; lossCount++) {
       loseLog();
       cluster.restoreState(restoresSavepoint ? requestSavepoint("savepoint", false) : LATEST);
-      assertThat(OutputQueries.listPendingReplays(cluster.getMetadata())).isEmpty();
+      assertThat(OutputQueries.listPendingResubmissions(cluster.getMetadata())).isEmpty();
       assertThat(listRecords()).isEmpty();
     }
     services.source.setStartOffset(0, 10);
@@ -465,7 +468,7 @@ class RestoredRecordsTest extends RestoreScenario {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void keepsARecordOnceWhoseReplaysALostLogHasInterrupted(boolean restoresLatestFirst)
+  void keepsARecordOnceWhoseResubmissionsALostLogHasInterrupted(boolean restoresLatestFirst)
       throws IOException {
     rejectOffsets(10, 1);
     for (int tryCount = 0; tryCount < 2; tryCount++) {
@@ -509,7 +512,7 @@ class RestoredRecordsTest extends RestoreScenario {
   void recordOfASplitThatWasDroppedBeforeAFormerClustersSavepointIsNotReplayable()
       throws Exception {
     rejectOffsets(10, 1);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
     services.splitIdentity = "recreated";
     cluster.restoreState(requestNewTopic(null));
@@ -529,7 +532,7 @@ class RestoredRecordsTest extends RestoreScenario {
   void newerSavepointDoesNotRepeatWhatAnOlderOneHasListedOfADroppedSplit() throws Exception {
     cluster.writeSavepoint("older");
     rejectOffsets(10, 1);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
     services.splitIdentity = "recreated";
     cluster.restoreState(requestNewTopic(null));
@@ -574,9 +577,9 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  void keepsAReplayedRecordButNotItsHeldEvent() throws IOException {
+  void keepsAResubmittedRecordButNotItsHeldEvent() throws IOException {
     rejectOffsets(10, 1);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.heldEventOffsets = List.of(1);
     cluster.completeCheckpoint(10, "alerts");
     services.source.setStartOffset(0, 10);
@@ -590,7 +593,7 @@ class RestoredRecordsTest extends RestoreScenario {
   void keepsOneRecordThatWasRejectedUnderTwoNamesOfItsSource() throws IOException {
     cluster.completeCheckpoint(
         10, OutputRecords.REJECTED_SINK, createLine(1).replace("input", "former name"));
-    replayOffset(1);
+    resubmitOffset(1);
     rejectOffsets(10, 1);
     services.source.setStartOffset(0, 10);
 
@@ -600,7 +603,7 @@ class RestoredRecordsTest extends RestoreScenario {
   }
 
   @Test
-  void eventWhoseTimerMayFireAgainIsReplayedOnlyByItsKind() throws IOException {
+  void eventWhoseTimerMayFireAgainIsResubmittedOnlyByItsKind() throws IOException {
     cluster.completeCheckpoint(20, OutputRecords.REJECTED_SINK, TIMER_EVENT);
     services.source.setStartOffset(0, 10);
 
@@ -632,7 +635,7 @@ class RestoredRecordsTest extends RestoreScenario {
       throws IOException {
     String line = TIMER_EVENT.replace("stage", field);
     cluster.completeCheckpoint(10, OutputRecords.REJECTED_SINK, line);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, OutputRecords.REJECTED_SINK, line);
     services.source.setStartOffset(0, 10);
 
@@ -647,7 +650,7 @@ class RestoredRecordsTest extends RestoreScenario {
   void ownSavepointsBringTheirRecordsToAStoreThatHasLostThem() throws Exception {
     rejectOffsets(10, 1, 2, 3);
     cluster.writeSavepoint("older");
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
     cluster.writeSavepoint("newer");
     deleteObjects("rejected/", "");
@@ -667,7 +670,7 @@ class RestoredRecordsTest extends RestoreScenario {
           .getStore("backup")
           .writeObject(object.name(), cluster.store.readObject(object.name()));
     }
-    replayOffset(2);
+    resubmitOffset(2);
     rejectOffsets(20, 13);
     cluster.writeSavepoint("savepoint");
     String clusterId = cluster.getMetadata().getClusterId();
@@ -808,7 +811,7 @@ class RestoredRecordsTest extends RestoreScenario {
     String name =
         RejectedFile.getName(cluster.getMetadata().getClusterId(), 1, OutputRecords.REJECTED_SINK);
     byte[] content = cluster.store.readObject(name);
-    replayOffset(1);
+    resubmitOffset(1);
     cluster.completeCheckpoint(10, "alerts");
     cluster.runForSeconds(10);
     if (!isSwept) {
@@ -825,12 +828,13 @@ class RestoredRecordsTest extends RestoreScenario {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 64})
-  void restoreAfterALostLogSkipsACorruptReplayOnlyAsMissingInput(int sizeBytes) throws IOException {
+  void restoreAfterALostLogSkipsACorruptResubmissionOnlyAsMissingInput(int sizeBytes)
+      throws IOException {
     rejectOffsets(10, 1, 2, 3);
-    replayOffset(1);
-    replayOffset(2);
+    resubmitOffset(1);
+    resubmitOffset(2);
     cluster.runForSeconds(10);
-    String name = cluster.getMetadata().getOutput().getReplays(0).getObjectName();
+    String name = cluster.getMetadata().getOutput().getResubmissions(0).getObjectName();
     cluster.store.writeObject(name, new byte[sizeBytes]);
     loseLog();
 
@@ -879,7 +883,7 @@ class RestoredRecordsTest extends RestoreScenario {
     return new RecordSelection(Set.of(), null, null, null, null, Integer.toString(offset), null);
   }
 
-  private void replayOffset(int offset) throws IOException {
+  private void resubmitOffset(int offset) throws IOException {
     Removal removal =
         new RejectedRecordEditor(cluster.store, cluster.process)
             .prepareRemoval(cluster.getMetadata(), selectOffset(offset), true, _ -> {});

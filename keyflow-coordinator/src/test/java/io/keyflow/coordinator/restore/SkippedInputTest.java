@@ -8,7 +8,7 @@ import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,8 +67,8 @@ class SkippedInputTest {
             DroppedSplits.NONE,
             false,
             CompactedInput.NONE);
-    ReplayRecord record =
-        ReplayRecord.newBuilder()
+    ResubmittedRecord record =
+        ResubmittedRecord.newBuilder()
             .setSource("input")
             .setPartition("a.jsonl")
             .setOffset(5)
@@ -95,8 +95,8 @@ class SkippedInputTest {
             new DroppedSplits(2, Set.of(droppedIdentity)),
             false,
             CompactedInput.NONE);
-    ReplayRecord record =
-        ReplayRecord.newBuilder()
+    ResubmittedRecord record =
+        ResubmittedRecord.newBuilder()
             .setSource("input")
             .setPartition("a.jsonl")
             .setSplitIdentity("first line")
@@ -132,7 +132,7 @@ class SkippedInputTest {
             false,
             CompactedInput.NONE)
         .includesOrigin(
-            ReplayRecord.newBuilder()
+            ResubmittedRecord.newBuilder()
                 .setCheckpointId(1)
                 .setSource("input")
                 .setPartition("a.jsonl")

@@ -17,7 +17,7 @@ import io.keyflow.operators.record.InputMatcher;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.operators.record.RecordOrigin;
-import io.keyflow.operators.record.ReplayedOffsets;
+import io.keyflow.operators.record.ResubmittedOffsets;
 import io.keyflow.state.store.KeyTransaction;
 import java.util.Arrays;
 import java.util.List;
@@ -116,13 +116,13 @@ public final class FunctionContext<O> implements StageContext<O> {
   }
 
   @Override
-  public boolean isReplayed() {
-    return ReplayedOffsets.hasMark(metadata.getSourceOffset());
+  public boolean isResubmitted() {
+    return ResubmittedOffsets.hasMark(metadata.getSourceOffset());
   }
 
   @Override
   public void rejectEvent(String cause) {
-    // A second record would make a replay apply the event twice.
+    // A second record would make a resubmission apply the event twice.
     if (!event.isRejected()) {
       beginOutput();
       output.rejectEvent(

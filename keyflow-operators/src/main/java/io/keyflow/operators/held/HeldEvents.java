@@ -81,7 +81,7 @@ public interface HeldEvents {
 
   /**
    * Passes the origin and the source offset of every event that has failed, or waits behind a
-   * failure, to {@code visitor}. A replayed event without a split has an origin of empty names.
+   * failure, to {@code visitor}. A resubmitted event without a split has an origin of empty names.
    */
   void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor);
 

@@ -19,7 +19,7 @@ import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.operators.record.RecordOrigin;
 import io.keyflow.operators.record.RejectedEvent;
-import io.keyflow.operators.record.ReplayedOffsets;
+import io.keyflow.operators.record.ResubmittedOffsets;
 import io.keyflow.state.store.GroupedKey;
 import io.keyflow.state.store.HeldEntries;
 import io.keyflow.state.store.KeyedStore;
@@ -308,10 +308,10 @@ public final class HeldKeys<O> implements HeldEvents {
       HeldKey header = readHeader(key);
       for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
         HeldItem.Event event = requireNonNull(readEvent(key, sequence));
-        if (event.origin() != null || ReplayedOffsets.hasMark(event.sourceOffset())) {
+        if (event.origin() != null || ResubmittedOffsets.hasMark(event.sourceOffset())) {
           visitor.accept(
               event.origin() == null ? new RecordOrigin("", "") : event.origin(),
-              ReplayedOffsets.removeMark(event.sourceOffset()));
+              ResubmittedOffsets.removeMark(event.sourceOffset()));
         }
       }
     }
@@ -560,7 +560,7 @@ public final class HeldKeys<O> implements HeldEvents {
         stage.name(),
         key.text(),
         event == null ? null : event.origin(),
-        event == null ? 0 : ReplayedOffsets.removeMark(event.sourceOffset()),
+        event == null ? 0 : ResubmittedOffsets.removeMark(event.sourceOffset()),
         header.cause,
         timer == null
             ? new String(renderEvent(header, requireNonNull(event)), UTF_8)

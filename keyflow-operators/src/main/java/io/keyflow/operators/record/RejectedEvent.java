@@ -3,7 +3,8 @@ package io.keyflow.operators.record;
 import java.util.List;
 
 /**
- * A stage's event as it is kept. A replay uses the payload, because JSON cannot hold every value.
+ * A stage's event as it is kept. A resubmission uses the payload, because JSON cannot hold every
+ * value.
  *
  * @param json in UTF-8
  * @param schema the stored form of the payload's schema

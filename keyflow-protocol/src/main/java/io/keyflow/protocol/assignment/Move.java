@@ -17,14 +17,15 @@ import java.util.function.Function;
 /**
  * What passes from one worker to another in a handoff.
  *
- * @param movesReplays whether the reading of replayed records moves, which is the first worker's
+ * @param movesResubmissions whether the reading of resubmitted records moves, which is the first
+ *     worker's
  */
 public record Move(
     WorkerDescriptor sender,
     WorkerDescriptor receiver,
     BitSet keyGroups,
     List<SplitId> splits,
-    boolean movesReplays) {
+    boolean movesResubmissions) {
   /**
    * Returns the moves from one assignment to another, in time linear in the workers and in what
    * moves. A new split has no sender, and so no move.
@@ -47,8 +48,8 @@ public record Move(
                   gain.worker,
                   new BitSet(),
                   new ArrayList<>(),
-                  gain.hasReplays && isFirstWorker(previous, sender));
-      if (gain.hasReplays) {
+                  gain.hasResubmissions && isFirstWorker(previous, sender));
+      if (gain.hasResubmissions) {
         movesBySender.computeIfAbsent(previous.getWorkers(0).getWorker(), createMove);
       }
       for (int keyGroup : gain.keyGroups.stream().toArray()) {
@@ -70,11 +71,11 @@ public record Move(
 
   /** Returns whether any input position moves. */
   public boolean hasInput() {
-    return movesReplays || !splits.isEmpty();
+    return movesResubmissions || !splits.isEmpty();
   }
 
   private record Share(
-      WorkerDescriptor worker, BitSet keyGroups, List<SplitId> splits, boolean hasReplays) {}
+      WorkerDescriptor worker, BitSet keyGroups, List<SplitId> splits, boolean hasResubmissions) {}
 
   /** Returns what each worker has in {@code first} but not in {@code second}, unless nothing. */
   private static List<Share> listDifferences(Assignment first, Assignment second) {
@@ -84,13 +85,13 @@ public record Move(
       WorkerDescriptor worker = member.getWorker();
       WorkerAssignment other =
           others.getOrDefault(worker.getIncarnation(), WorkerAssignment.getDefaultInstance());
-      boolean hasReplays = isFirstWorker(first, worker) && !isFirstWorker(second, worker);
-      if (hasReplays || !member.equals(other)) {
+      boolean hasResubmissions = isFirstWorker(first, worker) && !isFirstWorker(second, worker);
+      if (hasResubmissions || !member.equals(other)) {
         BitSet keyGroups = KeyGroupSets.decode(member.getKeyGroups());
         keyGroups.andNot(KeyGroupSets.decode(other.getKeyGroups()));
         List<SplitId> splits = new ArrayList<>(member.getSplitsList());
         splits.removeAll(new HashSet<>(other.getSplitsList()));
-        shares.add(new Share(worker, keyGroups, splits, hasReplays));
+        shares.add(new Share(worker, keyGroups, splits, hasResubmissions));
       }
     }
     return shares;

@@ -50,7 +50,7 @@ class RecordRepairIT {
               status.path("held_key_count").asLong() == 1
                   && status.path("wait_reasons").toString().contains("so it is held"));
       assertTextIsEscaped();
-      assertFailedReplaysAreReported();
+      assertFailedResubmissionsAreReported();
 
       Files.delete(deletedFile);
       assertThat(cluster.runCommand("restore", "--skip-missing-input").assertSuccess())
@@ -190,7 +190,7 @@ class RecordRepairIT {
                 assertThat(text).contains("stage\\nforged").doesNotContain("\nforged", "SECRET"));
   }
 
-  private void assertFailedReplaysAreReported() throws Exception {
+  private void assertFailedResubmissionsAreReported() throws Exception {
     assertThat(cluster.runCommand("rejected", "replay", "--kind", "held").assertFailure())
         .contains("retried: 2. Of those, failed again: 2.");
     cluster.runCommand("rejected", "set-aside", "--stage", "counters").assertSuccess();

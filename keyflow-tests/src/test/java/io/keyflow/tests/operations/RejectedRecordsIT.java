@@ -31,13 +31,13 @@ class RejectedRecordsIT {
     try (var cluster =
             new CounterCluster(directory, 3, 1, Map.of("source.max-record-size", "10B"));
         var traffic = new CounterTraffic(cluster.getBootstrapServers())) {
-      replayRejectedRecords(cluster, traffic);
+      resubmitRejectedRecords(cluster, traffic);
       listAndDeleteMalformedRecord(cluster, traffic);
-      setAsideAndReplayOutput(cluster, traffic);
+      setAsideAndResubmitOutput(cluster, traffic);
     }
   }
 
-  private static void replayRejectedRecords(CounterCluster cluster, CounterTraffic traffic)
+  private static void resubmitRejectedRecords(CounterCluster cluster, CounterTraffic traffic)
       throws Exception {
     cluster.awaitStatus(status -> status.path("completed_checkpoint_id").asLong() > 4);
     traffic.produceEvents(0);
@@ -88,7 +88,7 @@ class RejectedRecordsIT {
         .isEmpty();
   }
 
-  private static void setAsideAndReplayOutput(CounterCluster cluster, CounterTraffic traffic)
+  private static void setAsideAndResubmitOutput(CounterCluster cluster, CounterTraffic traffic)
       throws Exception {
     try (var copies = new TopicEditor(cluster.getBootstrapServers(), "copies")) {
       copies.setMaxMessageBytes(10_000);

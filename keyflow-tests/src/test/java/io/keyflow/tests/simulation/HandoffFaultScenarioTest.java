@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Every fault of every participant at every step of a handoff, in a two-stage job with timers and a
- * sink. A new worker replaces worker 0, which also reads the replays.
+ * sink. A new worker replaces worker 0, which also reads the resubmissions.
  */
 @Tag("long")
 class HandoffFaultScenarioTest extends SimulationScenario {

@@ -11,7 +11,7 @@ import io.keyflow.protocol.control.HeldEventsRequest;
 import io.keyflow.protocol.manifest.Manifest;
 import io.keyflow.protocol.metadata.Handoff;
 import io.keyflow.protocol.metadata.MetadataCommand;
-import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.query.backend.QueryBackend;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.tests.simulation.check.CheckpointContent;
@@ -275,25 +275,26 @@ class HandoffScenarioTest extends SimulationScenario {
   }
 
   @Test
-  void movesTheReplayPositionWithTheFirstWorker() throws IOException {
+  void movesTheResubmissionPositionWithTheFirstWorker() throws IOException {
     startServing(3, Map.of());
-    ReplayPosition position = ReplayPosition.newBuilder().setSequence(5).setBlockIndex(2).build();
+    ResubmissionPosition position =
+        ResubmissionPosition.newBuilder().setSequence(5).setBlockIndex(2).build();
     Manifest.Builder manifest;
     try (PinnedCheckpoint pin = driver.callLeader(CoordinatorOperations::suspendJob)) {
       manifest =
           new ManifestStore(cluster.getStore())
               .readManifest(pin.checkpoint().getManifestName()).toBuilder();
     }
-    manifest.getInputBuilder().setReplay(position);
+    manifest.getInputBuilder().setResubmission(position);
     driver.callLeader(leader -> leader.importCheckpoint(1, (_, _, _) -> manifest.build()));
     driver.waitUntilServing(getAssignmentCount());
-    ReplayPosition expected = cluster.getMetadata().getInput().getReplay();
+    ResubmissionPosition expected = cluster.getMetadata().getInput().getResubmission();
 
     driver.callLeader(leader -> leader.drainWorker(cluster.getMembers().getFirst().getName()));
     driver.waitForCheckpoint();
 
-    assertThat(expected).isNotEqualTo(ReplayPosition.getDefaultInstance());
-    assertThat(cluster.getMetadata().getInput().getReplay()).isEqualTo(expected);
+    assertThat(expected).isNotEqualTo(ResubmissionPosition.getDefaultInstance());
+    assertThat(cluster.getMetadata().getInput().getResubmission()).isEqualTo(expected);
   }
 
   @Test

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class RefusedOutputScenarioTest extends SimulationScenario {
   @Test
-  void publishesSetAsideOutputOnceAlthoughTheLeaderAndTheReplayingWorkerFail() {
+  void publishesSetAsideOutputOnceAlthoughTheLeaderAndTheResubmittingWorkerFail() {
     startCluster(3, 1, Map.of("checkpoint.interval", "1s"));
     var operator = new SimulatedOperator(cluster);
     cluster.getSink().getRefusals().activateFor(PERMANENT);
@@ -29,15 +29,15 @@ class RefusedOutputScenarioTest extends SimulationScenario {
     new FaultInjector(cluster).injectFault(FaultKind.KILL_LEADER, Duration.ofSeconds(1));
     runForSeconds(5);
     cluster.getSink().getRefusals().deactivate();
-    assertThat(operator.replayOutput()).isPositive();
+    assertThat(operator.resubmitOutput()).isPositive();
     driver.waitUntil(
         () -> "the replay to commit",
-        () -> !OutputQueries.listPendingReplays(cluster.getMetadata()).isEmpty());
+        () -> !OutputQueries.listPendingResubmissions(cluster.getMetadata()).isEmpty());
     cluster.getMembers().getFirst().getProcess().killProcess();
     new FaultInjector(cluster).injectFault(FaultKind.KILL_LEADER, Duration.ofSeconds(1));
     runForSeconds(5);
 
-    assertThat(operator.replayOutput()).isZero();
+    assertThat(operator.resubmitOutput()).isZero();
     driver.verifyFinalState();
   }
 }

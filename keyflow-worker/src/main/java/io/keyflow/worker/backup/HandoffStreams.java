@@ -156,8 +156,8 @@ public final class HandoffStreams {
     input.getSplitsList().stream()
         .filter(position -> splits.contains(position.getId()))
         .forEach(promotion.getInputBuilder()::addSplits);
-    if (move.movesReplays()) {
-      promotion.getInputBuilder().setReplay(input.getReplay());
+    if (move.movesResubmissions()) {
+      promotion.getInputBuilder().setResubmission(input.getResubmission());
     }
     sender.describeBackups(move.keyGroups()).stream()
         .filter(backup -> backup.getHolder().getIncarnation() != move.receiver().getIncarnation())

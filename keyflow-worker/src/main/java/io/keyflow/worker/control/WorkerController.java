@@ -310,7 +310,8 @@ public final class WorkerController {
     if (state.getRestartSafe() && lifecycle.getProgress().workerIndex >= 0) {
       queryBackend.recordRestartSafe();
     }
-    dataflow.updateReplays(new AttemptId(state.getAttempt()), state.getReplaysList(), store);
+    dataflow.updateResubmissions(
+        new AttemptId(state.getAttempt()), state.getResubmissionsList(), store);
     checkpoints.completeCheckpoints(state);
     ownership.endHandoffOtherThan(new OwnershipEpoch(state.getHandoffEpoch()));
     attempts.applyClusterState(state);

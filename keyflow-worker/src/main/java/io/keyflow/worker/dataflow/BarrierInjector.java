@@ -2,7 +2,7 @@ package io.keyflow.worker.dataflow;
 
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.worker.shuffle.Exchange;
-import io.keyflow.worker.task.replay.ReplayTask;
+import io.keyflow.worker.task.resubmit.ResubmissionTask;
 
 /**
  * Starts barriers at a worker's sources, and tells its tasks and channels how checkpoints end.
@@ -12,14 +12,14 @@ import io.keyflow.worker.task.replay.ReplayTask;
 final class BarrierInjector {
   private final Exchange exchange;
   private final Tasks tasks;
-  private final ReplayTask replayTask;
+  private final ResubmissionTask resubmissionTask;
   private CheckpointId triggeredCheckpointId = CheckpointId.NONE;
   private CheckpointId durableCheckpointId = CheckpointId.NONE;
 
-  BarrierInjector(Exchange exchange, Tasks tasks, ReplayTask replayTask) {
+  BarrierInjector(Exchange exchange, Tasks tasks, ResubmissionTask resubmissionTask) {
     this.exchange = exchange;
     this.tasks = tasks;
-    this.replayTask = replayTask;
+    this.resubmissionTask = resubmissionTask;
   }
 
   /** Sets the durable checkpoint with which the tasks start in an attempt. */
@@ -38,8 +38,8 @@ final class BarrierInjector {
       tasks
           .listSourceTasks()
           .forEach(task -> task.triggerCheckpoint(checkpointId, baseCheckpointId));
-      if (epoch.readsReplays()) {
-        replayTask.triggerCheckpoint(checkpointId, baseCheckpointId);
+      if (epoch.readsResubmissions()) {
+        resubmissionTask.triggerCheckpoint(checkpointId, baseCheckpointId);
       }
     }
   }
@@ -49,7 +49,7 @@ final class BarrierInjector {
       DataflowAttempt attempt, CheckpointId checkpointId, CheckpointId baseCheckpointId) {
     beginCheckpoint(attempt, checkpointId, baseCheckpointId);
     tasks.listSourceTasks().forEach(task -> task.finishEpoch(checkpointId, baseCheckpointId));
-    replayTask.finishEpoch(checkpointId, baseCheckpointId);
+    resubmissionTask.finishEpoch(checkpointId, baseCheckpointId);
   }
 
   void abortCheckpointsUpTo(DataflowAttempt attempt, CheckpointId checkpointId) {

@@ -12,7 +12,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.Backups;
 import java.time.Duration;
@@ -87,8 +87,11 @@ public interface Dataflow extends AutoCloseable {
 
   Backups getBackups();
 
-  /** Supplies the pending replays of rejected records, which the attempt's first worker reads. */
-  void updateReplays(AttemptId attempt, List<Replay> replays, CheckpointStore store);
+  /**
+   * Supplies the pending resubmissions of rejected records, which the attempt's first worker reads.
+   */
+  void updateResubmissions(
+      AttemptId attempt, List<Resubmission> resubmissions, CheckpointStore store);
 
   /** Returns the number of keyed tasks per stage. */
   int getKeyedTaskCount();

@@ -7,7 +7,7 @@ import io.keyflow.worker.shuffle.EpochChannels;
 /**
  * The channels of one worker in one ownership epoch, and the tasks' connections to them.
  *
- * @param readsReplays whether the worker's replay task runs
+ * @param readsResubmissions whether the worker's resubmission task runs
  */
 record DataflowEpoch(
     OwnershipEpoch number,
@@ -15,4 +15,4 @@ record DataflowEpoch(
     EpochChannels channels,
     TaskLauncher launcher,
     MemoryQuota memoryQuota,
-    boolean readsReplays) {}
+    boolean readsResubmissions) {}

@@ -8,7 +8,7 @@ import io.keyflow.worker.memory.WorkerMemory;
 import io.keyflow.worker.shuffle.Exchange;
 import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.task.keyed.KeyedTask;
-import io.keyflow.worker.task.replay.ReplayTask;
+import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import io.keyflow.worker.task.source.SourceTask;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ final class DataflowMonitor {
   private final Clock clock;
   private final Exchange exchange;
   private final Tasks tasks;
-  private final ReplayTask replayTask;
+  private final ResubmissionTask resubmissionTask;
   private final StatisticsSampler statistics;
   private long earlierRejectedRecordCount;
 
@@ -36,13 +36,13 @@ final class DataflowMonitor {
       Clock clock,
       Exchange exchange,
       Tasks tasks,
-      ReplayTask replayTask) {
+      ResubmissionTask resubmissionTask) {
     this.settings = settings;
     this.memory = memory;
     this.clock = clock;
     this.exchange = exchange;
     this.tasks = tasks;
-    this.replayTask = replayTask;
+    this.resubmissionTask = resubmissionTask;
     statistics = new StatisticsSampler(tasks);
   }
 
@@ -92,7 +92,7 @@ final class DataflowMonitor {
         .flatMap(task -> task.getStatistics().getWaitCondition().stream())
         .distinct()
         .forEach(conditions::add);
-    replayTask.getWaitCondition().ifPresent(conditions::add);
+    resubmissionTask.getWaitCondition().ifPresent(conditions::add);
     conditions.addAll(tasks.getTables().listWaitConditions());
     if (current != null && current.outputQuota().isExhausted()) {
       conditions.add(
@@ -113,7 +113,7 @@ final class DataflowMonitor {
     return current != null
         && (current.outputQuota().isHalfUsed()
             || (epoch != null && epoch.memoryQuota().isCheckpointRequested())
-            || replayTask.isCheckpointRequested());
+            || resubmissionTask.isCheckpointRequested());
   }
 
   WorkerStatistics sampleStatistics(

@@ -16,7 +16,7 @@ import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.SplitCatalog;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.keyed.KeyedTask;
-import io.keyflow.worker.task.replay.ReplayTask;
+import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -35,7 +35,7 @@ final class EpochFactory {
   private final Exchange exchange;
   private final BackupService backups;
   private final Tasks tasks;
-  private final ReplayTask replayTask;
+  private final ResubmissionTask resubmissionTask;
   private MemoryQuota latestMemoryQuota;
   private @Nullable WorkerRoutes latestRoutes;
 
@@ -49,7 +49,7 @@ final class EpochFactory {
       Exchange exchange,
       BackupService backups,
       Tasks tasks,
-      ReplayTask replayTask,
+      ResubmissionTask resubmissionTask,
       MemoryQuota initialMemoryQuota) {
     this.settings = settings;
     this.clock = clock;
@@ -57,7 +57,7 @@ final class EpochFactory {
     this.exchange = exchange;
     this.backups = backups;
     this.tasks = tasks;
-    this.replayTask = replayTask;
+    this.resubmissionTask = resubmissionTask;
     latestMemoryQuota = initialMemoryQuota;
   }
 
@@ -93,7 +93,7 @@ final class EpochFactory {
       DataflowAttempt attempt,
       DataflowPlan plan,
       boolean isRecovery,
-      boolean readsReplays,
+      boolean readsResubmissions,
       DataflowListener epochListener,
       Runnable onConnected) {
 
@@ -121,7 +121,7 @@ final class EpochFactory {
     var launcher =
         new TaskLauncher(
             tasks,
-            readsReplays ? replayTask : null,
+            readsResubmissions ? resubmissionTask : null,
             plan,
             ownedKeyGroups,
             new TaskEpoch(
@@ -135,7 +135,8 @@ final class EpochFactory {
                 isRecovery,
                 computeReadUpToMillisByStage(plan)));
     launcher.connectTasks(channels);
-    return new DataflowEpoch(plan.epoch(), tracker, channels, launcher, memoryQuota, readsReplays);
+    return new DataflowEpoch(
+        plan.epoch(), tracker, channels, launcher, memoryQuota, readsResubmissions);
   }
 
   /**

@@ -49,7 +49,10 @@ final class HandoffRun implements Handoff {
   interface Host {
     /** Creates an epoch's channels and connects them to the other workers. */
     DataflowEpoch createEpoch(
-        DataflowPlan plan, boolean readsReplays, DataflowListener listener, Runnable onConnected);
+        DataflowPlan plan,
+        boolean readsResubmissions,
+        DataflowListener listener,
+        Runnable onConnected);
 
     HandoffStreams startStreams(
         OwnershipEpoch epoch, List<Move> moves, HandoffStreams.Listener listener);
@@ -159,7 +162,8 @@ final class HandoffRun implements Handoff {
     if (previous == null) {
       tasks.listKeyedTasks().forEach(KeyedTask::skipHandoffBarrier);
     } else {
-      missingLocalInputCount = tasks.listSourceTasks().size() + (previous.readsReplays() ? 1 : 0);
+      missingLocalInputCount =
+          tasks.listSourceTasks().size() + (previous.readsResubmissions() ? 1 : 0);
       missingSnapshotCount = missingLocalInputCount + tasks.listKeyedTasks().size();
       previous.tracker().setSnapshotObserver(this::addSnapshot);
     }
@@ -228,7 +232,8 @@ final class HandoffRun implements Handoff {
     }
     switch (snapshot) {
       case TaskSnapshot.OfSource source -> barrierInput.addAllSplits(source.splits());
-      case TaskSnapshot.OfReplay replay -> barrierInput.setReplay(replay.position());
+      case TaskSnapshot.OfResubmission resubmission ->
+          barrierInput.setResubmission(resubmission.position());
       case TaskSnapshot.OfStage stage ->
           barrierClocksByStage.merge(
               stage.stageIndex(), stage.clocks(), SnapshotCollector::selectLaterClocks);
@@ -258,7 +263,7 @@ final class HandoffRun implements Handoff {
           copies.keyGroupsByStage().get(stageIndex),
           (task, keyGroups) -> task.receiveKeyGroups(keyGroups, clocks));
     }
-    if (promotion.getInput().getSplitsCount() > 0 || promotion.getInput().hasReplay()) {
+    if (promotion.getInput().getSplitsCount() > 0 || promotion.getInput().hasResubmission()) {
       input.mergeFrom(promotion.getInput());
       missingRemoteInputCount--;
       continueSourcesIfReady();

@@ -171,7 +171,8 @@ final class SnapshotCollector {
     for (TaskSnapshot snapshot : pendingSnapshots) {
       switch (snapshot) {
         case TaskSnapshot.OfSource source -> input.addAllSplits(source.splits());
-        case TaskSnapshot.OfReplay replay -> input.setReplay(replay.position());
+        case TaskSnapshot.OfResubmission resubmission ->
+            input.setResubmission(resubmission.position());
         case TaskSnapshot.OfStage stage -> {
           statesByStage
               .computeIfAbsent(stage.stageIndex(), _ -> new ArrayList<>())

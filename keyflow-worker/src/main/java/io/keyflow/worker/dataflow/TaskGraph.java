@@ -18,7 +18,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.state.DetachedKeyGroup;
@@ -29,7 +29,7 @@ import io.keyflow.worker.memory.MemoryQuota;
 import io.keyflow.worker.memory.WorkerMemory;
 import io.keyflow.worker.shuffle.Exchange;
 import io.keyflow.worker.task.keyed.KeyedTask;
-import io.keyflow.worker.task.replay.ReplayTask;
+import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import io.keyflow.worker.task.source.SourceTask;
 import java.time.Duration;
 import java.util.List;
@@ -55,7 +55,7 @@ public final class TaskGraph implements Dataflow {
 
   private final BackupService backups;
   private final Tasks tasks;
-  private final ReplayTask replayTask;
+  private final ResubmissionTask resubmissionTask;
   private final EpochFactory epochs;
   private final BarrierInjector barriers;
   private final DataflowMonitor monitor;
@@ -102,13 +102,20 @@ public final class TaskGraph implements Dataflow {
             settings.transferPort(),
             tasks.createCopyLoaders(),
             memoryQuota.getBackupMemory());
-    replayTask = tasks.startReplayTask(environment, settings, graph, sources);
+    resubmissionTask = tasks.startResubmissionTask(environment, settings, graph, sources);
     epochs =
         new EpochFactory(
-            settings, clock, controlExecutor, exchange, backups, tasks, replayTask, memoryQuota);
+            settings,
+            clock,
+            controlExecutor,
+            exchange,
+            backups,
+            tasks,
+            resubmissionTask,
+            memoryQuota);
     queueLimiter = new QueueLimiter(settings.shuffle(), memory, tasks);
-    barriers = new BarrierInjector(exchange, tasks, replayTask);
-    monitor = new DataflowMonitor(settings, memory, clock, exchange, tasks, replayTask);
+    barriers = new BarrierInjector(exchange, tasks, resubmissionTask);
+    monitor = new DataflowMonitor(settings, memory, clock, exchange, tasks, resubmissionTask);
   }
 
   @Override
@@ -245,13 +252,14 @@ public final class TaskGraph implements Dataflow {
   }
 
   @Override
-  public void updateReplays(AttemptId attempt, List<Replay> replays, CheckpointStore store) {
+  public void updateResubmissions(
+      AttemptId attempt, List<Resubmission> resubmissions, CheckpointStore store) {
     if (current != null
         && current.number().equals(attempt)
         && epoch != null
-        && epoch.readsReplays()
-        && !replays.isEmpty()) {
-      replayTask.updateReplays(replays, store);
+        && epoch.readsResubmissions()
+        && !resubmissions.isEmpty()) {
+      resubmissionTask.updateResubmissions(resubmissions, store);
     }
   }
 
@@ -340,7 +348,7 @@ public final class TaskGraph implements Dataflow {
     abandonAttempt();
     exchange.skipEpoch(OwnershipEpoch.MAX);
     backups.close();
-    replayTask.stopThread();
+    resubmissionTask.stopThread();
     tasks.getTables().stopThreads();
     tasks.listSourceTasks().forEach(SourceTask::stopThread);
     tasks.listKeyedTasks().forEach(KeyedTask::stopThread);
@@ -372,7 +380,7 @@ public final class TaskGraph implements Dataflow {
             new SnapshotCollector.Share(
                 tasks.listSourceTasks().size()
                     + tasks.listKeyedTasks().size()
-                    + (next.readsReplays() ? 1 : 0),
+                    + (next.readsResubmissions() ? 1 : 0),
                 next.launcher().getOwnedKeyGroups()));
   }
 
@@ -392,7 +400,7 @@ public final class TaskGraph implements Dataflow {
     }
     if (current != null) {
       current.snapshots().abortCheckpointsUpTo(CheckpointId.MAX);
-      replayTask.stopAttempt();
+      resubmissionTask.stopAttempt();
       monitor.recordAttemptEnd(current);
       current = null;
     }
@@ -402,7 +410,7 @@ public final class TaskGraph implements Dataflow {
     @Override
     public DataflowEpoch createEpoch(
         DataflowPlan plan,
-        boolean readsReplays,
+        boolean readsResubmissions,
         DataflowListener epochListener,
         Runnable onConnected) {
       DataflowEpoch next =
@@ -410,7 +418,7 @@ public final class TaskGraph implements Dataflow {
               requireNonNull(current),
               plan,
               /* isRecovery= */ false,
-              readsReplays,
+              readsResubmissions,
               epochListener,
               onConnected);
       exchange.addEpoch(next.channels());

@@ -13,7 +13,7 @@ import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.keyed.KeyedTaskPlan;
-import io.keyflow.worker.task.replay.ReplayTask;
+import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import io.keyflow.worker.task.source.SourceTask;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,22 +33,22 @@ import org.jspecify.annotations.Nullable;
 final class TaskLauncher {
 
   private final Tasks tasks;
-  private final @Nullable ReplayTask replayTask;
+  private final @Nullable ResubmissionTask resubmissionTask;
   private final DataflowPlan plan;
   private final TaskEpoch epoch;
   private final BitSet ownedKeyGroups;
   private final List<List<ChannelReader>> inputsByStage = new ArrayList<>();
   private final Map<MailboxTask, Map<Integer, ChannelWriter>> outputsByTask = new HashMap<>();
 
-  /** {@code replayTask} is null unless this worker reads replays. */
+  /** {@code resubmissionTask} is null unless this worker reads resubmissions. */
   TaskLauncher(
       Tasks tasks,
-      @Nullable ReplayTask replayTask,
+      @Nullable ResubmissionTask resubmissionTask,
       DataflowPlan plan,
       BitSet ownedKeyGroups,
       TaskEpoch epoch) {
     this.ownedKeyGroups = ownedKeyGroups;
-    this.replayTask = replayTask;
+    this.resubmissionTask = resubmissionTask;
     this.tasks = tasks;
     this.plan = plan;
     this.epoch = epoch;
@@ -66,8 +66,8 @@ final class TaskLauncher {
 
   void launchSources(InputPosition input) {
     tasks.sources().forEach(sourceTasks -> launchSource(sourceTasks, input));
-    if (replayTask != null) {
-      replayTask.startAttempt(epoch, input.getReplay(), getOutputs(replayTask));
+    if (resubmissionTask != null) {
+      resubmissionTask.startAttempt(epoch, input.getResubmission(), getOutputs(resubmissionTask));
     }
   }
 
@@ -98,8 +98,8 @@ final class TaskLauncher {
         .filter(
             task -> Tasks.findTargetStages(task.getDefinition().stage().outputs()).get(stageIndex))
         .forEach(producers::add);
-    if (replayTask != null) {
-      producers.add(replayTask);
+    if (resubmissionTask != null) {
+      producers.add(resubmissionTask);
     }
     List<KeyedTask<?>> consumers = tasks.stages().get(stageIndex);
     StageEndpoints endpoints =

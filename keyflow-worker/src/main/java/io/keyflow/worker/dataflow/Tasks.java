@@ -18,7 +18,7 @@ import io.keyflow.worker.task.CallSupervisor;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.keyed.KeyedTask;
 import io.keyflow.worker.task.keyed.StageEventTime;
-import io.keyflow.worker.task.replay.ReplayTask;
+import io.keyflow.worker.task.resubmit.ResubmissionTask;
 import io.keyflow.worker.task.source.SourceTask;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -83,8 +83,8 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
     return tasks;
   }
 
-  /** Starts the task that passes replayed records to these stages, and the supervisor of all. */
-  ReplayTask startReplayTask(
+  /** Starts the task that passes resubmitted records to these stages, and the supervisor of all. */
+  ResubmissionTask startResubmissionTask(
       NodeEnvironment environment,
       DataflowSettings settings,
       JobGraph graph,
@@ -93,24 +93,24 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
         stages.stream()
             .map(stage -> stage.getFirst().getDefinition().eventTime().isDeclared())
             .toList();
-    var replayTask =
-        new ReplayTask(
-            new ReplayTask.Definition(
+    var resubmissionTask =
+        new ResubmissionTask(
+            new ResubmissionTask.Definition(
                 graph,
                 connectors,
                 hasEventTimeByStage,
                 settings.source(),
                 environment,
                 getTables()));
-    replayTask.startThread(environment, "replay");
+    resubmissionTask.startThread(environment, "replay");
     List<MailboxTask> supervised = new ArrayList<>(listSourceTasks());
     supervised.addAll(listKeyedTasks());
-    supervised.add(replayTask);
+    supervised.add(resubmissionTask);
     environment.startTasklet(
         "call-supervisor",
         new CallSupervisor(
             supervised, getTables(), environment, settings.failures().functionTimeout()));
-    return replayTask;
+    return resubmissionTask;
   }
 
   /** Returns the indexes of the stages to which {@code edges} lead. */

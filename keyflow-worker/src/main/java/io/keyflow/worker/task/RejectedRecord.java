@@ -6,7 +6,7 @@ import io.keyflow.checkpoint.RejectedRecordJson;
 import io.keyflow.operators.record.HeldSplitNumbers;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.operators.record.RejectedEvent;
-import io.keyflow.operators.record.ReplayedOffsets;
+import io.keyflow.operators.record.ResubmittedOffsets;
 import io.keyflow.protocol.manifest.SplitId;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +32,9 @@ public final class RejectedRecord {
   }
 
   private RejectedRecord(@Nullable SplitId split, long offset, boolean wasHeld, String cause) {
-    this(new RejectedRecordJson().addHistory(ReplayedOffsets.hasMark(offset), wasHeld));
+    this(new RejectedRecordJson().addHistory(ResubmittedOffsets.hasMark(offset), wasHeld));
     if (split != null) {
-      json.addOrigin(split.getSource(), split.getSplit(), ReplayedOffsets.removeMark(offset));
+      json.addOrigin(split.getSource(), split.getSplit(), ResubmittedOffsets.removeMark(offset));
     }
     json.addCause(cause);
   }
@@ -64,7 +64,7 @@ public final class RejectedRecord {
     return this;
   }
 
-  /** Adds an event of a keyed stage, with all that a replay into that stage needs. */
+  /** Adds an event of a keyed stage, with all that a resubmission into that stage needs. */
   public RejectedRecord addEvent(String key, RejectedEvent event, RecordMetadata metadata) {
     json.addBinary("payload", event.payload())
         .addBinary("schema", event.schema())

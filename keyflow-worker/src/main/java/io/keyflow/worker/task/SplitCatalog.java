@@ -2,7 +2,7 @@ package io.keyflow.worker.task;
 
 import io.keyflow.operators.record.HeldSplitNumbers;
 import io.keyflow.operators.record.RecordLayout;
-import io.keyflow.operators.record.ReplayedOffsets;
+import io.keyflow.operators.record.ResubmittedOffsets;
 import io.keyflow.protocol.control.Assignment;
 import io.keyflow.protocol.manifest.SplitId;
 import java.util.Collections;
@@ -77,7 +77,7 @@ public final class SplitCatalog {
             split ->
                 "source '%s', partition '%s', offset %d"
                     .formatted(
-                        split.getSource(), split.getSplit(), ReplayedOffsets.removeMark(offset)))
+                        split.getSource(), split.getSplit(), ResubmittedOffsets.removeMark(offset)))
         .orElse("a timer");
   }
 }

@@ -2,7 +2,7 @@ package io.keyflow.worker.task;
 
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
-import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.state.StateSnapshot;
 import io.keyflow.worker.shuffle.Barrier;
 import java.util.List;
@@ -18,8 +18,8 @@ public sealed interface TaskSnapshot {
   record OfSource(Barrier barrier, List<OutputBlock> outputs, List<SplitPosition> splits)
       implements TaskSnapshot {}
 
-  /** The position of the replay task. */
-  record OfReplay(Barrier barrier, List<OutputBlock> outputs, ReplayPosition position)
+  /** The position of the resubmission task. */
+  record OfResubmission(Barrier barrier, List<OutputBlock> outputs, ResubmissionPosition position)
       implements TaskSnapshot {}
 
   /** The state and the clocks of a keyed task. The receiver must close {@code state}. */

@@ -17,7 +17,7 @@ import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.id.CheckpointId;
 import io.keyflow.protocol.id.OwnershipEpoch;
 import io.keyflow.protocol.manifest.SplitPosition;
-import io.keyflow.protocol.rejected.Replay;
+import io.keyflow.protocol.rejected.Resubmission;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.worker.backup.Backups;
 import io.keyflow.worker.dataflow.CatchUpSample;
@@ -167,7 +167,8 @@ final class FakeDataflow implements Dataflow {
   }
 
   @Override
-  public void updateReplays(AttemptId attempt, List<Replay> replays, CheckpointStore store) {}
+  public void updateResubmissions(
+      AttemptId attempt, List<Resubmission> resubmissions, CheckpointStore store) {}
 
   @Override
   public int getKeyedTaskCount() {

@@ -8,7 +8,7 @@ import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
-import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.SnapshotBlock;
 import io.keyflow.state.StateSnapshot;
@@ -31,14 +31,14 @@ final class SavedCheckpoints {
   private final Map<String, StageWatermark> clocks = new HashMap<>();
   private final Map<Integer, List<String>> outputBySink = new HashMap<>();
   private long latestId;
-  private ReplayPosition replayPosition = ReplayPosition.getDefaultInstance();
+  private ResubmissionPosition resubmissionPosition = ResubmissionPosition.getDefaultInstance();
 
   long getLatestId() {
     return latestId;
   }
 
-  ReplayPosition getReplayPosition() {
-    return replayPosition;
+  ResubmissionPosition getResubmissionPosition() {
+    return resubmissionPosition;
   }
 
   List<String> getOutput(int sinkIndex) {
@@ -49,9 +49,9 @@ final class SavedCheckpoints {
     return clocks.get(stage);
   }
 
-  void setCatchUpReplayBlock(long sequence, int blockIndex) {
-    replayPosition =
-        replayPosition.toBuilder()
+  void setCatchUpResubmissionBlock(long sequence, int blockIndex) {
+    resubmissionPosition =
+        resubmissionPosition.toBuilder()
             .setCatchUpSequence(sequence)
             .setCatchUpBlockIndex(blockIndex)
             .build();
@@ -107,8 +107,8 @@ final class SavedCheckpoints {
       clocks.clear();
     }
     latestId = snapshot.checkpointId().value();
-    if (snapshot.input().hasReplay()) {
-      replayPosition = snapshot.input().getReplay();
+    if (snapshot.input().hasResubmission()) {
+      resubmissionPosition = snapshot.input().getResubmission();
     }
     snapshot.input().getSplitsList().forEach(split -> positions.put(split.getId(), split));
     snapshot
@@ -130,7 +130,9 @@ final class SavedCheckpoints {
 
   InputPosition getInput(List<SplitId> splits) {
     InputPosition.Builder input =
-        InputPosition.newBuilder().setReplay(replayPosition).addAllWatermarks(clocks.values());
+        InputPosition.newBuilder()
+            .setResubmission(resubmissionPosition)
+            .addAllWatermarks(clocks.values());
 
     splits.forEach(
         id ->

@@ -30,7 +30,7 @@ public record SimulatedOperator(SimulatedCluster cluster) {
   }
 
   /** Returns the number of records that the command selected. */
-  public long replayOutput() {
+  public long resubmitOutput() {
     SimulatedCoordinator leader = cluster.getLeader();
     try {
       Removal removal =
@@ -77,6 +77,6 @@ public record SimulatedOperator(SimulatedCluster cluster) {
   public void startRepeating() {
     EventQueue events = cluster.getEvents();
     events.scheduleRepeatedly(() -> events.drawMillis(10, 3000), this::setAsideOutput);
-    events.scheduleRepeatedly(() -> events.drawMillis(10, 3000), this::replayOutput);
+    events.scheduleRepeatedly(() -> events.drawMillis(10, 3000), this::resubmitOutput);
   }
 }

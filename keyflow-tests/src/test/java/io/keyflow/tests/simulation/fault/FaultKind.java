@@ -63,7 +63,7 @@ public enum FaultKind {
   STORE_ERRORS,
   STORE_STALL,
   SINK_ERRORS,
-  /** The sink refuses some records, which an operator sets aside and replays. */
+  /** The sink refuses some records, which an operator sets aside and resubmits. */
   REFUSE_OUTPUT,
   ADD_WORKER,
   DRAIN_WORKER,

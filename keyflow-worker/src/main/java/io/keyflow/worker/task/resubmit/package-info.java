@@ -1,8 +1,8 @@
 /**
  * Sends rejected records into the job again on the request of an operator. The entry point is
- * {@link ReplayTask}.
+ * {@link ResubmissionTask}.
  */
 @NullMarked
-package io.keyflow.worker.task.replay;
+package io.keyflow.worker.task.resubmit;
 
 import org.jspecify.annotations.NullMarked;

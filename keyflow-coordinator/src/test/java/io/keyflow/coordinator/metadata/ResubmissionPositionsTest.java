@@ -3,18 +3,19 @@ package io.keyflow.coordinator.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.protocol.manifest.InputPosition;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayPosition;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** R2 for the replays of rejected records. */
-class ReplayPositionsTest {
-  private static final List<Replay> REPLAYS =
+/** R2 for the resubmissions of rejected records. */
+class ResubmissionPositionsTest {
+  private static final List<Resubmission> RESUBMISSIONS =
       List.of(
-          Replay.newBuilder().setSequence(2).build(), Replay.newBuilder().setSequence(5).build());
+          Resubmission.newBuilder().setSequence(2).build(),
+          Resubmission.newBuilder().setSequence(5).build());
 
   @ParameterizedTest
   @CsvSource({
@@ -23,7 +24,7 @@ class ReplayPositionsTest {
     "5, 3, 5, 7, 5, 7",
     "5, 7, 5, 7, 0, 0",
     "6, 0, 3, 0, 0, 0",
-    // No replay ends at these positions.
+    // No resubmission ends at these positions.
     "0, 0, 5, 0, 3, 0",
     "3, 0, 5, 0, 0, 0",
     "0, 0, 9, 0, 6, 0",
@@ -36,10 +37,12 @@ class ReplayPositionsTest {
       int replacedIndex,
       long expectedSequence,
       int expectedIndex) {
-    ReplayPosition position =
-        ReplayPositions.addCatchUpPosition(
-                createInput(sequence, index), createInput(replacedSequence, replacedIndex), REPLAYS)
-            .getReplay();
+    ResubmissionPosition position =
+        ResubmissionPositions.addCatchUpPosition(
+                createInput(sequence, index),
+                createInput(replacedSequence, replacedIndex),
+                RESUBMISSIONS)
+            .getResubmission();
 
     assertThat(position.getCatchUpSequence()).isEqualTo(expectedSequence);
     assertThat(position.getCatchUpBlockIndex()).isEqualTo(expectedIndex);
@@ -48,19 +51,22 @@ class ReplayPositionsTest {
   @Test
   void onlyARestoreOfOlderStateKeepsTheCatchUpPosition() {
     InputPosition latest =
-        ReplayPositions.addCatchUpPosition(createInput(3, 0), createInput(6, 0), REPLAYS);
+        ResubmissionPositions.addCatchUpPosition(
+            createInput(3, 0), createInput(6, 0), RESUBMISSIONS);
 
-    assertThat(ReplayPositions.applyRestore(latest, latest, REPLAYS)).isEqualTo(createInput(3, 0));
+    assertThat(ResubmissionPositions.applyRestore(latest, latest, RESUBMISSIONS))
+        .isEqualTo(createInput(3, 0));
     assertThat(
-            ReplayPositions.applyRestore(createInput(0, 0), latest, REPLAYS)
-                .getReplay()
+            ResubmissionPositions.applyRestore(createInput(0, 0), latest, RESUBMISSIONS)
+                .getResubmission()
                 .getCatchUpSequence())
         .isEqualTo(6);
   }
 
   private static InputPosition createInput(long sequence, int blockIndex) {
     return InputPosition.newBuilder()
-        .setReplay(ReplayPosition.newBuilder().setSequence(sequence).setBlockIndex(blockIndex))
+        .setResubmission(
+            ResubmissionPosition.newBuilder().setSequence(sequence).setBlockIndex(blockIndex))
         .build();
   }
 }

@@ -2,9 +2,9 @@ package io.keyflow.coordinator.rejected;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +13,7 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** An event of a split that the job no longer reads has no origin when it fails again. */
-class ReplayOutcomeTest {
+class ResubmissionOutcomeTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void countsAnEventOfARemovedSplitThatIsRejectedOrWaitsAtAHeldKey(boolean isWaiting)
@@ -39,13 +39,17 @@ class ReplayOutcomeTest {
       tracker.addStoredRecord(event);
     }
     var store = new SimulatedStore();
-    try (var writer = new ReplayWriter(store, "replay", 1)) {
+    try (var writer = new ResubmissionWriter(store, "replay", 1)) {
       writer.writeRecord(
-          ReplayRecord.newBuilder().setSource("former").setPartition("file").setOffset(7).build());
+          ResubmittedRecord.newBuilder()
+              .setSource("former")
+              .setPartition("file")
+              .setOffset(7)
+              .build());
 
       assertThat(
               tracker.countFailedRecords(
-                  Replays.openReplay(store, writer.commitReplay(0)),
+                  Resubmissions.openResubmission(store, writer.commitResubmission(0)),
                   records ->
                       records.stream()
                           .filter(

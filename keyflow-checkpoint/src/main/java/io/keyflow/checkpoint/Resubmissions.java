@@ -6,29 +6,30 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.protocol.manifest.CheckpointObject;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The encoding of replays, and the meaning of a position in them. */
-public final class Replays {
-  /** The sink of the output blocks of a replay's object. */
+/** The encoding of resubmissions, and the meaning of a position in them. */
+public final class Resubmissions {
+  /** The sink of the output blocks of a resubmission's object. */
   public static final String BLOCK_NAME = "$replay";
 
-  private Replays() {}
+  private Resubmissions() {}
 
-  /** Returns the replays that {@code position} has not passed, oldest first. */
-  public static List<Replay> listPending(List<Replay> replays, ReplayPosition position) {
-    return replays.stream()
-        .filter(replay -> replay.getSequence() >= position.getSequence())
+  /** Returns the resubmissions that {@code position} has not passed, oldest first. */
+  public static List<Resubmission> listPending(
+      List<Resubmission> resubmissions, ResubmissionPosition position) {
+    return resubmissions.stream()
+        .filter(resubmission -> resubmission.getSequence() >= position.getSequence())
         .toList();
   }
 
   /** Returns whether a restore has made the job read the input of {@code checkpointId} again. */
-  public static boolean isSuperseded(ReplayPosition position, long checkpointId) {
+  public static boolean isSuperseded(ResubmissionPosition position, long checkpointId) {
     return position.getSupersededList().stream()
         .anyMatch(
             range ->
@@ -36,39 +37,42 @@ public final class Replays {
                     && checkpointId < range.getBeforeCheckpointId());
   }
 
-  public static CheckpointObjectReader openReplay(CheckpointStore store, Replay replay) {
+  public static CheckpointObjectReader openResubmission(
+      CheckpointStore store, Resubmission resubmission) {
     return new CheckpointObjectReader(
         store,
         CheckpointObject.newBuilder()
-            .setName(replay.getObjectName())
-            .setCheckpointId(replay.getSequence())
-            .setSizeBytes(replay.getSizeBytes())
-            .setIndexOffset(replay.getIndexOffset())
+            .setName(resubmission.getObjectName())
+            .setCheckpointId(resubmission.getSequence())
+            .setSizeBytes(resubmission.getSizeBytes())
+            .setIndexOffset(resubmission.getIndexOffset())
             .build());
   }
 
-  public static void appendRecord(ByteWriter block, ReplayRecord record) {
+  public static void appendRecord(ByteWriter block, ResubmittedRecord record) {
     byte[] encoded = record.toByteArray();
     OutputRecords.appendRecord(block, null, 0, encoded, encoded.length);
   }
 
-  public static List<ReplayRecord> decodeBlock(byte[] block, int length) throws IOException {
-    List<ReplayRecord> records = new ArrayList<>();
+  public static List<ResubmittedRecord> decodeBlock(byte[] block, int length) throws IOException {
+    List<ResubmittedRecord> records = new ArrayList<>();
     OutputRecords.readRecords(
-        block, length, (_, value) -> records.add(ReplayRecord.parseFrom(requireNonNull(value))));
+        block,
+        length,
+        (_, value) -> records.add(ResubmittedRecord.parseFrom(requireNonNull(value))));
     return records;
   }
 
-  /** Returns the rejected record for a failed replay of {@code record}. */
-  public static RejectedRecordJson formatFailedRecord(ReplayRecord record, String cause) {
-    return formatRecord(record.toBuilder().setFromReplay(true).build(), cause);
+  /** Returns the rejected record for a failed resubmission of {@code record}. */
+  public static RejectedRecordJson formatFailedRecord(ResubmittedRecord record, String cause) {
+    return formatRecord(record.toBuilder().setFromResubmission(true).build(), cause);
   }
 
   /** Returns {@code record} as a rejected record again. */
-  public static RejectedRecordJson formatRecord(ReplayRecord record, String cause) {
+  public static RejectedRecordJson formatRecord(ResubmittedRecord record, String cause) {
     var json =
         new RejectedRecordJson()
-            .addHistory(record.getFromReplay(), false)
+            .addHistory(record.getFromResubmission(), false)
             .addSplitIdentity(record.getSplitIdentity());
     if (!record.getSource().isEmpty()) {
       json.addOrigin(record.getSource(), record.getPartition(), record.getOffset());
@@ -100,11 +104,11 @@ public final class Replays {
         .addBytes("value", record.hasValue() ? record.getValue().toByteArray() : null);
   }
 
-  public static void visitAttributes(ReplayRecord record, RecordAttributes.Visitor visitor) {
+  public static void visitAttributes(ResubmittedRecord record, RecordAttributes.Visitor visitor) {
     if (record.hasKey()) {
       visitor.onKey(record.getKey().toByteArray(), 0, record.getKey().size());
     }
-    for (ReplayRecord.Header header : record.getHeadersList()) {
+    for (ResubmittedRecord.Header header : record.getHeadersList()) {
       visitor.onHeader(
           header.getName().toByteArray(),
           0,

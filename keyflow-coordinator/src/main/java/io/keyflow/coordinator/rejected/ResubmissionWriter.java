@@ -4,17 +4,17 @@ import io.keyflow.api.codec.ByteWriter;
 import io.keyflow.api.connector.CheckpointStore;
 import io.keyflow.checkpoint.BlockContent;
 import io.keyflow.checkpoint.CheckpointObjectWriter;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.protocol.manifest.CheckpointObject;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Streams the records of one replay to a new object. Confined to one thread. */
-final class ReplayWriter implements Closeable {
+/** Streams the records of one resubmission to a new object. Confined to one thread. */
+final class ResubmissionWriter implements Closeable {
   /** A worker feeds a block without checking for credit or barriers. */
   private static final int FULL_BLOCK_BYTES = 64 << 10;
 
@@ -25,13 +25,13 @@ final class ReplayWriter implements Closeable {
   private int blockRecordCount;
   private long recordCount;
 
-  ReplayWriter(CheckpointStore store, String objectName, long sequence) throws IOException {
+  ResubmissionWriter(CheckpointStore store, String objectName, long sequence) throws IOException {
     this.writer = new CheckpointObjectWriter(store, objectName, sequence);
     this.sequence = sequence;
   }
 
-  void writeRecord(ReplayRecord record) throws IOException {
-    Replays.appendRecord(block, record);
+  void writeRecord(ResubmittedRecord record) throws IOException {
+    Resubmissions.appendRecord(block, record);
     blockRecordCount++;
     recordCount++;
     if (!record.getSink().isEmpty()) {
@@ -42,10 +42,10 @@ final class ReplayWriter implements Closeable {
     }
   }
 
-  Replay commitReplay(long startTimeMillis) throws IOException {
+  Resubmission commitResubmission(long startTimeMillis) throws IOException {
     endBlock();
     CheckpointObject object = writer.commitObject();
-    return Replay.newBuilder()
+    return Resubmission.newBuilder()
         .setSequence(sequence)
         .setObjectName(object.getName())
         .setSizeBytes(object.getSizeBytes())
@@ -64,7 +64,7 @@ final class ReplayWriter implements Closeable {
   private void endBlock() throws IOException {
     if (blockRecordCount > 0) {
       writer.writeOutputBlock(
-          Replays.BLOCK_NAME,
+          Resubmissions.BLOCK_NAME,
           sequence,
           blockRecordCount,
           BlockContent.wrapArray(block.getArray()),

@@ -1,4 +1,4 @@
-package io.keyflow.worker.task.replay;
+package io.keyflow.worker.task.resubmit;
 
 import static java.util.Objects.requireNonNull;
 
@@ -15,14 +15,14 @@ import io.keyflow.api.graph.SinkNode;
 import io.keyflow.api.graph.SourceNode;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.Transform;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.operators.record.RecordMetadata;
-import io.keyflow.operators.record.ReplayedOffsets;
+import io.keyflow.operators.record.ResubmittedOffsets;
 import io.keyflow.operators.record.SourceRecordProcessor;
 import io.keyflow.protocol.manifest.SplitId;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import io.keyflow.runtime.Clock;
 import io.keyflow.worker.shuffle.ChannelWriter;
 import io.keyflow.worker.task.RejectedRecord;
@@ -37,13 +37,13 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends each replayed record to where it was rejected: the decoder of its source, one input of its
- * stage, or its sink. So no other stage or sink sees it twice. A record that fails is rejected
+ * Sends each resubmitted record to where it was rejected: the decoder of its source, one input of
+ * its stage, or its sink. So no other stage or sink sees it twice. A record that fails is rejected
  * again.
  *
- * <p>Thread ownership: the replay task's thread.
+ * <p>Thread ownership: the resubmission task's thread.
  */
-final class ReplayRouter {
+final class ResubmissionRouter {
   private record SourceId(String name) {}
 
   private record StageInputId(int stageIndex, int inputIndex) {}
@@ -53,14 +53,14 @@ final class ReplayRouter {
 
   private record KeyedEvent(String key, ByteWriter payload) {}
 
-  private final ReplayTask.Definition definition;
+  private final ResubmissionTask.Definition definition;
   private final TaskEpoch epoch;
   private final TaskOutput<Delivery> output;
   private final Map<String, SourceRecordProcessor<?>> processorsBySource = new HashMap<>();
   private final RecordMetadata metadata = new RecordMetadata();
 
-  ReplayRouter(
-      ReplayTask.Definition definition,
+  ResubmissionRouter(
+      ResubmissionTask.Definition definition,
       TaskEpoch epoch,
       Map<Integer, ChannelWriter> channelsByStage) {
     this(
@@ -69,8 +69,8 @@ final class ReplayRouter {
         new TaskOutput<>(createEdges(definition.graph()), channelsByStage, epoch.outputQuota()));
   }
 
-  private ReplayRouter(
-      ReplayTask.Definition definition, TaskEpoch epoch, TaskOutput<Delivery> output) {
+  private ResubmissionRouter(
+      ResubmissionTask.Definition definition, TaskEpoch epoch, TaskOutput<Delivery> output) {
     this.definition = definition;
     this.epoch = epoch;
     this.output = output;
@@ -80,13 +80,13 @@ final class ReplayRouter {
     return output;
   }
 
-  void routeRecord(ReplayRecord record, CallGuard guard) {
+  void routeRecord(ResubmittedRecord record, CallGuard guard) {
     Clock clock = definition.clock();
     metadata.set(
         record.hasTimestampMillis() ? record.getTimestampMillis() : clock.getWallMillis(),
         epoch.jobClock().convertToJobMillis(clock.getElapsedNanos()),
         epoch.splits().getNumber(getSplit(record)),
-        ReplayedOffsets.addMark(record.getOffset()));
+        ResubmittedOffsets.addMark(record.getOffset()));
     String cause = null;
     Throwable failure = null;
     output.beginProvisionalOutput();
@@ -114,24 +114,24 @@ final class ReplayRouter {
   /**
    * Returns the router for the thread that takes over from the abandoned call for {@code record}.
    */
-  ReplayRouter createSuccessor(ReplayRecord record, CallTimeoutException failure) {
-    var successor = new ReplayRouter(definition, epoch, output.createSuccessor());
+  ResubmissionRouter createSuccessor(ResubmittedRecord record, CallTimeoutException failure) {
+    var successor = new ResubmissionRouter(definition, epoch, output.createSuccessor());
     successor.rejectRecord(record, "The replay failed: " + failure);
     return successor;
   }
 
-  private void rejectRecord(ReplayRecord record, String cause) {
-    output.rejectRecord(new RejectedRecord(Replays.formatFailedRecord(record, cause)));
+  private void rejectRecord(ResubmittedRecord record, String cause) {
+    output.rejectRecord(new RejectedRecord(Resubmissions.formatFailedRecord(record, cause)));
   }
 
-  private SplitId getSplit(ReplayRecord record) {
+  private SplitId getSplit(ResubmittedRecord record) {
     return SplitId.newBuilder()
         .setSource(findPresentSource(record))
         .setSplit(record.getPartition())
         .build();
   }
 
-  private @Nullable String sendToSource(ReplayRecord record) {
+  private @Nullable String sendToSource(ResubmittedRecord record) {
     String sourceName = findPresentSource(record);
     for (SourceNode<?> source : definition.graph().sources()) {
       if (source.name().equals(sourceName)) {
@@ -143,7 +143,7 @@ final class ReplayRouter {
                 0,
                 record.getValue().size(),
                 metadata.getTimestamp(),
-                visitor -> Replays.visitAttributes(record, visitor),
+                visitor -> Resubmissions.visitAttributes(record, visitor),
                 metadata);
       }
     }
@@ -154,7 +154,7 @@ final class ReplayRouter {
    * A record follows its split to a renamed or rebound source, as the split's position does (R3).
    * Another source of the same topic has read the record itself.
    */
-  private String findPresentSource(ReplayRecord record) {
+  private String findPresentSource(ResubmittedRecord record) {
     List<SplitId> namesakes = epoch.splits().listSplitsNamed(record.getPartition());
     return !record.getPartitionShared()
             && namesakes.size() == 1
@@ -170,7 +170,7 @@ final class ReplayRouter {
         .equals(Optional.of(split.getSplit()));
   }
 
-  private @Nullable String sendToStage(ReplayRecord record) {
+  private @Nullable String sendToStage(ResubmittedRecord record) {
     int stageIndex =
         definition.graph().stages().stream()
             .map(StageNode::name)
@@ -207,7 +207,7 @@ final class ReplayRouter {
     return null;
   }
 
-  private @Nullable String sendToSink(ReplayRecord record) {
+  private @Nullable String sendToSink(ResubmittedRecord record) {
     for (SinkNode sink : definition.graph().sinks()) {
       if (sink.name().equals(record.getSink())) {
         output.emitProvisionally(new Delivery(sink, record), metadata);
@@ -252,7 +252,7 @@ final class ReplayRouter {
     for (int sinkIndex = 0; sinkIndex < graph.sinks().size(); sinkIndex++) {
       edges.add(
           restrictEdge(
-              new SinkEdge<ReplayRecord, TopicRecord<byte[], byte[]>>(
+              new SinkEdge<ResubmittedRecord, TopicRecord<byte[], byte[]>>(
                   downstream -> record -> downstream.accept(convertOutput(record)),
                   Formats.sinkRecords(Formats.bytesEncoder(), Formats.bytesEncoder()),
                   sinkIndex),
@@ -261,7 +261,7 @@ final class ReplayRouter {
     return edges;
   }
 
-  private static TopicRecord<byte[], byte[]> convertOutput(ReplayRecord record) {
+  private static TopicRecord<byte[], byte[]> convertOutput(ResubmittedRecord record) {
     return new TopicRecord<byte[], byte[]>(
         record.hasKey() ? record.getKey().toByteArray() : null,
         record.hasValue() ? record.getValue().toByteArray() : null,

@@ -1,11 +1,11 @@
 package io.keyflow.operators.record;
 
 /**
- * Marks the events that derive from a replayed record, in the sign bit of their source offset. The
- * mark so passes through stages and held keys without enlarging any event.
+ * Marks the events that derive from a resubmitted record, in the sign bit of their source offset.
+ * The mark so passes through stages and held keys without enlarging any event.
  */
-public final class ReplayedOffsets {
-  private ReplayedOffsets() {}
+public final class ResubmittedOffsets {
+  private ResubmittedOffsets() {}
 
   public static long addMark(long offset) {
     return offset | Long.MIN_VALUE;

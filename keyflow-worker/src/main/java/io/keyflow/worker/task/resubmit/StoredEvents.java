@@ -1,4 +1,4 @@
-package io.keyflow.worker.task.replay;
+package io.keyflow.worker.task.resubmit;
 
 import io.keyflow.api.codec.ByteReader;
 import io.keyflow.api.codec.ByteWriter;
@@ -12,7 +12,7 @@ import io.keyflow.api.evolution.StoredValues;
 import io.keyflow.api.evolution.ValueConverter;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.operators.record.InputMatcher;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,7 @@ final class StoredEvents {
    */
   static int findInputIndex(
       StageNode<?> stage,
-      ReplayRecord record,
+      ResubmittedRecord record,
       @Nullable String sourceName,
       boolean isSourceRemoved) {
     List<String> inputNames =
@@ -58,7 +58,7 @@ final class StoredEvents {
   }
 
   /** Returns the event in the binary form of {@code codec}. */
-  static <I> ByteWriter encodePayload(Codec<I> codec, ReplayRecord record) {
+  static <I> ByteWriter encodePayload(Codec<I> codec, ResubmittedRecord record) {
     var payload = new ByteWriter();
     if (record.hasPayload() && !isConvertedAsJson(codec, record)) {
       Schema schema = decodeSchema(record);
@@ -81,7 +81,7 @@ final class StoredEvents {
   }
 
   /** No schema describes a change of a custom codec, but it can read the JSON that it wrote. */
-  private static boolean isConvertedAsJson(Codec<?> codec, ReplayRecord record) {
+  private static boolean isConvertedAsJson(Codec<?> codec, ResubmittedRecord record) {
     Schema schema = decodeSchema(record);
     return !schema.equals(codec.getSchema())
         && StoredValues.containsOpaqueType(schema)
@@ -121,11 +121,11 @@ final class StoredEvents {
     return true;
   }
 
-  private static Schema decodeSchema(ReplayRecord record) {
+  private static Schema decodeSchema(ResubmittedRecord record) {
     return JobSchema.decodeSchema(record.getSchema().toByteArray());
   }
 
-  private static <T> T parseValue(Codec<T> codec, ReplayRecord record) {
+  private static <T> T parseValue(Codec<T> codec, ResubmittedRecord record) {
     byte[] json = record.getValue().toByteArray();
     return new JsonReader().readDocument(codec, json, 0, json.length);
   }

@@ -21,12 +21,12 @@ import io.keyflow.api.time.LatePolicy;
 import io.keyflow.api.window.Windows;
 import io.keyflow.checkpoint.BlockContent;
 import io.keyflow.checkpoint.CheckpointObjectWriter;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.protocol.id.AttemptId;
 import io.keyflow.protocol.manifest.CheckpointObject;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import io.keyflow.testsupport.connector.SimulatedStore;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.task.OutputBlock;
@@ -47,34 +47,34 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-class RejectedRecordReplayTest {
+class RejectedRecordResubmissionTest {
   private static final String KEY = TestCluster.KEYS.getFirst();
   private static final String OTHER_KEY = TestCluster.KEYS.getLast();
 
   private final SimulatedStore store = new SimulatedStore();
-  private final List<Replay> replays = new ArrayList<>();
+  private final List<Resubmission> resubmissions = new ArrayList<>();
 
   @Test
   void appliesEachRecordOnceAcrossCheckpointsRollbacksAndAChangeOfTheReader() throws IOException {
     try (var cluster =
         new TestCluster(2, 1)
             .startJob(new CountingJob(), 3, Map.of("shuffle.buffer-size", "8KiB"))) {
-      addReplay(
+      addResubmission(
           IntStream.range(0, 300)
               .mapToObj(
                   index ->
                       createSourceRecord(
                           new Event(TestCluster.KEYS.get(index % 200), KEY, index).toJson()))
               .toList());
-      addReplay(List.of(createSourceRecord(new Event(KEY, KEY, 300).toJson())));
-      Set<ReplayPosition> positions = new HashSet<>();
-      while (cluster.saved.getReplayPosition().getSequence() <= replays.size()) {
+      addResubmission(List.of(createSourceRecord(new Event(KEY, KEY, 300).toJson())));
+      Set<ResubmissionPosition> positions = new HashSet<>();
+      while (cluster.saved.getResubmissionPosition().getSequence() <= resubmissions.size()) {
         assertThat(cluster.attempt).isLessThan(100);
         long countBefore = cluster.sumCounts(0);
-        sendReplays(cluster);
+        sendResubmissions(cluster);
         cluster.waitUntil(() -> cluster.sumCounts(0) > countBefore);
         cluster.takeCheckpoint();
-        positions.add(cluster.saved.getReplayPosition());
+        positions.add(cluster.saved.getResubmissionPosition());
         cluster.advanceMillis(5);
         Collections.rotate(cluster.workers, 1);
         cluster.startAttempt(cluster.workers);
@@ -91,11 +91,11 @@ class RejectedRecordReplayTest {
   }
 
   @Test
-  void catchesUpOnlyAfterTheReplaysOfALostCheckpoint() throws IOException {
+  void catchesUpOnlyAfterTheResubmissionsOfALostCheckpoint() throws IOException {
     try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, Map.of())) {
-      addReplay(Collections.nCopies(3, createSourceRecord(new Event(KEY, KEY, 0).toJson())));
+      addResubmission(Collections.nCopies(3, createSourceRecord(new Event(KEY, KEY, 0).toJson())));
       cluster.takeCheckpoint();
-      cluster.saved.setCatchUpReplayBlock(2, 0);
+      cluster.saved.setCatchUpResubmissionBlock(2, 0);
       for (int round = 0; round < 2; round++) {
         cluster.startAttempt(cluster.workers);
         cluster.advanceMillis(5000);
@@ -103,20 +103,21 @@ class RejectedRecordReplayTest {
         cluster.takeCheckpoint();
       }
 
-      sendReplays(cluster);
+      sendResubmissions(cluster);
       cluster.waitUntilCaughtUp();
 
       assertThat(cluster.readCount(0, KEY)).isEqualTo(3);
       cluster.takeCheckpoint();
-      assertThat(cluster.saved.getReplayPosition().getCatchUpSequence()).isZero();
+      assertThat(cluster.saved.getResubmissionPosition().getCatchUpSequence()).isZero();
     }
   }
 
   @Test
   void sendsARecordOfARenamedSourceToTheSourceThatReadsItsPartitionNow() throws IOException {
     try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, Map.of())) {
-      addReplay(List.of(createSourceRecord(new Event(KEY, KEY, 0).toJson()).setSource("former")));
-      finishReplays(cluster);
+      addResubmission(
+          List.of(createSourceRecord(new Event(KEY, KEY, 0).toJson()).setSource("former")));
+      finishResubmissions(cluster);
 
       assertThat(cluster.readCount(0, KEY)).isEqualTo(1);
     }
@@ -125,16 +126,16 @@ class RejectedRecordReplayTest {
   @Test
   void sendsAStagesEventAndASinksRecordToThatDestinationOnly() throws IOException {
     try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, Map.of())) {
-      addReplay(
+      addResubmission(
           List.of(
               createSourceRecord(new Event(OTHER_KEY, KEY, 0).toJson())
                   .setStage("second")
                   .setInputIndex(0)
                   .setKey(ByteString.copyFromUtf8(KEY)),
-              ReplayRecord.newBuilder()
+              ResubmittedRecord.newBuilder()
                   .setSink("output")
                   .setValue(ByteString.copyFromUtf8("set aside"))));
-      finishReplays(cluster);
+      finishResubmissions(cluster);
 
       assertThat(cluster.sumCounts(0)).isZero();
       assertThat(cluster.readCount(1, KEY)).isEqualTo(1);
@@ -151,20 +152,21 @@ class RejectedRecordReplayTest {
                 CountingJob.readEvents(builder).filter(event -> 1 / event.time() > 0),
                 Event::key);
     try (var cluster = new TestCluster(1, 1).startJob(job, 2, Map.of())) {
-      addReplay(
+      addResubmission(
           List.of(
               createSourceRecord("not json")
                   .setOffset(7)
                   .setTimestampMillis(5)
                   .setKey(ByteString.EMPTY)
                   .addHeaders(
-                      ReplayRecord.Header.newBuilder().setName(ByteString.copyFromUtf8("trace"))),
+                      ResubmittedRecord.Header.newBuilder()
+                          .setName(ByteString.copyFromUtf8("trace"))),
               createSourceRecord(new Event(KEY, "", 0).toJson()),
               createSourceRecord("{}").setSource("removed").setPartition("other")));
-      sendReplays(cluster);
+      sendResubmissions(cluster);
       cluster.advanceMillis(100);
       cluster.startAttempt(cluster.workers);
-      finishReplays(cluster);
+      finishResubmissions(cluster);
 
       assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS))
           .satisfiesExactly(
@@ -194,11 +196,11 @@ class RejectedRecordReplayTest {
                   "first", CountingJob.readEvents(builder).filter(filter), Event::key),
           1,
           Map.of("worker.function-timeout", "1s"));
-      addReplay(
+      addResubmission(
           LongStream.of(1, -1, 2)
               .mapToObj(time -> createSourceRecord(new Event(KEY, "", time).toJson()))
               .toList());
-      finishReplays(cluster);
+      finishResubmissions(cluster);
 
       assertThat(cluster.readCount(0, KEY)).isEqualTo(2);
       assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS))
@@ -226,14 +228,14 @@ class RejectedRecordReplayTest {
       cluster.advanceMillis(1000);
       cluster.takeCheckpoint();
       long watermark = cluster.saved.getClocks("first").getEventTimeMillis();
-      addReplay(
+      addResubmission(
           List.of(
               createSourceRecord(new Event(KEY, "", 9000).toJson()),
               createSourceRecord(new Event(KEY, "", 4500).toJson())
                   .setStage("first")
                   .setTimestampMillis(4500)
                   .setKey(ByteString.copyFromUtf8(KEY))));
-      finishReplays(cluster);
+      finishResubmissions(cluster);
 
       assertThat(cluster.saved.getClocks("first").getEventTimeMillis()).isEqualTo(watermark);
       assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS))
@@ -246,13 +248,13 @@ class RejectedRecordReplayTest {
   @Test
   void sendsARecordOfARemovedSourceToNoOtherSourceOfItsPartition() throws IOException {
     try (var cluster = new TestCluster(1, 1).startJob(new CountingJob(), 2, Map.of())) {
-      addReplay(
+      addResubmission(
           List.of(
               createSourceRecord(new Event(KEY, KEY, 0).toJson())
                   .setSource("removed")
                   .setPartitionShared(true)));
 
-      finishReplays(cluster);
+      finishResubmissions(cluster);
 
       assertThat(cluster.sumCounts(0)).isZero();
       assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS))
@@ -276,7 +278,7 @@ class RejectedRecordReplayTest {
                     () -> 0L,
                     (count, _) -> count + 1);
     try (var cluster = new TestCluster(1, 1).startJob(job, 1, Map.of())) {
-      addReplay(
+      addResubmission(
           List.of(
               createSourceRecord(new Event(KEY, "", 1).toJson())
                   .setSource("former")
@@ -286,7 +288,7 @@ class RejectedRecordReplayTest {
                   .setTimestampMillis(Long.MAX_VALUE - 1)
                   .setKey(ByteString.copyFromUtf8(KEY))));
 
-      finishReplays(cluster);
+      finishResubmissions(cluster);
 
       assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS))
           .singleElement()
@@ -300,15 +302,15 @@ class RejectedRecordReplayTest {
   public record WeightedRatio(double value, long weight) {}
 
   @Test
-  void replaysAnEventOnceWithAnInfinityAfterItsTypeHasGainedAField() throws IOException {
+  void resubmitsAnEventOnceWithAnInfinityAfterItsTypeHasGainedAField() throws IOException {
     rejectEvent(Codecs.of(Ratio.class), new Ratio(Double.POSITIVE_INFINITY), false);
 
-    assertThat(replayEvents(Codecs.of(WeightedRatio.class)))
+    assertThat(resubmitEvents(Codecs.of(WeightedRatio.class)))
         .containsExactly(new WeightedRatio(Double.POSITIVE_INFINITY, 0));
   }
 
   @Test
-  void replaysAnEventOfACustomCodecThatHasTimedOut() throws IOException {
+  void resubmitsAnEventOfACustomCodecThatHasTimedOut() throws IOException {
     Codec<String> codec =
         new Codec<>() {
           @Override
@@ -338,12 +340,12 @@ class RejectedRecordReplayTest {
         };
     rejectEvent(codec, "parcel", true);
 
-    assertThat(replayEvents(codec)).containsExactly("parcel");
+    assertThat(resubmitEvents(codec)).containsExactly("parcel");
   }
 
   @Test
   void sendsAnEventToItsInputAfterTheStageHasLostAnother() throws IOException {
-    addReplay(
+    addResubmission(
         IntStream.range(0, 2)
             .mapToObj(
                 index ->
@@ -354,19 +356,19 @@ class RejectedRecordReplayTest {
                         .setKey(ByteString.copyFromUtf8(KEY)))
             .toList());
 
-    assertThat(replayEvents(Codecs.LONG)).containsExactly(1L);
+    assertThat(resubmitEvents(Codecs.LONG)).containsExactly(1L);
   }
 
   @Test
-  void replaysAnEventWhoseEnumHasBecomeAString() throws IOException {
+  void resubmitsAnEventWhoseEnumHasBecomeAString() throws IOException {
     rejectEvent(Codecs.of(DayOfWeek.class), DayOfWeek.MONDAY, false);
 
-    assertThat(replayEvents(Codecs.STRING)).containsExactly("MONDAY");
+    assertThat(resubmitEvents(Codecs.STRING)).containsExactly("MONDAY");
   }
 
   @Test
   void sendsNoEventOfARemovedSourceToANewInputOfTheSameType() throws IOException {
-    addReplay(
+    addResubmission(
         List.of(
             createSourceRecord("0")
                 .setSource("removed")
@@ -378,7 +380,7 @@ class RejectedRecordReplayTest {
                 .setSchema(ByteString.copyFrom(JobSchema.encodeSchema(Codecs.LONG.getSchema())))
                 .setKey(ByteString.copyFromUtf8(KEY))));
 
-    assertThat(replayEvents(Codecs.LONG)).isEmpty();
+    assertThat(resubmitEvents(Codecs.LONG)).isEmpty();
   }
 
   @Test
@@ -427,7 +429,7 @@ class RejectedRecordReplayTest {
   }
 
   @Test
-  void rejectsAReplayedEventThatItsStageWouldDropAsLate() throws IOException {
+  void rejectsAResubmittedEventThatItsStageWouldDropAsLate() throws IOException {
     Job job =
         builder ->
             CountingJob.countEvents(
@@ -440,9 +442,9 @@ class RejectedRecordReplayTest {
       cluster.source.appendRecord(0, new Event(KEY, "", 5000).toJson());
       cluster.advanceMillis(30_000);
       cluster.source.appendRecord(0, new Event(KEY, "", 1).toJson());
-      addReplay(List.of(createSourceRecord(new Event(KEY, "", 2).toJson()).setOffset(7)));
+      addResubmission(List.of(createSourceRecord(new Event(KEY, "", 2).toJson()).setOffset(7)));
 
-      finishReplays(cluster);
+      finishResubmissions(cluster);
 
       assertThat(cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS))
           .singleElement()
@@ -451,7 +453,7 @@ class RejectedRecordReplayTest {
     }
   }
 
-  /** Makes a job reject {@code value}, and adds a replay of the stored record. */
+  /** Makes a job reject {@code value}, and adds a resubmission of the stored record. */
   private <T> void rejectEvent(Codec<T> codec, T value, boolean timesOut) throws IOException {
     try (var cluster = new TestCluster(1, 1)) {
       KeyedFunction<T, T> function =
@@ -475,7 +477,7 @@ class RejectedRecordReplayTest {
       cluster.takeCheckpoint();
       List<String> lines = cluster.saved.getOutput(OutputBlock.REJECTED_RECORDS);
       assertThat(lines).hasSize(1);
-      addReplay(
+      addResubmission(
           List.of(
               createSourceRecord(value instanceof Enum<?> ? "\"" + value + "\"" : "null")
                   .setStage("first")
@@ -485,7 +487,7 @@ class RejectedRecordReplayTest {
     }
   }
 
-  private <T> List<T> replayEvents(Codec<T> codec) {
+  private <T> List<T> resubmitEvents(Codec<T> codec) {
     List<T> events = new ArrayList<>();
     Job job =
         builder ->
@@ -494,7 +496,7 @@ class RejectedRecordReplayTest {
                 .keyBy(codec, _ -> KEY)
                 .<T>process("first", (event, _) -> events.add(event));
     try (var cluster = new TestCluster(1, 1).startJob(job, 1, Map.of())) {
-      finishReplays(cluster);
+      finishResubmissions(cluster);
     }
     return events;
   }
@@ -505,29 +507,29 @@ class RejectedRecordReplayTest {
     return ByteString.copyFrom(Base64.getDecoder().decode(field.group(1)));
   }
 
-  private static ReplayRecord.Builder createSourceRecord(String value) {
-    return ReplayRecord.newBuilder()
+  private static ResubmittedRecord.Builder createSourceRecord(String value) {
+    return ResubmittedRecord.newBuilder()
         .setSource(TestCluster.SOURCE_NAME)
         .setPartition("0")
         .setValue(ByteString.copyFromUtf8(value));
   }
 
-  private void addReplay(List<ReplayRecord.Builder> records) throws IOException {
-    long sequence = replays.size() + 1L;
+  private void addResubmission(List<ResubmittedRecord.Builder> records) throws IOException {
+    long sequence = resubmissions.size() + 1L;
     try (var writer = new CheckpointObjectWriter(store, sequence + ".replay", sequence)) {
-      for (ReplayRecord.Builder record : records) {
+      for (ResubmittedRecord.Builder record : records) {
         var block = new ByteWriter();
-        Replays.appendRecord(block, record.build());
+        Resubmissions.appendRecord(block, record.build());
         writer.writeOutputBlock(
-            Replays.BLOCK_NAME,
+            Resubmissions.BLOCK_NAME,
             sequence,
             1,
             BlockContent.wrapArray(block.getArray()),
             block.getPosition());
       }
       CheckpointObject object = writer.commitObject();
-      replays.add(
-          Replay.newBuilder()
+      resubmissions.add(
+          Resubmission.newBuilder()
               .setSequence(sequence)
               .setObjectName(object.getName())
               .setSizeBytes(object.getSizeBytes())
@@ -536,15 +538,15 @@ class RejectedRecordReplayTest {
     }
   }
 
-  private void sendReplays(TestCluster cluster) {
+  private void sendResubmissions(TestCluster cluster) {
     cluster.members.forEach(
         worker ->
-            worker.dataflow.updateReplays(
-                new AttemptId(cluster.attempt), List.copyOf(replays), store));
+            worker.dataflow.updateResubmissions(
+                new AttemptId(cluster.attempt), List.copyOf(resubmissions), store));
   }
 
-  private void finishReplays(TestCluster cluster) {
-    sendReplays(cluster);
+  private void finishResubmissions(TestCluster cluster) {
+    sendResubmissions(cluster);
     cluster.waitUntil(cluster.members.getFirst().dataflow::isCheckpointRequested);
     cluster.advanceMillis(1000);
     cluster.takeCheckpoint();

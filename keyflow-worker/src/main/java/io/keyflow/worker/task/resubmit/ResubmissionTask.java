@@ -1,4 +1,4 @@
-package io.keyflow.worker.task.replay;
+package io.keyflow.worker.task.resubmit;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,14 +7,14 @@ import io.keyflow.api.connector.Source;
 import io.keyflow.api.graph.JobGraph;
 import io.keyflow.checkpoint.BlockEntry;
 import io.keyflow.checkpoint.CheckpointObjectReader;
-import io.keyflow.checkpoint.Replays;
+import io.keyflow.checkpoint.Resubmissions;
 import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.call.CallTimeoutException;
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.protocol.id.CheckpointId;
-import io.keyflow.protocol.rejected.Replay;
-import io.keyflow.protocol.rejected.ReplayPosition;
-import io.keyflow.protocol.rejected.ReplayRecord;
+import io.keyflow.protocol.rejected.Resubmission;
+import io.keyflow.protocol.rejected.ResubmissionPosition;
+import io.keyflow.protocol.rejected.ResubmittedRecord;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Failures;
 import io.keyflow.runtime.NodeEnvironment;
@@ -41,14 +41,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Feeds the job the rejected records that an operator replays. It is a producer of every stage, and
- * holds back no watermark, and a recovery only until its catch-up position (R2). It runs on the
- * attempt's first worker only.
+ * Feeds the job the rejected records that an operator resubmissions. It is a producer of every
+ * stage, and holds back no watermark, and a recovery only until its catch-up position (R2). It runs
+ * on the attempt's first worker only.
  *
  * <p>Invariant: at a barrier, exactly the blocks before the task's position are in its output.
  */
-public final class ReplayTask extends MailboxTask {
-  private static final Logger LOG = LoggerFactory.getLogger(ReplayTask.class);
+public final class ResubmissionTask extends MailboxTask {
+  private static final Logger LOG = LoggerFactory.getLogger(ResubmissionTask.class);
   private static final long RETRY_DELAY_NANOS = 1_000_000_000;
   private static final int READ_SIZE_BYTES = 1 << 20;
 
@@ -65,7 +65,7 @@ public final class ReplayTask extends MailboxTask {
     }
   }
 
-  private record Block(List<ReplayRecord> records, boolean isLast) {}
+  private record Block(List<ResubmittedRecord> records, boolean isLast) {}
 
   private final Definition definition;
   private @Nullable Attempt current;
@@ -76,13 +76,13 @@ public final class ReplayTask extends MailboxTask {
   private volatile boolean isCheckpointRequested;
   private volatile @Nullable String readFailure;
 
-  public ReplayTask(Definition definition) {
+  public ResubmissionTask(Definition definition) {
     this.definition = definition;
   }
 
   /** Continues at {@code position}. The previous attempt must have been stopped. */
   public void startAttempt(
-      TaskEpoch epoch, ReplayPosition position, Map<Integer, ChannelWriter> channelsByStage) {
+      TaskEpoch epoch, ResubmissionPosition position, Map<Integer, ChannelWriter> channelsByStage) {
     isStarted = true;
     postCommand(() -> current = new Attempt(epoch, position, channelsByStage));
   }
@@ -100,12 +100,14 @@ public final class ReplayTask extends MailboxTask {
         });
   }
 
-  /** Supplies the replays that the latest checkpoint does not reflect entirely, oldest first. */
-  public void updateReplays(List<Replay> replays, CheckpointStore store) {
+  /**
+   * Supplies the resubmissions that the latest checkpoint does not reflect entirely, oldest first.
+   */
+  public void updateResubmissions(List<Resubmission> resubmissions, CheckpointStore store) {
     postCommand(
         () -> {
           if (current != null) {
-            current.startReading(replays, store);
+            current.startReading(resubmissions, store);
           }
         });
   }
@@ -131,7 +133,7 @@ public final class ReplayTask extends MailboxTask {
         });
   }
 
-  /** Returns whether a replay has ended since the last barrier. */
+  /** Returns whether a resubmission has ended since the last barrier. */
   public boolean isCheckpointRequested() {
     return isCheckpointRequested;
   }
@@ -141,7 +143,7 @@ public final class ReplayTask extends MailboxTask {
         .map(
             message ->
                 WaitCondition.newBuilder()
-                    .setKind(WaitCondition.Kind.KIND_REPLAY_UNREADABLE)
+                    .setKind(WaitCondition.Kind.KIND_RESUBMISSION_UNREADABLE)
                     .setMessage(message)
                     .build());
   }
@@ -151,7 +153,9 @@ public final class ReplayTask extends MailboxTask {
     if (current == null) {
       return WAIT_FOR_WAKE_UP;
     }
-    return definition.tables().areCurrent() ? current.replayBlock() : ReferenceTables.RETRY_NANOS;
+    return definition.tables().areCurrent()
+        ? current.resubmissionBlock()
+        : ReferenceTables.RETRY_NANOS;
   }
 
   @Override
@@ -173,7 +177,7 @@ public final class ReplayTask extends MailboxTask {
         (_, entry, content) ->
             blocks.add(
                 new Block(
-                    Replays.decodeBlock(content, entry.rawSizeBytes()),
+                    Resubmissions.decodeBlock(content, entry.rawSizeBytes()),
                     entry.equals(entries.getLast()))));
     return blocks;
   }
@@ -182,24 +186,27 @@ public final class ReplayTask extends MailboxTask {
     private final TaskEpoch epoch;
 
     private final Deque<Block> blocks = new ArrayDeque<>();
-    private ReplayRouter router;
+    private ResubmissionRouter router;
     private TaskOutput<?> output;
     private int nextRecordIndex;
-    private ReplayPosition position;
-    private List<Replay> replays = List.of();
+    private ResubmissionPosition position;
+    private List<Resubmission> resubmissions = List.of();
     private @Nullable CheckpointStore store;
     private @Nullable CheckpointObjectReader reader;
     private long readSequence;
     private boolean isReading;
     private long retryTimeNanos = Long.MIN_VALUE;
 
-    Attempt(TaskEpoch epoch, ReplayPosition position, Map<Integer, ChannelWriter> channelsByStage) {
+    Attempt(
+        TaskEpoch epoch,
+        ResubmissionPosition position,
+        Map<Integer, ChannelWriter> channelsByStage) {
       this.epoch = epoch;
       this.position = position;
       if (epoch.isRecovery()) {
         definition.tables().requireCommittedRows();
       }
-      this.router = new ReplayRouter(definition, epoch, channelsByStage);
+      this.router = new ResubmissionRouter(definition, epoch, channelsByStage);
       this.output = router.getOutput();
       writeProgress();
     }
@@ -216,21 +223,22 @@ public final class ReplayTask extends MailboxTask {
           new Progress(Watermark.NONE, hasReachedCatchUpOffset, Progress.NO_INPUT));
     }
 
-    void startReading(List<Replay> pendingReplays, CheckpointStore replayStore) {
-      replays = pendingReplays;
-      store = replayStore;
+    void startReading(List<Resubmission> pendingResubmissions, CheckpointStore resubmissionStore) {
+      resubmissions = pendingResubmissions;
+      store = resubmissionStore;
     }
 
     void takeSnapshot(Barrier barrier) {
       isCheckpointRequested = false;
       epoch
           .listener()
-          .onSnapshot(new TaskSnapshot.OfReplay(barrier, output.writeBarrier(barrier), position));
+          .onSnapshot(
+              new TaskSnapshot.OfResubmission(barrier, output.writeBarrier(barrier), position));
     }
 
     /** Returns the result of {@link #runStep}. */
-    long replayBlock() {
-      ReplayPosition start = position;
+    long resubmissionBlock() {
+      ResubmissionPosition start = position;
       if (isReading || !output.hasCredit()) {
         return WAIT_FOR_WAKE_UP;
       }
@@ -253,12 +261,12 @@ public final class ReplayTask extends MailboxTask {
     }
 
     private void finishBlock() {
-      ReplayPosition start = position;
+      ResubmissionPosition start = position;
       Block block = blocks.getFirst();
       CallGuard guard = getCallGuard();
       while (nextRecordIndex < block.records().size()) {
-        ReplayRecord record = block.records().get(nextRecordIndex++);
-        if (!Replays.isSuperseded(start, record.getCheckpointId())) {
+        ResubmittedRecord record = block.records().get(nextRecordIndex++);
+        if (!Resubmissions.isSuperseded(start, record.getCheckpointId())) {
           router.routeRecord(record, guard);
         }
       }
@@ -278,8 +286,8 @@ public final class ReplayTask extends MailboxTask {
       }
     }
 
-    private long requestBlocks(ReplayPosition start) {
-      List<Replay> pending = Replays.listPending(replays, start);
+    private long requestBlocks(ResubmissionPosition start) {
+      List<Resubmission> pending = Resubmissions.listPending(resubmissions, start);
       if (pending.isEmpty()) {
         return WAIT_FOR_WAKE_UP;
       }
@@ -287,13 +295,13 @@ public final class ReplayTask extends MailboxTask {
       if (nowNanos < retryTimeNanos) {
         return retryTimeNanos - nowNanos;
       }
-      Replay replay = pending.getFirst();
-      if (reader == null || readSequence != replay.getSequence()) {
-        reader = Replays.openReplay(requireNonNull(store), replay);
-        readSequence = replay.getSequence();
+      Resubmission resubmission = pending.getFirst();
+      if (reader == null || readSequence != resubmission.getSequence()) {
+        reader = Resubmissions.openResubmission(requireNonNull(store), resubmission);
+        readSequence = resubmission.getSequence();
       }
       if (start.getSequence() != readSequence) {
-        // The position of a restored checkpoint can be inside a replay that has expired.
+        // The position of a restored checkpoint can be inside a resubmission that has expired.
         position = start.toBuilder().setSequence(readSequence).clearBlockIndex().build();
         return RUN_AGAIN;
       }
@@ -303,13 +311,14 @@ public final class ReplayTask extends MailboxTask {
           .environment()
           .callBlocking(
               () -> readBlocks(openReader, start.getBlockIndex()),
-              ReplayTask.this::postCommand,
+              ResubmissionTask.this::postCommand,
               result -> finishRead(result, null),
               failure ->
                   finishRead(
                       List.of(),
                       "Cannot read the replay %s, and will retry: %s"
-                          .formatted(replay.getObjectName(), Failures.describeFailure(failure))));
+                          .formatted(
+                              resubmission.getObjectName(), Failures.describeFailure(failure))));
       return WAIT_FOR_WAKE_UP;
     }
 
