@@ -56,8 +56,15 @@ public interface KeyedOperator extends AutoCloseable {
   /** Sets the job time, from which the TTL of writes runs (K6). */
   void advanceJobTime(long jobTimeMillis);
 
-  /** Sets the wall-clock time that user code and processing-time timers see. */
-  void advanceProcessingTime(long wallMillis);
+  /**
+   * Sets the processing time that the job's code sees, and the time up to which its timers are due
+   * (T1).
+   */
+  void advanceProcessingTime(long timeMillis, long dueMillis);
+
+  default void advanceProcessingTime(long timeMillis) {
+    advanceProcessingTime(timeMillis, timeMillis);
+  }
 
   /**
    * Fires a bounded number of due timers, until the output is full. Costs two comparisons when none

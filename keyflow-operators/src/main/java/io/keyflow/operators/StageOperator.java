@@ -50,6 +50,7 @@ public final class StageOperator<O> implements KeyedOperator {
   private boolean isOutputIdle;
   private long watermark = Long.MIN_VALUE;
   private long processingTime;
+  private long dueMillis;
   private long jobTimeMillis = Long.MIN_VALUE;
 
   // What is being processed, for the thread that takes over from an abandoned call.
@@ -150,9 +151,10 @@ public final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
-  public void advanceProcessingTime(long wallMillis) {
-    processingTime = wallMillis;
-    caller.getContext().setProcessingTime(wallMillis);
+  public void advanceProcessingTime(long timeMillis, long newDueMillis) {
+    processingTime = timeMillis;
+    dueMillis = newDueMillis;
+    caller.getContext().setProcessingTime(timeMillis);
   }
 
   @Override
@@ -341,9 +343,8 @@ public final class StageOperator<O> implements KeyedOperator {
                 RecordLayout.getKeyLength(batch, start),
                 UTF_8));
     for (int firedCount = 0; firedCount < MAX_TIMERS_PER_CALL; firedCount++) {
-      long dueMillis =
-          firedCount < MAX_PROCESSING_TIMERS_PER_RECORD ? processingTime : Long.MIN_VALUE;
-      if (!fireDueTimer(key, dueMillis)) {
+      long maxMillis = firedCount < MAX_PROCESSING_TIMERS_PER_RECORD ? dueMillis : Long.MIN_VALUE;
+      if (!fireDueTimer(key, maxMillis)) {
         return true;
       }
     }
@@ -354,7 +355,7 @@ public final class StageOperator<O> implements KeyedOperator {
   public void holdDueTimers(GroupedKey key) {
     boolean hasHeldTimer;
     do {
-      hasHeldTimer = fireDueTimer(key, processingTime);
+      hasHeldTimer = fireDueTimer(key, dueMillis);
     } while (hasHeldTimer);
   }
 
@@ -380,7 +381,7 @@ public final class StageOperator<O> implements KeyedOperator {
     if (isDue(getFirstTimerTimestamp(TimeDomain.EVENT_TIME), watermark)) {
       return TimeDomain.EVENT_TIME;
     }
-    return isDue(getNextProcessingTimerMillis(), processingTime)
+    return dueMillis != Long.MIN_VALUE && isDue(getNextProcessingTimerMillis(), dueMillis)
         ? TimeDomain.PROCESSING_TIME
         : null;
   }
@@ -434,12 +435,16 @@ public final class StageOperator<O> implements KeyedOperator {
     return timerLoops;
   }
 
+  public long getProcessingTime() {
+    return processingTime;
+  }
+
   public long getJobTimeMillis() {
     return jobTimeMillis;
   }
 
   public HeldItem.Clocks getClocks() {
-    return new HeldItem.Clocks(watermark, store.getSourceTime(), processingTime);
+    return new HeldItem.Clocks(watermark, store.getSourceTime(), dueMillis);
   }
 
   /**

@@ -9,6 +9,7 @@ public final class HarnessCheckpoint {
   final JobSchema schema;
   final List<byte[]> stageBlocks;
   final Map<String, Long> sourceWatermarks;
+  final long timeMillis;
   final List<RecordRouter.SinkRecord> outputRecords;
   final List<RejectedRecord> rejectedRecords;
 
@@ -16,7 +17,9 @@ public final class HarnessCheckpoint {
       JobSchema schema,
       List<byte[]> stageBlocks,
       Map<String, Long> sourceWatermarks,
+      long timeMillis,
       RecordRouter router) {
+    this.timeMillis = timeMillis;
     this.schema = schema;
     this.stageBlocks = stageBlocks;
     this.sourceWatermarks = Map.copyOf(sourceWatermarks);

@@ -169,6 +169,7 @@ public final class JobHarness implements AutoCloseable {
     long endMillis = timeMillis + duration.toMillis();
     do {
       timeMillis = Math.min(endMillis, findNextTimerMillis(advancingSources.values(), startMillis));
+      stages.forEach(stage -> stage.expireKeys(timeMillis - 1));
       advancingSources.forEach(
           (name, eventTime) ->
               sourceWatermarks.computeIfPresent(
@@ -280,12 +281,14 @@ public final class JobHarness implements AutoCloseable {
         JobSchema.of(graph),
         stages.stream().map(StageRunner::takeSnapshot).toList(),
         sourceWatermarks,
+        timeMillis,
         router);
   }
 
   /**
    * Returns state, timers, watermarks and output to {@code checkpoint}, which may come from a
-   * harness of an earlier version of the job. The clock does not change.
+   * harness of an earlier version of the job. The clock does not change, and overdue timers fire
+   * before further keys expire.
    *
    * @throws IncompatibleSchemaException if the state cannot be converted; nothing has changed then
    */
@@ -300,6 +303,7 @@ public final class JobHarness implements AutoCloseable {
     sourceWatermarks.replaceAll(
         (name, _) -> checkpoint.sourceWatermarks.getOrDefault(name, Long.MIN_VALUE));
     router.restoreCheckpoint(checkpoint);
+    stages.forEach(stage -> stage.expireKeys(Math.min(timeMillis, checkpoint.timeMillis)));
     runStages();
   }
 
@@ -379,6 +383,8 @@ public final class JobHarness implements AutoCloseable {
           graph.stages().get(index).outputs(),
           stageWatermarks);
     }
+    // No key expires before a timer that is due, of its own stage or of an earlier one.
+    stages.forEach(stage -> stage.expireKeys(timeMillis));
   }
 
   private void throwFirstFailure() {

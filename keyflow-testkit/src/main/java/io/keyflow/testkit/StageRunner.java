@@ -38,15 +38,15 @@ final class StageRunner<O> implements AutoCloseable {
   }
 
   /**
-   * Processes the pending input, then advances the watermark, fires due timers, retries held events
-   * and expires keys.
+   * Processes the pending input, then advances the watermark, fires due timers and retries held
+   * events.
    */
   void runUntilIdle(long watermark, long timeMillis) {
     operator.advanceProcessingTime(timeMillis);
     getHeldEvents()
         .advanceTime(MILLISECONDS.toNanos(timeMillis - JobHarness.START_TIME.toEpochMilli()));
     operator.advanceJobTime(timeMillis);
-    operator.advanceSourceTime(timeMillis);
+
     byte[] batch = inputBatch.toByteArray();
     inputBatch.reset();
     operator.processBatch(batch, 0, batch.length);
@@ -58,6 +58,11 @@ final class StageRunner<O> implements AutoCloseable {
               || getHeldEvents().applyNextItem() != HeldEvents.Outcome.IDLE
               || operator.runMaintenance();
     }
+  }
+
+  /** Expires the keys whose TTL has ended by {@code timeMillis}. */
+  void expireKeys(long timeMillis) {
+    operator.advanceSourceTime(timeMillis);
   }
 
   long getNextProcessingTimerMillis() {

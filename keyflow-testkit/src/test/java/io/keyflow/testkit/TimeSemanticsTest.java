@@ -205,4 +205,38 @@ class TimeSemanticsTest {
         .aggregateWindows(name, windows, Codecs.LONG, () -> 0L, (count, _) -> count + 1)
         .map(WindowResult::value);
   }
+
+  @Test
+  void firesATimerAtTheExpiryOfItsKeyFirst() {
+    try (var harness = createExpiringCounter(Duration.ofSeconds(2))) {
+      harness.sendRecord("events", "1");
+      harness.advanceTime(Duration.ofSeconds(2));
+      assertThat(harness.getOutput("output")).map(OutputRecord::value).containsExactly("1");
+      assertThat(harness.queryJson("count", "key")).isEmpty();
+    }
+  }
+
+  @Test
+  void firesARestoredOverdueTimerBeforeItsKeyExpires() {
+    try (var harness = createExpiringCounter(Duration.ofSeconds(8))) {
+      harness.sendRecord("events", "1");
+      HarnessCheckpoint checkpoint = harness.takeCheckpoint();
+      harness.advanceTime(Duration.ofSeconds(12));
+
+      harness.restoreCheckpoint(checkpoint);
+
+      assertThat(harness.getOutput("output")).map(OutputRecord::value).containsExactly("1");
+    }
+  }
+
+  private static JobHarness createExpiringCounter(Duration timeToLive) {
+    return new JobHarness(
+        job ->
+            keyEvents(readEvents(job))
+                .process("counts", new DelayedCounter())
+                .withState(COUNT)
+                .withView("count", COUNT)
+                .withTimeToLive(timeToLive)
+                .writeJson("output", Long.class, _ -> "key"));
+  }
 }

@@ -5,6 +5,7 @@ import io.keyflow.protocol.control.WorkerAssignment;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SplitId;
 import io.keyflow.protocol.manifest.SplitPosition;
+import io.keyflow.protocol.manifest.SplitPositionOrBuilder;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.protocol.rejected.ResubmissionPosition;
 import java.util.HashSet;
@@ -82,7 +83,7 @@ public final class InputPositions {
     InputPosition.Builder input = restored.toBuilder();
     for (SplitPosition.Builder position : input.getSplitsBuilderList()) {
       SplitPosition previous = replacedById.get(position.getId());
-      if (previous != null && previous.getIdentity().equals(position.getIdentity())) {
+      if (previous != null && isSameSplit(position, previous)) {
         long greatestOffset = Math.max(previous.getNextOffset(), previous.getCatchUpOffset());
         if (greatestOffset > position.getNextOffset()) {
           position.setCatchUpOffset(Math.max(greatestOffset, position.getCatchUpOffset()));
@@ -100,7 +101,7 @@ public final class InputPositions {
     for (SplitPosition.Builder position : input.getSplitsBuilderList()) {
       SplitPosition later = lostById.get(position.getId());
       if (later != null
-          && later.getIdentity().equals(position.getIdentity())
+          && isSameSplit(position, later)
           && later.getNextOffset() > position.getNextOffset()) {
         position.setCatchUpFingerprint(
             later.getCatchUpFingerprint().isEmpty()
@@ -143,5 +144,10 @@ public final class InputPositions {
       }
     }
     return input.build();
+  }
+
+  /** A reader can learn a split's identity after the checkpoint that is restored. */
+  private static boolean isSameSplit(SplitPositionOrBuilder restored, SplitPosition later) {
+    return restored.getIdentity().isEmpty() || restored.getIdentity().equals(later.getIdentity());
   }
 }

@@ -418,4 +418,25 @@ class ReplicationTransitionsTest {
     assertThat(result.getWatermarks(0).getJobTimeMillis()).isEqualTo(9000);
     assertThat(result.getWatermarks(0).getSourceTimeMillis()).isEqualTo(4000);
   }
+
+  @Test
+  void awaitsTheLostOffsetOfASplitWhoseIdentityWasLearnedLater() {
+    InputPosition.Builder restored = InputPosition.newBuilder();
+    restored.addSplitsBuilder().setNextOffset(10);
+    InputPosition.Builder lost = InputPosition.newBuilder();
+    lost.addSplitsBuilder().setNextOffset(20).setIdentity("topic-id");
+
+    assertThat(
+            InputPositions.applyFallback(restored.build(), lost.build())
+                .getSplits(0)
+                .getCatchUpOffset())
+        .isEqualTo(20);
+
+    restored.getSplitsBuilder(0).setIdentity("other-topic-id");
+    assertThat(
+            InputPositions.applyFallback(restored.build(), lost.build())
+                .getSplits(0)
+                .hasCatchUpOffset())
+        .isFalse();
+  }
 }

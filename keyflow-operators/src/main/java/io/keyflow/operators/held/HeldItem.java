@@ -34,7 +34,10 @@ public sealed interface HeldItem {
     }
   }
 
-  /** The times that the stage had when an event arrived. */
+  /**
+   * The times that the stage had when an event arrived. Timers were due up to {@code
+   * processingTime}.
+   */
   record Clocks(long watermark, long sourceTime, long processingTime) {
     long getTime(TimeDomain domain) {
       return domain == TimeDomain.EVENT_TIME ? watermark : processingTime;

@@ -470,7 +470,7 @@ public final class HeldKeys<O> implements HeldEvents {
   private void recordFailure(GroupedKey key, HeldKey header, HeldItem item, Throwable failure) {
     if (header.failureCount == 0) {
       header.id = computeId(key, item);
-      header.firstFailureMillis = operator.getClocks().processingTime();
+      header.firstFailureMillis = operator.getProcessingTime();
       header.failedTimer = item instanceof HeldItem.Timer timer ? timer : null;
       var metadata = new RecordMetadata();
       if (item instanceof HeldItem.Event event) {

@@ -189,6 +189,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
         settings.keyedTaskCount(),
         settings.shuffle(),
         settings.failures(),
+        settings.source().maxTimerDelay(),
         environment.getClock(),
         tables);
   }

@@ -199,6 +199,11 @@ public final class MemoryQuota {
         || estimatePeakBytes() >= limits.allocatableBytes();
   }
 
+  /** Returns whether the state itself is at its limit, so that no checkpoint can end a pause. */
+  public boolean isStateFull() {
+    return isStateAtLimit(memory.getLimits());
+  }
+
   /** Returns whether a keyed task lacks the catch-up marker of some source (R2). */
   public boolean isReplaying() {
     return replayingTaskCount.get() > 0;
@@ -252,7 +257,7 @@ public final class MemoryQuota {
         WaitCondition.newBuilder()
             .setKind(WaitCondition.Kind.KIND_MEMORY_FULL)
             .setMessage(
-                "Input is paused, because %s. Queries and checkpoints continue. Add a worker with memory of its own, or raise %s."
+                "Input is paused, because %s. Queries, checkpoints, timers and TTL continue. Add a worker with memory of its own, or raise %s."
                     .formatted(usage, limits.origin()))
             .build());
   }

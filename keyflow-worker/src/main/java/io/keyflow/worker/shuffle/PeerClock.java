@@ -47,7 +47,11 @@ final class PeerClock {
   Progress convertProgress(Progress progress) {
     long timeNanos = progress.readUpToNanos();
     long stoppedNanos = timeNanos == Progress.UNKNOWN_TIME ? 0 : stops.sumStopsSince(timeNanos);
-    return new Progress(progress.eventTime(), progress.isCaughtUp(), timeNanos - stoppedNanos)
+    return new Progress(
+            progress.eventTime(),
+            progress.isCaughtUp(),
+            timeNanos - stoppedNanos,
+            progress.dueMillis())
         .shiftClock(offsetNanos);
   }
 

@@ -10,8 +10,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
  *     (R2). Never reverts within an epoch
  * @param readUpToNanos all input that existed at this time, on this worker's monotonic clock,
  *     precedes the element (Q3). Possibly {@link #UNKNOWN_TIME} or {@link #NO_INPUT}
+ * @param dueMillis the cluster time up to which processing-time timers may fire after an
+ *     interruption (T1). It is like {@code readUpToNanos}, but requires a confirmation in this
+ *     epoch, covers the timers of earlier stages, and omits what has stalled
  */
-public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos)
+public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos, long dueMillis)
     implements StreamElement {
   /** Some task upstream has not reported in this epoch. */
   public static final long UNKNOWN_TIME = Long.MIN_VALUE;
@@ -21,7 +24,12 @@ public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNan
 
   /** What a receiver assumes at the start of an epoch. */
   public static final Progress INITIAL =
-      new Progress(new Watermark(Long.MIN_VALUE, false), false, UNKNOWN_TIME);
+      new Progress(new Watermark(Long.MIN_VALUE, false), false, UNKNOWN_TIME, UNKNOWN_TIME);
+
+  /** Creates the progress of a task that delays no timer. */
+  public Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNanos) {
+    this(eventTime, isCaughtUp, readUpToNanos, NO_INPUT);
+  }
 
   /** Returns the age of a known {@link #readUpToNanos}. */
   public static long computeLagMillis(long readUpToNanos, long nowNanos) {
@@ -32,18 +40,26 @@ public record Progress(Watermark eventTime, boolean isCaughtUp, long readUpToNan
     return new Progress(
         eventTime.mergeWith(other.eventTime),
         isCaughtUp && other.isCaughtUp,
-        Math.min(readUpToNanos, other.readUpToNanos));
+        Math.min(readUpToNanos, other.readUpToNanos),
+        Math.min(dueMillis, other.dueMillis));
   }
 
   /** Returns this progress for a clock that is {@code offsetNanos} ahead. */
   Progress shiftClock(long offsetNanos) {
     boolean hasTime = readUpToNanos != UNKNOWN_TIME && readUpToNanos != NO_INPUT;
     return new Progress(
-        eventTime.shiftClock(offsetNanos), isCaughtUp, readUpToNanos + (hasTime ? offsetNanos : 0));
+        eventTime.shiftClock(offsetNanos),
+        isCaughtUp,
+        readUpToNanos + (hasTime ? offsetNanos : 0),
+        dueMillis);
   }
 
-  /** Returns whether {@link #readUpToNanos} differs by at least {@code stepNanos}. */
+  /**
+   * Returns whether {@link #readUpToNanos} or {@link #dueMillis} differs by at least {@code
+   * stepNanos}.
+   */
   boolean differsInTimeBy(Progress other, long stepNanos) {
-    return Math.abs((double) readUpToNanos - (double) other.readUpToNanos) >= (double) stepNanos;
+    return Math.abs((double) readUpToNanos - (double) other.readUpToNanos) >= (double) stepNanos
+        || Math.abs((double) dueMillis - (double) other.dueMillis) >= stepNanos / 1e6;
   }
 }

@@ -27,7 +27,7 @@ import java.util.List;
  *           | 5 tableVersions:protobuf
  * credit    = channel:u16 limit:i64 pauseRequest:u8
  * element   = 1 size:i32 records | 2 checkpoint:i64 base:i64 sourceTime:i64 jobTime:i64
- *           | 3 watermark caughtUp:u8 readUpTo:i64
+ *           | 3 watermark caughtUp:u8 readUpTo:i64 due:i64
  * watermark = millis:i64 idle:u8 idleReadUpTo:i64 timerLimit:i64 firstJump:i64
  *             event:i64
  * </pre>
@@ -145,7 +145,10 @@ final class ShuffleCodec {
       }
       case Progress progress -> {
         encodeWatermark(progress.eventTime(), frame.writeByte(PROGRESS));
-        frame.writeBoolean(progress.isCaughtUp()).writeLong(progress.readUpToNanos());
+        frame
+            .writeBoolean(progress.isCaughtUp())
+            .writeLong(progress.readUpToNanos())
+            .writeLong(progress.dueMillis());
       }
     }
   }
@@ -160,7 +163,9 @@ final class ShuffleCodec {
               new CheckpointId(frame.readLong()),
               frame.readLong(),
               frame.readLong());
-      case PROGRESS -> new Progress(decodeWatermark(frame), frame.readBoolean(), frame.readLong());
+      case PROGRESS ->
+          new Progress(
+              decodeWatermark(frame), frame.readBoolean(), frame.readLong(), frame.readLong());
       default -> throw new IOException("Unknown shuffle element type " + type);
     };
   }

@@ -45,6 +45,11 @@ public record SourceConfig(
                 "When a partition's event time jumps ahead, its watermark follows only if no record returns to the earlier time for this long.")
         Duration timeJumpDelay,
     @Setting(
+            defaultValue = "30s",
+            description =
+                "After a start, a recovery or a handoff, processing-time timers wait for the input. They wait this long for a partition that does not advance, or for a held key of an earlier stage.")
+        Duration maxTimerDelay,
+    @Setting(
             defaultValue = "256MiB",
             description =
                 "Limit of the estimated heap size of one reference table. Beyond it, the job processes no input.")
@@ -74,6 +79,8 @@ public record SourceConfig(
         "1B to 8MiB");
     checkSetting(
         timeJumpDelay.isPositive(), "source.time-jump-delay", timeJumpDelay, "a positive duration");
+    checkSetting(
+        maxTimerDelay.toSeconds() >= 1, "source.max-timer-delay", maxTimerDelay, "at least 1s");
     checkSetting(catchUpLag.isPositive(), "source.catch-up-lag", catchUpLag, "a positive duration");
     checkSetting(
         watermarkInterval.isPositive(),

@@ -33,7 +33,7 @@ class ShuffleCodecTest {
     Transfer transfer =
         createTransfer(
             new Barrier(new CheckpointId(9), new CheckpointId(7), -5, 11),
-            new Progress(new Watermark(12, false, -3, 13, 15, 11), true, -34));
+            new Progress(new Watermark(12, false, -3, 13, 15, 11), true, -34, 56));
 
     assertThat(decodeMessage(encodeMessage(transfer))).isEqualTo(transfer);
   }

@@ -2,12 +2,10 @@ package io.keyflow.worker.task.keyed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.google.protobuf.UnknownFieldSet;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.protocol.control.AttemptFailure;
-import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
 import io.keyflow.runtime.Tasklet;
@@ -19,13 +17,11 @@ import io.keyflow.worker.shuffle.Progress;
 import io.keyflow.worker.shuffle.RecordBatch;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.table.ReferenceTables;
-import io.keyflow.worker.task.JobClock;
 import io.keyflow.worker.task.OutputQuota;
 import io.keyflow.worker.task.TaskEpoch;
 import io.keyflow.worker.task.TaskOutput;
 import io.keyflow.worker.task.TaskSnapshot;
 import io.keyflow.worker.task.source.SplitLag;
-import java.time.Duration;
 
 /**
  * One ownership epoch of a keyed task that has its key groups: it feeds the aligned input to the
@@ -47,7 +43,7 @@ final class KeyedEpoch<O> {
   /** A step's calls start at this size and double, so it ends early if records have become slow. */
   private static final int FIRST_CALL_BYTES = 2 << 10;
 
-  /** The wall clock can jump, so a wait for a processing-time timer is limited. */
+  /** Processing time can jump, so a wait for a processing-time timer is limited. */
   private static final long MAX_TIMER_WAIT_MILLIS = 1000;
 
   /** A recovery's lag drops by over 500 ms when its last split is confirmed; see CatchUpTracker. */
@@ -62,7 +58,8 @@ final class KeyedEpoch<O> {
   private final ChannelReader input;
   private final HeldEvents heldEvents;
   private final HeldEventDriver heldEventDriver;
-  private final StageWatermark.Builder clocks;
+  private final StageClocks clocks;
+  private final TimerGate timerGate;
   private final MemoryQuota.Account memoryAccount;
   private final WatermarkGate watermarkGate;
   private final TimerDriver timerDriver;
@@ -75,6 +72,7 @@ final class KeyedEpoch<O> {
   private boolean isCaughtUp;
   private boolean hasOverrunMemory;
 
+  private long forwardedDueMillis = Progress.UNKNOWN_TIME;
   private long forwardedWatermarkMillis = Long.MIN_VALUE;
   private long forwardedTimerLimitMillis = Watermark.NO_TIMER_LIMIT;
   private TaskOutput<O> output;
@@ -93,27 +91,20 @@ final class KeyedEpoch<O> {
     }
     heldEvents = operator.getHeldEvents();
     AttemptSchedules schedules = task.selectSchedules(epoch.attempt());
-    if (plan.clocks().hasJobTimeMillis()) {
-      epoch.jobClock().startOnce(plan.clocks().getJobTimeMillis(), clock.getElapsedNanos());
-    }
     timerDriver = new TimerDriver(operator, clock);
     heldEventDriver = schedules.heldEventDriver();
     watermarkGate = schedules.watermarkGate();
-    advanceMonotonicTimes();
+    timerGate = new TimerGate(definition.maxTimerDelay());
+    clocks = new StageClocks(definition, operator, plan, timerGate);
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
     }
-    this.clocks = plan.clocks().toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
-    timerWaits = new TimerWaits(definition.stage().name());
+    timerWaits = new TimerWaits(definition.stage().name(), definition.maxTimerDelay());
     statistics.setTimerWaits(timerWaits);
     statistics.setStateStatistics(operator.getStatistics());
     this.memoryAccount = epoch.memoryQuota().openAccount(statistics.getStateStatistics());
-    operator.advanceWatermark(clocks.getEventTimeMillis());
+
     statistics.setWatermarkMillis(clocks.getEventTimeMillis());
-    if (clocks.hasMaxExpiredTimeMillis()) {
-      operator.expireKeysUpTo(clocks.getMaxExpiredTimeMillis());
-    }
-    operator.advanceSourceTime(clocks.getSourceTimeMillis());
   }
 
   /** Fires due timers or handles one element, and returns the result of {@link Tasklet#runStep}. */
@@ -144,21 +135,13 @@ final class KeyedEpoch<O> {
     }
   }
 
-  private void advanceMonotonicTimes() {
-    long nowNanos = clock.getElapsedNanos();
-    operator.advanceJobTime(epoch.jobClock().convertToJobMillis(nowNanos));
-    heldEvents.advanceTime(nowNanos);
-  }
-
   private boolean isFull() {
     return !output.hasCredit();
   }
 
   private long runOperator() {
-    long wallMillis = clock.getWallMillis();
-    operator.advanceProcessingTime(wallMillis);
-    advanceMonotonicTimes();
     boolean isMemoryFull = checkMemory();
+    clocks.advanceToPresent(isMemoryFull && epoch.memoryQuota().isStateFull());
     if (hasOverrunMemory) {
       return Tasklet.WAIT_FOR_WAKE_UP;
     }
@@ -184,7 +167,8 @@ final class KeyedEpoch<O> {
         return isFull() ? Tasklet.WAIT_FOR_WAKE_UP : Tasklet.RUN_AGAIN;
       }
     }
-    forwardProgress();
+    timerWaits.recordInputWait(clocks.isTimerWaitingForInput(), clock.getElapsedNanos());
+    forwardProgress(areTimersPaused || !areTablesCurrent);
     switch (input.peekElement()) {
       case null -> {
         if (!areTablesCurrent) {
@@ -193,7 +177,7 @@ final class KeyedEpoch<O> {
         return areTimersPaused || isMemoryFull
             ? OutputQuota.RETRY_NANOS
             : Math.min(
-                computeTimerWaitNanos(wallMillis),
+                computeTimerWaitNanos(),
                 isFull() ? Tasklet.WAIT_FOR_WAKE_UP : heldEventDriver.computeWaitNanos());
       }
       case RecordBatch batch when !areTablesCurrent || !definition.tables().hasRowsOf(batch) -> {
@@ -208,7 +192,7 @@ final class KeyedEpoch<O> {
       case RecordBatch _ -> {
         processBatches();
       }
-      case Barrier barrier -> takeSnapshot(barrier, wallMillis);
+      case Barrier barrier -> takeSnapshot(barrier);
       case Progress progress -> applyProgress(progress);
     }
     return Tasklet.RUN_AGAIN;
@@ -234,11 +218,15 @@ final class KeyedEpoch<O> {
     return epoch.memoryQuota().isExhausted(!isInputCaughtUp);
   }
 
-  private long computeTimerWaitNanos(long wallMillis) {
+  private long computeTimerWaitNanos() {
     long timerMillis = operator.getNextProcessingTimerMillis();
-    return timerMillis == Long.MAX_VALUE
-        ? Tasklet.WAIT_FOR_WAKE_UP
-        : MILLISECONDS.toNanos(Math.clamp(timerMillis - wallMillis, 1, MAX_TIMER_WAIT_MILLIS));
+    if (timerMillis == Long.MAX_VALUE) {
+      return Tasklet.WAIT_FOR_WAKE_UP;
+    }
+    return MILLISECONDS.toNanos(
+        clocks.isTimerWaitingForInput()
+            ? MAX_TIMER_WAIT_MILLIS
+            : Math.clamp(timerMillis - clocks.getProcessingMillis(), 1, MAX_TIMER_WAIT_MILLIS));
   }
 
   /**
@@ -282,22 +270,11 @@ final class KeyedEpoch<O> {
     return processedEnd - start;
   }
 
-  private void takeSnapshot(Barrier barrier, long wallMillis) {
+  private void takeSnapshot(Barrier barrier) {
 
     input.consumeElement();
     long startNanos = clock.getElapsedNanos();
-    if (barrier.jobTimeMillis()
-        > (clocks.hasJobTimeMillis() ? clocks.getJobTimeMillis() : JobClock.UNKNOWN_TIME)) {
-      clocks.setJobTimeMillis(barrier.jobTimeMillis());
-    }
-
-    Barrier forwarded =
-        barrier.limitSourceTime(
-            timerDriver.admitSourceTime(
-                barrier.sourceTimeMillis(), clocks.getEventTimeMillis(), wallMillis));
-    clocks.setSourceTimeMillis(
-        Math.max(clocks.getSourceTimeMillis(), forwarded.sourceTimeMillis()));
-    recordDelayedCalls(wallMillis);
+    Barrier forwarded = clocks.recordBarrier(barrier);
     if (barrier.sourceTimeMillis() != Long.MIN_VALUE) {
       // Source time trails the time up to which the input has been read by the validity of an end.
       statistics.setBarrierLagMillis(
@@ -305,9 +282,9 @@ final class KeyedEpoch<O> {
               - barrier.sourceTimeMillis()
               - SplitLag.END_VALIDITY_NANOS / 1_000_000);
     }
-    recordExpiredTime();
+
     var outputs = output.writeBarrier(forwarded);
-    StageWatermark barrierClocks = clocks.build();
+    StageWatermark barrierClocks = clocks.getSavedClocks();
     BackupCapture.Capture capture = task.prepareSnapshot(barrier);
     operator.startSnapshot(
         capture.request(),
@@ -325,34 +302,8 @@ final class KeyedEpoch<O> {
                       barrierClocks,
                       durationNanos));
         });
-    operator.advanceSourceTime(clocks.getSourceTimeMillis());
+    clocks.applySourceTime();
     task.afterSnapshot(barrier.checkpointId(), barrierClocks);
-  }
-
-  private void recordDelayedCalls(long wallMillis) {
-    boolean hasDueTimers =
-        getTimerLimitMillis() < clocks.getEventTimeMillis()
-            || operator.getNextProcessingTimerMillis() <= wallMillis;
-    var times =
-        SnapshotTimes.newBuilder()
-            .setHasDelayedCalls(hasDueTimers || heldEvents.getSizeBytes() > 0);
-    if (heldEvents.getReadUpToLimitMillis() != Long.MAX_VALUE) {
-      times.setHeldReadUpToMillis(heldEvents.getReadUpToLimitMillis());
-    }
-    clocks.setSnapshotTimes(times);
-  }
-
-  /**
-   * A snapshot has expired keys that no sweep has removed yet. A longer TTL must not revive them.
-   */
-  private void recordExpiredTime() {
-    Duration timeToLive = definition.stage().timeToLive();
-    if (timeToLive != null && clocks.getSourceTimeMillis() >= MILLISECONDS.convert(timeToLive)) {
-      clocks.setMaxExpiredTimeMillis(
-          Math.max(
-              clocks.getMaxExpiredTimeMillis(),
-              clocks.getSourceTimeMillis() - MILLISECONDS.convert(timeToLive)));
-    }
   }
 
   private void applyProgress(Progress progress) {
@@ -378,18 +329,12 @@ final class KeyedEpoch<O> {
             .eventTime()
             .limitIdleAdvance(progress.eventTime().applyTimerLimit(), clock)
             .applyFirstJumps();
-    advanceEventTime(watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos()));
+    clocks.advanceEventTime(watermarkGate.admitWatermark(inputWatermark, clock.getElapsedNanos()));
+    statistics.setWatermarkMillis(clocks.getEventTimeMillis());
+    timerGate.advanceInput(progress.dueMillis(), clocks.getProcessingMillis());
   }
 
-  private void advanceEventTime(long watermarkMillis) {
-    if (watermarkMillis > clocks.getEventTimeMillis()) {
-      clocks.setEventTimeMillis(watermarkMillis);
-      operator.advanceWatermark(watermarkMillis);
-      statistics.setWatermarkMillis(watermarkMillis);
-    }
-  }
-
-  private void forwardProgress() {
+  private void forwardProgress(boolean areTimersPaused) {
     boolean hasCaughtUp = isInputCaughtUp && !heldEvents.hasDeferredKeys();
     long watermarkMillis = getOutputWatermarkMillis();
     // Tasks resume one by one. The next stage's WatermarkGate waits for those that still seem idle.
@@ -400,9 +345,18 @@ final class KeyedEpoch<O> {
             && heldEvents.getWatermarkLimit() == Long.MAX_VALUE;
     long timerLimitMillis =
         isIdle
-            ? Math.min(inputWatermark.timerLimitMillis(), getTimerLimitMillis())
+            ? Math.min(inputWatermark.timerLimitMillis(), clocks.getTimerLimitMillis())
             : Watermark.NO_TIMER_LIMIT;
+    long nextTimerMillis = operator.getNextProcessingTimerMillis();
+    long dueMillis =
+        timerGate.computeOutputMillis(
+            nextTimerMillis,
+            heldEvents.getWatermarkLimit() != Long.MAX_VALUE
+                || clocks.getTimerLimitMillis() < clocks.getEventTimeMillis()
+                || (areTimersPaused && nextTimerMillis <= clocks.getProcessingMillis()),
+            clock.getElapsedNanos());
     if (!isProgressPending
+        && dueMillis == forwardedDueMillis
         && (isCaughtUp || !hasCaughtUp)
         && isIdle == isOutputIdle
         && timerLimitMillis == forwardedTimerLimitMillis
@@ -411,6 +365,7 @@ final class KeyedEpoch<O> {
     }
     forwardedWatermarkMillis = watermarkMillis;
     forwardedTimerLimitMillis = timerLimitMillis;
+    forwardedDueMillis = dueMillis;
     isProgressPending = false;
     isOutputIdle = isIdle;
     operator.setOutputIdle(isIdle);
@@ -424,7 +379,8 @@ final class KeyedEpoch<O> {
                 Watermark.NO_FIRST_JUMP,
                 Math.min(watermarkMillis, inputWatermark.eventMillis())),
             hasCaughtUp,
-            heldEventDriver.limitReadUpToNanos(readUpToNanos)));
+            heldEventDriver.limitReadUpToNanos(readUpToNanos),
+            dueMillis));
     if (hasCaughtUp && !isCaughtUp) {
       isCaughtUp = true;
       epoch.listener().onCaughtUp();
@@ -436,16 +392,8 @@ final class KeyedEpoch<O> {
    * therefore waits.
    */
   private long getOutputWatermarkMillis() {
-    long firedMillis = Math.min(clocks.getEventTimeMillis(), getTimerLimitMillis());
+    long firedMillis = Math.min(clocks.getEventTimeMillis(), clocks.getTimerLimitMillis());
     return Math.max(
         forwardedWatermarkMillis, Math.min(firedMillis, heldEvents.getWatermarkLimit()));
-  }
-
-  /** Returns the greatest watermark at which the output of no event-time timer is late. */
-  private long getTimerLimitMillis() {
-    long timerMillis = operator.getNextEventTimerMillis();
-    return timerMillis == Long.MAX_VALUE
-        ? Watermark.NO_TIMER_LIMIT
-        : Math.max(timerMillis, Long.MIN_VALUE + 1) - 1;
   }
 }

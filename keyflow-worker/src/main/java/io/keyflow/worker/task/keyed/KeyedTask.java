@@ -23,6 +23,7 @@ import io.keyflow.worker.task.HeldEventHandler;
 import io.keyflow.worker.task.HeldEventMessages;
 import io.keyflow.worker.task.MailboxTask;
 import io.keyflow.worker.task.TaskOutput;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +47,7 @@ public final class KeyedTask<O> extends MailboxTask implements HeldEventHandler 
       int taskCount,
       ShuffleConfig shuffle,
       FailureSettings failures,
+      Duration maxTimerDelay,
       Clock clock,
       ReferenceTables tables) {}
 

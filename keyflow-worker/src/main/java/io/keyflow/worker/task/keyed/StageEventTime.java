@@ -53,7 +53,7 @@ public record StageEventTime(
       return watermark;
     }
     long idleUntilMillis =
-        clock.getWallMillis()
+        clock.getClusterMillis()
             - Progress.computeLagMillis(watermark.idleReadUpToNanos(), clock.getElapsedNanos());
     return watermark.limitTime(Math.max(0, idleUntilMillis) - idleDisorderMillis.getAsLong() - 1);
   }

@@ -2,11 +2,12 @@ package io.keyflow.worker.task.keyed;
 
 import io.keyflow.protocol.control.WaitCondition;
 import io.keyflow.worker.shuffle.Watermark;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 
 /**
- * The timers for which a keyed task's queries or event time wait in one epoch, for the status.
+ * What a keyed task's timers and event time wait for in one epoch, for the status.
  *
  * <p>Thread ownership: the task's thread writes, and any thread may read.
  */
@@ -15,12 +16,25 @@ final class TimerWaits {
   private static final long MIN_REPORTED_WAIT_NANOS = 5_000_000_000L;
 
   private final String stageName;
+  private final Duration maxTimerDelay;
+  private long inputWaitStartNanos = Long.MAX_VALUE;
+  private volatile boolean isInputWaitReported;
   private long limitMillis = Watermark.NO_TIMER_LIMIT;
   private long limitStartNanos;
   private volatile long reportedLimitMillis = Watermark.NO_TIMER_LIMIT;
 
-  TimerWaits(String stageName) {
+  TimerWaits(String stageName, Duration maxTimerDelay) {
+    this.maxTimerDelay = maxTimerDelay;
     this.stageName = stageName;
+  }
+
+  /** Sets whether an overdue processing-time timer waits for the input (T1). */
+  void recordInputWait(boolean isWaiting, long nowNanos) {
+    inputWaitStartNanos = isWaiting ? Math.min(inputWaitStartNanos, nowNanos) : Long.MAX_VALUE;
+    boolean isReported = isWaiting && nowNanos - inputWaitStartNanos >= MIN_REPORTED_WAIT_NANOS;
+    if (isReported != isInputWaitReported) {
+      isInputWaitReported = isReported;
+    }
   }
 
   /** Records the input's watermark, before its timer limit is applied. */
@@ -40,6 +54,11 @@ final class TimerWaits {
   }
 
   Optional<WaitCondition> getWaitCondition() {
+    if (isInputWaitReported) {
+      return createCondition(
+          "Processing-time timers of stage '%s' wait until it has applied the input up to their timestamps. A partition that does not advance, or a held key of an earlier stage, delays them by at most %d s (`source.max-timer-delay`)."
+              .formatted(stageName, maxTimerDelay.toSeconds()));
+    }
     long watermarkMillis = reportedLimitMillis;
     return watermarkMillis == Watermark.NO_TIMER_LIMIT
         ? Optional.empty()

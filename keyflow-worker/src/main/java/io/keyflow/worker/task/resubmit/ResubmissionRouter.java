@@ -83,7 +83,7 @@ final class ResubmissionRouter {
   void routeRecord(ResubmittedRecord record, CallGuard guard) {
     Clock clock = definition.clock();
     metadata.set(
-        record.hasTimestampMillis() ? record.getTimestampMillis() : clock.getWallMillis(),
+        record.hasTimestampMillis() ? record.getTimestampMillis() : clock.getClusterMillis(),
         epoch.jobClock().convertToJobMillis(clock.getElapsedNanos()),
         epoch.splits().getNumber(getSplit(record)),
         ResubmittedOffsets.addMark(record.getOffset()));

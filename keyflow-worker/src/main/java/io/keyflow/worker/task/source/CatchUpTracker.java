@@ -42,6 +42,7 @@ final class CatchUpTracker {
 
   private final List<TrackedSplit> splits = new ArrayList<>();
   private final Clock clock;
+  private final SplitStalls stalls;
   private long lagRecordCount;
   private long lagRecordCountNanos;
 
@@ -50,9 +51,11 @@ final class CatchUpTracker {
       List<SplitPosition> positions,
       List<SplitState> states,
       Clock clock,
-      Duration unconfirmedLag) {
+      Duration unconfirmedLag,
+      Duration maxTimerDelay) {
     this.clock = clock;
     long startNanos = clock.getElapsedNanos();
+    stalls = new SplitStalls(states.size(), maxTimerDelay, startNanos);
     for (int index = 0; index < states.size(); index++) {
       SplitPosition position = positions.get(index);
       long initialNanos = startNanos - unconfirmedLag.toNanos();
@@ -122,6 +125,12 @@ final class CatchUpTracker {
               && ageNanos == 0
               && reader.getPosition(index) == nextOffset,
           nowNanos);
+      stalls.addSample(
+          index,
+          nextOffset,
+          split.state.getReadUpToNanos(),
+          split.endOffset >= 0 || recordCount >= 0,
+          nowNanos);
     }
     countUnreadRecords(reader, nowNanos);
   }
@@ -138,6 +147,18 @@ final class CatchUpTracker {
           Math.min(
               lagRecordCountNanos, recordCount < 0 ? Progress.UNKNOWN_TIME : nowNanos - ageNanos);
     }
+  }
+
+  SplitStalls getStalls() {
+    return stalls;
+  }
+
+  /** Returns the task's {@link Progress#dueMillis}. */
+  long computeDueMillis() {
+    long timeNanos = stalls.computeReadUpToNanos(clock.getElapsedNanos());
+    return timeNanos == Progress.UNKNOWN_TIME || timeNanos == Progress.NO_INPUT
+        ? timeNanos
+        : clock.convertToClusterMillis(timeNanos);
   }
 
   SourceLag measureLag() {

@@ -87,7 +87,7 @@ final class SourceCaller<T> {
         split,
         record.getOffset(),
         record.getTimestampMillis(),
-        clock.getWallMillis(),
+        clock.getClusterMillis(),
         jobMillis,
         RecordCopies.getValue(record),
         0,

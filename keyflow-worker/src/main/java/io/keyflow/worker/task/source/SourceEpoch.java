@@ -51,6 +51,8 @@ final class SourceEpoch<T> {
   /** A seek discards fetched records, so a replay that ends within this time causes none. */
   private static final long MAX_SHARED_REPLAY_NANOS = 1_000_000_000;
 
+  private static final long MAX_PROGRESS_INTERVAL_NANOS = 500_000_000;
+
   private final SourceTask<T> task;
   private final SourceTask.Definition<T> definition;
   private final Clock clock;
@@ -93,6 +95,7 @@ final class SourceEpoch<T> {
   private long positionedNanos;
   private long nextLagSampleNanos;
   private long nextWatermarkNanos;
+  private long lastProgressNanos;
 
   SourceEpoch(
       SourceTask<T> task,
@@ -149,10 +152,33 @@ final class SourceEpoch<T> {
             clock,
             epoch.isRecovery()
                 ? definition.config().catchUpLag().plusNanos(SplitLag.END_VALIDITY_NANOS)
-                : Duration.ZERO);
+                : Duration.ZERO,
+            definition.config().maxTimerDelay());
     eventTime = computeEventTime();
     // Before the reader is used, so that an unreachable source cannot delay the catch-up marker.
     writeProgress();
+  }
+
+  /**
+   * Precedes each step. It sends the progress of a task that is paused or cannot read, so that
+   * timers stop waiting for its splits (T1).
+   */
+  void reportStalls() {
+    long nowNanos = clock.getElapsedNanos();
+    catchUp.getStalls().beginStep(nowNanos);
+    if (nowNanos - lastProgressNanos >= MAX_PROGRESS_INTERVAL_NANOS) {
+      writeProgress();
+      output.flush();
+    }
+  }
+
+  /** Follows each step that has not failed. */
+  void recordBackpressure() {
+    catchUp
+        .getStalls()
+        .endStep(
+            !output.hasCredit() || output.getPauseRequest().includesRequest(PauseRequest.RETRIES),
+            clock.getElapsedNanos());
   }
 
   /** Reads one batch, and returns the result of {@link Tasklet#runStep}. */
@@ -491,7 +517,9 @@ final class SourceEpoch<T> {
                 ? eventTime.mergeWith(task.getUnassignedSplits().pollWatermark(epoch.splits()))
                 : eventTime,
             isCaughtUp,
-            lag.readUpToNanos()));
+            lag.readUpToNanos(),
+            catchUp.computeDueMillis()));
+    lastProgressNanos = clock.getElapsedNanos();
     if (isCaughtUp && !wasCaughtUp) {
       epoch.listener().onCaughtUp();
     }
@@ -513,7 +541,7 @@ final class SourceEpoch<T> {
     }
     // It stays idle, so it counts only while all other input of a stage is idle too.
     long idleUntilMillis =
-        clock.getWallMillis()
+        clock.getClusterMillis()
             - Progress.computeLagMillis(watermark.idleReadUpToNanos(), clock.getElapsedNanos());
     return watermark.advanceWhileIdle(
         declaration.advanceWatermark(watermark.millis(), idleUntilMillis, idleUntilMillis));

@@ -181,7 +181,7 @@ final class SourceRecordHandler<T> implements AttributedRecordHandler {
       outputLimitBytes = getOutput().sumWrittenBytes() + MAX_POLL_OUTPUT_BYTES;
       long nowNanos = clock.getElapsedNanos();
       batchStart.accept(nowNanos);
-      wallMillis = clock.getWallMillis();
+      wallMillis = clock.getClusterMillis();
       jobMillis = epoch.jobClock().convertToJobMillis(nowNanos);
     }
     return timestampMillis < 0 ? wallMillis : timestampMillis;

@@ -163,7 +163,7 @@ final class SourceRetrier<T> {
       schedule.blockedOffset = blocked.getHead().getOffset();
       schedule.blockedSinceNanos = startNanos;
       blocked.replaceHead(
-          blocked.getHead().toBuilder().setFirstFailureMillis(clock.getWallMillis()).build());
+          blocked.getHead().toBuilder().setFirstFailureMillis(clock.getClusterMillis()).build());
     }
     HeldRecord head = blocked.getHead();
     boolean doOthersSucceed = mayHold(head, startNanos) && probeLaterRecords(startNanos);
@@ -180,7 +180,7 @@ final class SourceRetrier<T> {
           if (failure == null) {
             if (caller.wasEmitted()) {
               split.addEvent(
-                  caller.getEventTimestamp(), head.getTimestampMillis(), clock.getWallMillis());
+                  caller.getEventTimestamp(), head.getTimestampMillis(), clock.getClusterMillis());
             }
             removeHead();
             return;

@@ -310,6 +310,9 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
   @Override
   protected long processInput() {
     String sourceName = definition.node().name();
+    if (current != null) {
+      current.reportStalls();
+    }
     try {
       // The reader is created before the first attempt, because that can take a second.
       SourceReader openReader = openReader();
@@ -317,6 +320,9 @@ public final class SourceTask<T> extends MailboxTask implements HeldEventHandler
         return continuePrefetch(prefetch, openReader);
       }
       long waitNanos = current == null ? WAIT_FOR_WAKE_UP : current.readRecords(openReader);
+      if (current != null) {
+        current.recordBackpressure();
+      }
       if (warmUp != null && current != null) {
         return Math.min(waitNanos, continueWarmUp(warmUp, openReader));
       }

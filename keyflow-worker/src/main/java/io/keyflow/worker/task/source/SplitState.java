@@ -172,6 +172,15 @@ final class SplitState {
     return watermark == null ? Watermark.NONE : watermark.getMergeableWatermark();
   }
 
+  /**
+   * Returns the time up to which the split has been read in this epoch, or {@code Long.MIN_VALUE}.
+   */
+  long getReadUpToNanos() {
+    return readUpToNanos == Long.MIN_VALUE
+        ? Long.MIN_VALUE
+        : readUpToNanos + SplitLag.END_VALIDITY_NANOS;
+  }
+
   /** Returns the job time up to which the split has been read (K6), or {@code Long.MIN_VALUE}. */
   long getSourceTimeMillis(JobClock jobClock) {
     return readUpToNanos == Long.MIN_VALUE

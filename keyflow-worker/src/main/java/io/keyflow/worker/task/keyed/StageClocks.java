@@ -1,0 +1,223 @@
+package io.keyflow.worker.task.keyed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.protobuf.UnknownFieldSet;
+import io.keyflow.operators.KeyedOperator;
+import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.protocol.manifest.SnapshotTimes;
+import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.runtime.Clock;
+import io.keyflow.worker.shuffle.Barrier;
+import io.keyflow.worker.shuffle.Watermark;
+import io.keyflow.worker.task.JobClock;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The times of one keyed task in one epoch. It gives them to the operator, and records those that a
+ * checkpoint restores.
+ *
+ * <p>Invariants: processing time is the cluster's (T2). Source time, on which TTL runs, passes no
+ * timer that was due before it (T1).
+ *
+ * <p>Thread ownership: the keyed task's thread.
+ */
+final class StageClocks {
+  /**
+   * Smaller corrections of the cluster time are errors of its measurement, and are not followed
+   * backwards.
+   */
+  private static final long MIN_BACKWARD_STEP_MILLIS = 1000;
+
+  /** At the memory limit, each barrier expires at least the keys of this fraction of the TTL. */
+  private static final int EXPIRY_STEPS_PER_TTL = 64;
+
+  /** A barrier's source time, with the times up to which timers were due at its arrival. */
+  private record PendingSourceTime(
+      long sourceMillis, long watermarkMillis, long processingMillis) {}
+
+  private final KeyedOperator operator;
+  private final Clock clock;
+  private final JobClock jobClock;
+  private final TimerGate timerGate;
+  private final @Nullable Duration timeToLive;
+  private final StageWatermark.Builder saved;
+  private long firstJobMillis = JobClock.UNKNOWN_TIME;
+  private long processingMillis;
+  private long dueMillis = Long.MIN_VALUE;
+  private boolean isStateFull;
+  private @Nullable PendingSourceTime pending;
+
+  /** Continues the clocks of {@code plan} in {@code operator}, which has the plan's key groups. */
+  StageClocks(
+      KeyedTask.Definition<?> definition,
+      KeyedOperator operator,
+      KeyedTaskPlan plan,
+      TimerGate timerGate) {
+    this.operator = operator;
+    this.timerGate = timerGate;
+    clock = definition.clock();
+    jobClock = plan.epoch().jobClock();
+    timeToLive = definition.stage().timeToLive();
+    // Merging the tasks' clocks would multiply the fields of earlier releases.
+    saved = plan.clocks().toBuilder().setUnknownFields(UnknownFieldSet.getDefaultInstance());
+    if (saved.hasJobTimeMillis()) {
+      jobClock.startOnce(saved.getJobTimeMillis(), clock.getElapsedNanos());
+    }
+    operator.advanceWatermark(saved.getEventTimeMillis());
+    if (saved.hasMaxExpiredTimeMillis()) {
+      operator.expireKeysUpTo(saved.getMaxExpiredTimeMillis());
+    }
+    operator.advanceSourceTime(saved.getSourceTimeMillis());
+    advanceToPresent(false);
+  }
+
+  /**
+   * Must precede the calls of each step.
+   *
+   * @param newIsStateFull whether input is paused until this worker's state shrinks. Timers and TTL
+   *     then do not wait for the input, which waits for them
+   */
+  void advanceToPresent(boolean newIsStateFull) {
+    isStateFull = newIsStateFull;
+    long clusterMillis = clock.getClusterMillis();
+    if (clusterMillis > processingMillis
+        || clusterMillis <= processingMillis - MIN_BACKWARD_STEP_MILLIS) {
+      processingMillis = clusterMillis;
+    }
+    dueMillis = isStateFull ? processingMillis : timerGate.getDueMillis(processingMillis);
+    operator.advanceProcessingTime(processingMillis, dueMillis);
+    long nowNanos = clock.getElapsedNanos();
+    long jobMillis = jobClock.convertToJobMillis(nowNanos);
+    firstJobMillis = firstJobMillis == JobClock.UNKNOWN_TIME ? jobMillis : firstJobMillis;
+    operator.advanceJobTime(jobMillis);
+    operator.getHeldEvents().advanceTime(nowNanos);
+  }
+
+  long getProcessingMillis() {
+    return processingMillis;
+  }
+
+  /** Returns whether a processing-time timer is overdue, but waits for the input (T1). */
+  boolean isTimerWaitingForInput() {
+    long timerMillis = operator.getNextProcessingTimerMillis();
+    return timerMillis > dueMillis && timerMillis <= processingMillis;
+  }
+
+  long getEventTimeMillis() {
+    return saved.getEventTimeMillis();
+  }
+
+  void advanceEventTime(long watermarkMillis) {
+    if (watermarkMillis > saved.getEventTimeMillis()) {
+      saved.setEventTimeMillis(watermarkMillis);
+      operator.advanceWatermark(watermarkMillis);
+    }
+  }
+
+  /** Returns the greatest watermark at which the output of no event-time timer is late. */
+  long getTimerLimitMillis() {
+    long timerMillis = operator.getNextEventTimerMillis();
+    return timerMillis == Long.MAX_VALUE
+        ? Watermark.NO_TIMER_LIMIT
+        : Math.max(timerMillis, Long.MIN_VALUE + 1) - 1;
+  }
+
+  /**
+   * Takes the times of {@code barrier}, and returns the barrier for later stages. Keys expire only
+   * with {@link #applySourceTime}.
+   */
+  Barrier recordBarrier(Barrier barrier) {
+    long previousJobMillis =
+        saved.hasJobTimeMillis() ? saved.getJobTimeMillis() : JobClock.UNKNOWN_TIME;
+    if (barrier.jobTimeMillis() > previousJobMillis) {
+      saved.setJobTimeMillis(barrier.jobTimeMillis());
+    }
+    long admittedMillis =
+        admitSourceTime(
+            Math.max(barrier.sourceTimeMillis(), selectForcedSourceTime(previousJobMillis)));
+    saved.setSourceTimeMillis(Math.max(saved.getSourceTimeMillis(), admittedMillis));
+    recordExpiredTime();
+    recordDelayedCalls();
+    return barrier.limitSourceTime(admittedMillis);
+  }
+
+  /** Returns the clocks of the latest barrier's snapshot. */
+  StageWatermark getSavedClocks() {
+    return saved.build();
+  }
+
+  /** Directly follows the start of the snapshot. */
+  void applySourceTime() {
+    operator.advanceSourceTime(saved.getSourceTimeMillis());
+  }
+
+  /**
+   * Returns the source time that a full state needs, or {@code Long.MIN_VALUE}. It rises in steps,
+   * so that the oldest keys expire first, and never beyond the job time.
+   */
+  private long selectForcedSourceTime(long previousJobMillis) {
+    if (!isStateFull || timeToLive == null || previousJobMillis == JobClock.UNKNOWN_TIME) {
+      return Long.MIN_VALUE;
+    }
+    long startMillis =
+        saved.getSourceTimeMillis() == Long.MIN_VALUE
+            ? firstJobMillis
+            : saved.getSourceTimeMillis();
+    long stepMillis =
+        Math.max(
+            saved.getJobTimeMillis() - previousJobMillis,
+            MILLISECONDS.convert(timeToLive) / EXPIRY_STEPS_PER_TTL);
+    return Math.min(saved.getJobTimeMillis(), startMillis + stepMillis);
+  }
+
+  /**
+   * Returns the source time to apply at a barrier, or {@code Long.MIN_VALUE}. No key may expire
+   * before a timer that was due earlier, and that could read or write it.
+   */
+  private long admitSourceTime(long sourceMillis) {
+    PendingSourceTime previous = pending;
+    var latest = new PendingSourceTime(sourceMillis, getEventTimeMillis(), processingMillis);
+    if (haveTimersFired(latest.watermarkMillis(), latest.processingMillis())) {
+      pending = null;
+      return sourceMillis;
+    }
+    if (previous != null
+        && !haveTimersFired(previous.watermarkMillis(), previous.processingMillis())) {
+      return Long.MIN_VALUE;
+    }
+    pending = latest;
+    return previous == null ? Long.MIN_VALUE : previous.sourceMillis();
+  }
+
+  private boolean haveTimersFired(long watermarkMillis, long timeMillis) {
+    return getTimerLimitMillis() >= watermarkMillis
+        && operator.getNextProcessingTimerMillis() > timeMillis;
+  }
+
+  /**
+   * A snapshot has expired keys that no sweep has removed yet. A longer TTL must not revive them.
+   */
+  private void recordExpiredTime() {
+    if (timeToLive != null && saved.getSourceTimeMillis() >= MILLISECONDS.convert(timeToLive)) {
+      saved.setMaxExpiredTimeMillis(
+          Math.max(
+              saved.getMaxExpiredTimeMillis(),
+              saved.getSourceTimeMillis() - MILLISECONDS.convert(timeToLive)));
+    }
+  }
+
+  private void recordDelayedCalls() {
+    HeldEvents heldEvents = operator.getHeldEvents();
+    SnapshotTimes.Builder times =
+        SnapshotTimes.newBuilder()
+            .setHasDelayedCalls(
+                !haveTimersFired(getEventTimeMillis(), processingMillis)
+                    || heldEvents.getSizeBytes() > 0);
+    if (heldEvents.getReadUpToLimitMillis() != Long.MAX_VALUE) {
+      times.setHeldReadUpToMillis(heldEvents.getReadUpToLimitMillis());
+    }
+    saved.setSnapshotTimes(times);
+  }
+}

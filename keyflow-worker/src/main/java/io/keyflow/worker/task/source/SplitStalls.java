@@ -1,0 +1,94 @@
+package io.keyflow.worker.task.source;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.keyflow.worker.shuffle.Progress;
+import java.time.Duration;
+import java.util.Arrays;
+
+/**
+ * Selects the splits of one source task for which processing-time timers wait in an epoch (T1). A
+ * split is stalled, and not awaited, while it has not advanced for the maximum delay.
+ *
+ * <p>A reader may deliver one split's whole backlog before another's first record. So no split
+ * stalls while the task reads the backlog with which the epoch has started.
+ *
+ * <p>Thread ownership: the source task's thread. All times are on the monotonic clock.
+ */
+final class SplitStalls {
+  /**
+   * Shorter waits for later tasks count, or a busy job would keep timers waiting for a dead split.
+   */
+  private static final long MIN_EXCLUDED_WAIT_NANOS = 1_000_000_000;
+
+  private static final long NO_WAIT = Long.MAX_VALUE;
+
+  private final long maxDelayNanos;
+  private final long[] offsets;
+  private final long[] readUpToNanos;
+  private final long[] advanceNanos;
+  private long backlogAdvanceNanos;
+
+  /** The time from which the present wait for later tasks is excluded. */
+  private long exclusionStartNanos = NO_WAIT;
+
+  SplitStalls(int splitCount, Duration maxDelay, long nowNanos) {
+    maxDelayNanos = NANOSECONDS.convert(maxDelay);
+    offsets = new long[splitCount];
+    readUpToNanos = new long[splitCount];
+    advanceNanos = new long[splitCount];
+    Arrays.fill(readUpToNanos, Progress.UNKNOWN_TIME);
+    Arrays.fill(advanceNanos, nowNanos);
+    backlogAdvanceNanos = nowNanos;
+  }
+
+  /**
+   * Records the state of one split.
+   *
+   * @param timeNanos the time up to which it has been read, or {@link Progress#UNKNOWN_TIME} until
+   *     it has reached an end that was observed in this epoch
+   * @param hasKnownEnd false if the split's backlog may be endless, so that its records count for
+   *     nothing
+   */
+  void addSample(int index, long offset, long timeNanos, boolean hasKnownEnd, long nowNanos) {
+    boolean hasReadRecords = hasKnownEnd && offset != offsets[index];
+    if (hasReadRecords || timeNanos > readUpToNanos[index]) {
+      advanceNanos[index] = nowNanos;
+    }
+    if (hasReadRecords && readUpToNanos[index] == Progress.UNKNOWN_TIME) {
+      backlogAdvanceNanos = nowNanos;
+    }
+    offsets[index] = offset;
+    readUpToNanos[index] = timeNanos;
+  }
+
+  /**
+   * Excludes the time for which the task has waited, because later tasks or the store were slow.
+   */
+  void beginStep(long nowNanos) {
+    if (nowNanos > exclusionStartNanos) {
+      long durationNanos = nowNanos - exclusionStartNanos;
+      backlogAdvanceNanos += durationNanos;
+      Arrays.setAll(advanceNanos, index -> advanceNanos[index] + durationNanos);
+      exclusionStartNanos = nowNanos;
+    }
+  }
+
+  void endStep(boolean isBackpressured, long nowNanos) {
+    exclusionStartNanos =
+        isBackpressured
+            ? Math.min(exclusionStartNanos, nowNanos + MIN_EXCLUDED_WAIT_NANOS)
+            : NO_WAIT;
+  }
+
+  /** Returns the least time of the splits that are not stalled, or {@link Progress#NO_INPUT}. */
+  long computeReadUpToNanos(long nowNanos) {
+    long minNanos = Progress.NO_INPUT;
+    for (int index = 0; index < offsets.length; index++) {
+      if (nowNanos - Math.max(backlogAdvanceNanos, advanceNanos[index]) < maxDelayNanos) {
+        minNanos = Math.min(minNanos, readUpToNanos[index]);
+      }
+    }
+    return minNanos;
+  }
+}
