@@ -30,6 +30,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [schedules-across-epochs](schedules-across-epochs.md) | Timeouts and retries that continue across handoffs and recoveries |
 | Data plane | [kafka-source](kafka-source.md) | Reading without `KafkaConsumer`, fetch settings, recreated topics and lag |
 | | [position-validation](position-validation.md) | Truncated partitions, edited files, silent brokers and the sizes of input |
+| | [file-identity](file-identity.md) | Renamed, rotated, edited and deleted files: proof or refusal |
 | | [worker-jvm](worker-jvm.md) | Heap size, pauses, compilation and an idle worker |
 | | [aot-cache](aot-cache.md) | Compilation in many small workers, and `keyflow train` |
 | | [memory-limit](memory-limit.md) | The default limit, pausing the input, and records in flight |

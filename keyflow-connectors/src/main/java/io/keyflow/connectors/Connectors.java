@@ -38,13 +38,16 @@ public final class Connectors {
    * a plain path.
    *
    * @param kafkaOptions Kafka client properties: the keys of the {@code kafka} section
+   * @param followsRotation the value of {@code source.follow-rotation}
    * @throws IllegalArgumentException if the URI or an option is invalid
    */
-  public static Source createSource(String uri, Map<String, String> kafkaOptions) {
+  public static Source createSource(
+      String uri, Map<String, String> kafkaOptions, boolean followsRotation) {
     if (uri.startsWith(KAFKA_PREFIX)) {
       return new KafkaSource(parseTopic(uri), kafkaOptions);
     }
-    return new JsonLinesSource(parsePath(uri, "kafka:TOPIC, file:///PATH or a path"));
+    return new JsonLinesSource(
+        parsePath(uri, "kafka:TOPIC, file:///PATH or a path"), followsRotation);
   }
 
   /**

@@ -21,7 +21,9 @@ class UriCredentialsTest {
   void omitsTheSecretOfAMalformedUriFromTheError(String uri) {
     for (BiFunction<String, Map<String, String>, ?> factory :
         List.<BiFunction<String, Map<String, String>, ?>>of(
-            Connectors::createCheckpointStore, Connectors::createSource, Connectors::createSink)) {
+            Connectors::createCheckpointStore,
+            (sourceUri, options) -> Connectors.createSource(sourceUri, options, false),
+            Connectors::createSink)) {
       assertThatThrownBy(() -> factory.apply(uri, Map.of()))
           .isInstanceOf(IllegalArgumentException.class)
           .hasMessageNotContaining("SECRET")

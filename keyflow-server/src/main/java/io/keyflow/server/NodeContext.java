@@ -86,7 +86,12 @@ public record NodeContext(
     var sources = new TreeMap<String, Source>();
     bindings
         .sourceUris()
-        .forEach((name, uri) -> sources.put(name, Connectors.createSource(uri, config.kafka())));
+        .forEach(
+            (name, uri) ->
+                sources.put(
+                    name,
+                    Connectors.createSource(
+                        uri, config.kafka(), config.source().followRotation())));
     job.graph()
         .sources()
         .forEach(

@@ -23,18 +23,6 @@ public interface PositionVerifier extends Closeable {
     }
   }
 
-  /** How the records of a split relate to those that were read up to a position. */
-  enum Match {
-    /** The split starts with those records. */
-    COMPLETE,
-    /** The split has the same data, but some of those records are missing or changed. */
-    INCOMPLETE,
-    /** The split may have the same data or other data. */
-    AMBIGUOUS,
-    /** The split has other data. */
-    NONE
-  }
-
   /** Returns empty if reading can continue at {@code resumePosition} without loss or repetition. */
   Optional<Repair> verifyPosition(ResumePosition resumePosition) throws IOException;
 
@@ -64,46 +52,6 @@ public interface PositionVerifier extends Closeable {
    */
   default OptionalLong findOffsetAt(SplitPosition discovered, Instant time) throws IOException {
     return OptionalLong.empty();
-  }
-
-  /**
-   * Compares the records before {@code read} with split {@code splitId}, for which {@link
-   * Source#identifyData} returns the same name. The split of {@code read} may no longer exist. Each
-   * discovery calls this for the splits that share such a name, so it should read little.
-   */
-  default Match matchSplit(ResumePosition read, String splitId) throws IOException {
-    var moved = new SplitPosition(splitId, read.position().identity(), read.position().offset());
-    return verifyPosition(new ResumePosition(moved, read.fingerprint())).isEmpty()
-        ? Match.COMPLETE
-        : Match.INCOMPLETE;
-  }
-
-  /**
-   * Returns whether the unread split {@code splitId} can be a copy of split {@code originalId}, for
-   * which {@link Source#identifyData} returns the same name. It is not read while that is so.
-   */
-  default boolean mayBeCopy(String splitId, String originalId) throws IOException {
-    return false;
-  }
-
-  /**
-   * Returns whether either split can be an edited copy of the other. It is called if {@link
-   * Source#identifyData} returns the same name for both, if one was renamed from the other's ID, or
-   * if its ID starts with that ID. While that is so, no position moves from one to the other, and
-   * an unread one is not read beside the other.
-   */
-  default boolean mayBeEditedCopy(String splitId, String otherId) throws IOException {
-    return false;
-  }
-
-  /**
-   * Returns whether split {@code splitId} can be an edited copy of split {@code backupId}, if a
-   * rotation has renamed it from {@code formerId}. It is called while the position of {@code
-   * formerId} is about to move to {@code backupId}, and that position stays while it is so.
-   */
-  default boolean mayBeRotatedEdit(String splitId, String formerId, String backupId)
-      throws IOException {
-    return false;
   }
 
   /**

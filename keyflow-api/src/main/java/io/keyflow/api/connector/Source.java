@@ -46,13 +46,4 @@ public interface Source {
   default Optional<String> identifyData(String splitId, String identity) {
     return Optional.empty();
   }
-
-  /**
-   * Returns whether {@code splitId} is the name of a backup. Such a split is read only if it
-   * continues a stored position, because its original may have been read under any name. Performs
-   * no I/O.
-   */
-  default boolean isBackupName(String splitId) {
-    return false;
-  }
 }

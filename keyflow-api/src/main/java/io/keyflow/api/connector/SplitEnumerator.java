@@ -3,6 +3,7 @@ package io.keyflow.api.connector;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** Discovers the splits of a source. Calls never overlap, but may come from different threads. */
 public interface SplitEnumerator extends Closeable {
@@ -18,6 +19,17 @@ public interface SplitEnumerator extends Closeable {
    */
   default String getStartFingerprint(SplitPosition discovered) {
     return "";
+  }
+
+  /**
+   * Compares the splits of the latest {@link #discoverSplits} with stored positions by their
+   * records. A source needs this if a split can be renamed, copied or replaced, so that {@link
+   * Source#identifyData} alone cannot tell which split continues a position. Each discovery calls
+   * it, so it should read little. By default, it returns empty.
+   */
+  default Optional<SplitComparison> compareSplits(List<ResumePosition> positions)
+      throws IOException {
+    return Optional.empty();
   }
 
   /**

@@ -4,12 +4,17 @@ import io.keyflow.api.connector.RecordHandler;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
+import io.keyflow.connectors.file.FileProgress.State;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The read position in one file. The file is opened for each batch, so a directory of any size uses
@@ -20,13 +25,25 @@ import org.jspecify.annotations.Nullable;
  * line.
  */
 final class FileCursor {
+  /** What the cursors of one assignment share. */
+  record Context(
+      Path sourcePath,
+      boolean followsRotation,
+      EditDetector.Budget editDetectionBudget,
+      RenameDetector renameDetector) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(FileCursor.class);
+
   static final int BATCH_BYTES = 256 << 10;
   private static final int REJECTED_PREFIX_BYTES = 1024;
 
   /** A partial line that does not grow for this long is reported. */
   private static final long PARTIAL_LINE_REPORT_NANOS = Duration.ofSeconds(3).toNanos();
 
-  private final Path sourcePath;
+  /** How often a deleted file is checked for its return. */
+  private static final long DELETED_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
+
+  private final Context context;
   private final SplitPosition split;
   private final int splitIndex;
   private final EditDetector editDetector;
@@ -37,6 +54,17 @@ final class FileCursor {
 
   private long position;
   private FileFingerprint fingerprint;
+  private boolean isAtEnd;
+  private State state;
+  private List<Integer> nameChecksums;
+  private boolean hasRecordedName;
+
+  /**
+   * Whether the file is gone after it was read to its end, and was not found under another name.
+   */
+  private boolean isDeleted;
+
+  private long nextDeletedCheckNanos;
   private @Nullable ResumePosition resumePosition;
   private @Nullable IOException failure;
   private long endOffsetNanos = System.nanoTime();
@@ -45,17 +73,21 @@ final class FileCursor {
   private long observedSize = -1;
   private long sizeChangeNanos;
 
-  FileCursor(Path sourcePath, ResumePosition start, int splitIndex, EditDetector.Budget budget)
+  FileCursor(Context context, ResumePosition start, int splitIndex)
       throws SplitUnavailableException {
-    this.sourcePath = sourcePath;
+    this.context = context;
     this.split = start.position();
-    FileFingerprint stored = FileFingerprint.parseFingerprint(start);
+    FileProgress progress = FileProgress.parseProgress(split.splitId(), start.fingerprint());
+    this.isAtEnd = progress.isReadToEnd(split.offset());
+    this.state = progress.state();
+    this.nameChecksums = progress.nameChecksums();
+    FileFingerprint stored = progress.fingerprint();
     boolean isAhead = stored.endOffset() > split.offset();
     this.fingerprint = isAhead ? FileFingerprint.EMPTY : stored;
     this.deliveredFingerprint = isAhead ? stored : FileFingerprint.EMPTY;
     this.catchUpFingerprint =
-        FileFingerprint.parseFingerprint(new ResumePosition(split, start.catchUpFingerprint()));
-    this.editDetector = new EditDetector(budget);
+        FileProgress.parseProgress(split.splitId(), start.catchUpFingerprint()).fingerprint();
+    this.editDetector = new EditDetector(context.editDetectionBudget());
     this.splitIndex = splitIndex;
     this.position = split.offset();
   }
@@ -72,7 +104,10 @@ final class FileCursor {
           fingerprint.endOffset() < Math.min(deliveredFingerprint.endOffset(), BATCH_BYTES)
               ? deliveredFingerprint
               : fingerprint;
-      resumePosition = new ResumePosition(split.withOffset(position), saved.formatFingerprint());
+      resumePosition =
+          new ResumePosition(
+              split.withOffset(position),
+              new FileProgress(saved, isAtEnd, state, nameChecksums).formatProgress());
     }
     return resumePosition;
   }
@@ -80,6 +115,10 @@ final class FileCursor {
   /** Returns what kept the latest {@link #readBatch} from reading further, or null. */
   @Nullable IOException getFailure() {
     return failure;
+  }
+
+  boolean isDeleted() {
+    return isDeleted;
   }
 
   long getDeliveredCount() {
@@ -91,12 +130,12 @@ final class FileCursor {
   }
 
   long getLagAgeNanos() {
-    return System.nanoTime() - endOffsetNanos;
+    return isDeleted ? 0 : System.nanoTime() - endOffsetNanos;
   }
 
   long fetchEndOffset() throws IOException {
     try (JsonLinesFile file = openFile()) {
-      return refreshEndOffset(file);
+      return file == null ? position : refreshEndOffset(file);
     }
   }
 
@@ -116,13 +155,33 @@ final class FileCursor {
    */
   boolean readBatch(RecordHandler handler, long maxBytes) {
     try (JsonLinesFile file = openFile()) {
+      if (file == null) {
+        failure = null;
+        return false;
+      }
       boolean hasProgress = readBatch(file, handler, maxBytes);
+      recordProgress(
+          fingerprint.endOffset() == knownEndOffset && !file.hasPartialLine(knownEndOffset),
+          State.INTACT);
+      if (!hasRecordedName) {
+        hasRecordedName = true;
+        nameChecksums = FileProgress.addName(nameChecksums, split.splitId());
+        resumePosition = null;
+      }
       failure = findPartialLine(file);
       return hasProgress;
     } catch (IOException e) {
       failure = e;
       knownEndOffset = -1;
       return false;
+    }
+  }
+
+  private void recordProgress(boolean newIsAtEnd, State newState) {
+    if (isAtEnd != newIsAtEnd || state != newState) {
+      isAtEnd = newIsAtEnd;
+      state = newState;
+      resumePosition = null;
     }
   }
 
@@ -146,14 +205,22 @@ final class FileCursor {
     long batchEnd = Math.min(endOffset, fingerprint.endOffset() + BATCH_BYTES);
     byte[] batch = file.readRange(batchStart, batchEnd);
     if (!fingerprint.matchesTail(batch) || editDetector.isEdited(file, fingerprint)) {
-      throw createUnavailableError(
+      throw recordChange(
           "the lines at offsets 0 to %d were edited after they were read"
               .formatted(fingerprint.endOffset() - 1));
     }
-    requireUnreadLines(file, deliveredFingerprint);
-    requireUnreadLines(file, catchUpFingerprint);
+    if (lacksUnreadLines(file, deliveredFingerprint)) {
+      throw recordChange(
+          "it was changed before offset %d while those lines waited to be processed"
+              .formatted(deliveredFingerprint.endOffset()));
+    }
+    if (lacksUnreadLines(file, catchUpFingerprint)) {
+      throw createUnavailableError(
+          "it no longer has the lines up to offset %d, which were read before a recovery. Restore the file"
+              .formatted(catchUpFingerprint.endOffset() - 1));
+    }
     FileFingerprint verified = editDetector.getVerifiedFingerprint();
-    if (verified != null && fingerprint.isFormatV1()) {
+    if (verified != null && !fingerprint.withPrefixesOf(verified).equals(fingerprint)) {
       fingerprint = fingerprint.withPrefixesOf(verified);
       resumePosition = null;
     }
@@ -169,12 +236,9 @@ final class FileCursor {
     return true;
   }
 
-  private void requireUnreadLines(JsonLinesFile file, FileFingerprint expected) throws IOException {
-    if (position < expected.endOffset() && !expected.matchesTail(file)) {
-      throw createUnavailableError(
-          "it no longer has the lines up to offset %d, which were read before a recovery or a retry"
-              .formatted(expected.endOffset() - 1));
-    }
+  private boolean lacksUnreadLines(JsonLinesFile file, FileFingerprint expected)
+      throws IOException {
+    return position < expected.endOffset() && !expected.matchesTail(file);
   }
 
   /** Delivers the lines of {@code batch} from the position. Blank lines only advance it. */
@@ -226,31 +290,103 @@ final class FileCursor {
   }
 
   private long refreshEndOffset(JsonLinesFile file) throws IOException {
-    if (file.getSize() < position) {
-      throw createUnavailableError("it was truncated to " + file.getSize() + " bytes");
-    }
-    if (!file.computeIdentity().equals(Optional.of(split.identity()))) {
-      throw createUnavailableError("its first line has changed");
-    }
+    requireSameFile(file);
     knownEndOffset =
         file.getSize() == position ? position : Math.max(position, file.findReadableEnd());
     return knownEndOffset;
   }
 
-  private JsonLinesFile openFile() throws IOException {
-    try {
-      long openNanos = System.nanoTime();
-      JsonLinesFile file = JsonLinesFile.openSplit(sourcePath, split.splitId());
-      endOffsetNanos = openNanos;
-      return file;
-    } catch (NoSuchFileException _) {
-      throw createUnavailableError("it does not exist on this worker");
+  private void requireSameFile(JsonLinesFile file) throws IOException {
+    if (file.getSize() < position) {
+      throw recordChange("it was truncated to " + file.getSize() + " bytes");
     }
+    if (!file.computeIdentity().equals(Optional.of(split.identity()))) {
+      throw recordChange("its first line has changed");
+    }
+    // The next rotation gives this name to another file, and a shared first line proves nothing.
+    if (isAtEnd
+        && file.getSize() > position
+        && nameChecksums.size() > 1
+        && new FileProgress(fingerprint, true, state, nameChecksums)
+            .hasEndedAfterRename(split.splitId(), position)
+        && file.findSecondLineStart() >= position
+        && file.findSecondLineStart() < file.getSize()) {
+      throw recordChange("it had one line after it was renamed, and may be another file now");
+    }
+  }
+
+  /** Returns null if the file was deleted or emptied after it had been read to its end. */
+  private @Nullable JsonLinesFile openFile() throws IOException {
+    long openNanos = System.nanoTime();
+    if (isDeleted && openNanos - nextDeletedCheckNanos < 0) {
+      return null;
+    }
+    JsonLinesFile file;
+    try {
+      file = JsonLinesFile.openSplit(context.sourcePath(), split.splitId());
+    } catch (NoSuchFileException _) {
+      acceptDeletion("it does not exist on this worker");
+      return null;
+    }
+    if (file.getSize() == 0) {
+      file.close();
+      if (!context.followsRotation() && state != State.DELETED) {
+        recordProgress(isAtEnd, State.CHANGED);
+      }
+      acceptDeletion("it was truncated to 0 bytes");
+      return null;
+    }
+    isDeleted = false;
+    endOffsetNanos = openNanos;
+    return file;
+  }
+
+  /** Throws unless all that the file was seen to have is read, and no other file has it. */
+  private void acceptDeletion(String cause) throws IOException {
+    if (!isDeleted) {
+      if (state == State.CHANGED && !context.followsRotation()) {
+        throw createUnavailableError(
+            cause + ", and is not known to have ended unchanged. Restore the file");
+      }
+      if (!isAtEnd
+          || catchUpFingerprint.endOffset() > position
+          || !Files.exists(context.sourcePath())) {
+        throw createUnavailableError(cause + ", and may have had further lines. Restore the file");
+      }
+      boolean isNewlyMissing = state != State.DELETED;
+      recordProgress(true, State.DELETED);
+      Optional<String> newName =
+          context.renameDetector().findNewName(split.splitId(), split.identity(), fingerprint);
+      if (newName.isPresent()) {
+        throw new IOException(
+            "File '%s' of source %s waits until its position has moved to '%s'"
+                .formatted(split.splitId(), context.sourcePath(), newName.get()));
+      }
+      if (isNewlyMissing) {
+        LOG.info(
+            "File '{}' of source {} is gone after it was read to its last known end, at offset {}",
+            split.splitId(),
+            context.sourcePath(),
+            position);
+      }
+    }
+    isDeleted = true;
+    knownEndOffset = position;
+    nextDeletedCheckNanos = System.nanoTime() + DELETED_CHECK_NANOS;
+  }
+
+  /** The checkpoint keeps the change, so that a later rename is not taken for a deletion. */
+  private SplitUnavailableException recordChange(String cause) {
+    recordProgress(isAtEnd, State.CHANGED);
+    return createUnavailableError(
+        cause
+            + (context.followsRotation() ? ". Unless it was rotated, restore" : ". Restore")
+            + " the file, or give the byte offset of its next line with `keyflow restore --positions FILE`");
   }
 
   private SplitUnavailableException createUnavailableError(String cause) {
     return new SplitUnavailableException(
-        "Cannot read file '%s' of source %s from offset %d: %s. Restore the file; input files may only be appended to"
-            .formatted(split.splitId(), sourcePath, position, cause));
+        "Cannot read file '%s' of source %s from offset %d: %s"
+            .formatted(split.splitId(), context.sourcePath(), position, cause));
   }
 }

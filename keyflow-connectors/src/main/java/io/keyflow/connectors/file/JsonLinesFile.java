@@ -87,11 +87,6 @@ final class JsonLinesFile implements Closeable {
     return findByte(startOffset, value -> value == '\n');
   }
 
-  /** Returns whether any line that is not blank follows the first such line. */
-  boolean hasSeveralLines() throws IOException {
-    return findSecondLineStart() < size;
-  }
-
   /** Returns the offset of the second line that is not blank, or the file size. */
   long findSecondLineStart() throws IOException {
     return findNonBlank(findLineEnd(findNonBlank(findContentStart())));
@@ -129,18 +124,6 @@ final class JsonLinesFile implements Closeable {
         UUID.nameUUIDFromBytes(
                 readRange(startOffset, Math.min(endOffset, startOffset + SCAN_BYTES)))
             .toString());
-  }
-
-  /** Returns whether the shorter of the two files equals the start of the other. */
-  boolean hasSameStart(JsonLinesFile other) throws IOException {
-    long commonSize = Math.min(size, other.size);
-    for (long start = 0; start < commonSize; start += FileFingerprint.STEP_BYTES) {
-      long end = Math.min(commonSize, start + FileFingerprint.STEP_BYTES);
-      if (!Arrays.equals(readRange(start, end), other.readRange(start, end))) {
-        return false;
-      }
-    }
-    return true;
   }
 
   byte[] readRange(long startOffset, long endOffset) throws IOException {

@@ -24,13 +24,15 @@ final class JsonLinesReader implements SourceReader {
   private static final int MAX_POLLED_FILE_COUNT = 64;
 
   private final Path sourcePath;
+  private final boolean followsRotation;
   private final Semaphore wakeUpSignal = new Semaphore(0);
   private final EditDetector.Budget editDetectionBudget = new EditDetector.Budget();
   private List<FileCursor> cursors = List.of();
   private int nextCursorIndex;
   private long maxPollBytes = Long.MAX_VALUE;
 
-  JsonLinesReader(Path sourcePath) {
+  JsonLinesReader(Path sourcePath, boolean followsRotation) {
+    this.followsRotation = followsRotation;
     this.sourcePath = sourcePath;
   }
 
@@ -42,8 +44,11 @@ final class JsonLinesReader implements SourceReader {
   @Override
   public void resumeSplits(List<ResumePosition> splits) throws IOException {
     List<FileCursor> newCursors = new ArrayList<>();
+    var shared =
+        new FileCursor.Context(
+            sourcePath, followsRotation, editDetectionBudget, new RenameDetector(sourcePath));
     for (ResumePosition split : splits) {
-      newCursors.add(new FileCursor(sourcePath, split, newCursors.size(), editDetectionBudget));
+      newCursors.add(new FileCursor(shared, split, newCursors.size()));
     }
     cursors = newCursors;
     nextCursorIndex = 0;
@@ -115,6 +120,11 @@ final class JsonLinesReader implements SourceReader {
   @Override
   public @Nullable IOException getSplitFailure(int splitIndex) {
     return cursors.get(splitIndex).getFailure();
+  }
+
+  @Override
+  public boolean isSplitDeleted(int splitIndex) {
+    return cursors.get(splitIndex).isDeleted();
   }
 
   @Override

@@ -2,26 +2,29 @@ package io.keyflow.connectors.file;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.connector.PositionVerifier.Repair;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.connectors.CollectingHandler;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Edits lines that were already read, under a running reader and before a recovery. */
 @Timeout(60)
@@ -37,7 +40,7 @@ class FileEditTest {
     "5, '[2,2]', false", "5, '[]', true", "5, '[7]', false", "5, '[7]', true",
     "300000, '[2,2]', true", "300000, '[]', false", "300000, '[7]', false", "300000, '[7]', true"
   })
-  void reportsAnEditAndContinuesAfterTheLastReadLineOnceItIsAccepted(
+  void reportsAnEditAndContinuesAtTheOffsetThatAnOperatorGives(
       int lineCount, String replacement, boolean isRecovery) throws IOException {
     String content = readNumberedLines(lineCount);
 
@@ -48,13 +51,8 @@ class FileEditTest {
 
     assertEditReported();
     Files.writeString(file, "[\"new\"]\n", StandardOpenOption.APPEND);
-    Repair repair = findRepair();
-    int expectedOffset = content.length() + replacement.length() - "[2]".length();
-    assertThat(repair.description())
-        .contains(
-            "offsets 0 to %d were read".formatted(content.length() - 1),
-            "continues at offset %d, after the last line".formatted(expectedOffset));
-    reader.assignSplits(List.of(repair.position()));
+    assertThat(findRepair().requiresPosition()).isTrue();
+    resumeAtOffset(content.length() + replacement.length() - "[2]".length());
     assertThat(readToEnd()).containsExactly("[\"new\"]");
   }
 
@@ -65,8 +63,7 @@ class FileEditTest {
     Files.writeString(file, "[0]\n[100]\n[200]\n[300]\n");
 
     assertEditReported();
-    assertThat(findRepair().description())
-        .contains("offsets 0 to 15 of the present file are not read", "was read is gone");
+    assertThat(findRepair().description()).contains("edited before offset 12");
   }
 
   @Test
@@ -113,7 +110,7 @@ class FileEditTest {
 
   @ParameterizedTest
   @CsvSource({"0, '[2,2]'", "8, '[2,2]'", "8, '[7]'", "8, ''"})
-  void continuesAtABlockingRecordOnceItsEditIsAccepted(int offset, String replacement)
+  void continuesAtABlockingRecordOnceItsPositionIsGiven(int offset, String replacement)
       throws IOException {
     String content = readNumberedLines(5);
     ResumePosition end = reader.getResumePosition(0);
@@ -125,74 +122,84 @@ class FileEditTest {
     resumeOnNewReader(blocked);
 
     assertEditReported();
-    reader.assignSplits(List.of(findRepair().position()));
+    assertThat(findRepair().requiresPosition()).isTrue();
+    resumeAtOffset(offset);
     assertThat(readToEnd())
         .isEqualTo(edited.substring(offset).lines().filter(line -> !line.isEmpty()).toList());
   }
 
-  /** Only a prefix checksum, the tail checksum or a line boundary locates each of these edits. */
+  /** Lines of equal length keep the blocked offset at the start of a line, but of another one. */
   @ParameterizedTest
-  @CsvSource({
-    "5, '[7]', 1000",
-    "5, '', 1000",
-    "5, '[5]\\n[1234]', 1000",
-    "3000, '', 10",
-    "3000, '[3]', 3000"
-  })
-  void continuesAtABlockingRecordOnceAnEditOfAnEarlierLineIsAccepted(
-      int editedLineIndex, String replacement, int waitingCount) throws IOException {
-    String content = readNumberedLines(6000 + waitingCount);
-    ResumePosition end = reader.getResumePosition(0);
-    int offset = content.indexOf("[6000]");
-
-    Files.writeString(
-        file,
-        content.replace(
-            "[" + editedLineIndex + "]\n",
-            replacement.isEmpty() ? "" : replacement.translateEscapes() + "\n"));
-    Repair repair =
-        source
-            .createPositionVerifier()
-            .verifyPosition(
-                new ResumePosition(end.position().withOffset(offset), end.fingerprint()))
-            .orElseThrow();
-
-    assertThat(repair.position().offset()).isEqualTo(Files.readString(file).indexOf("[6000]"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1", "3000"})
-  void skipsNoWaitingLineOnceTheDeletionOfAppliedLinesAndTheBlockingOneIsAccepted(int keptCount)
+  @CsvSource({"5, '[7]'", "5, ''", "3000, '[3]'", "5990, ''", "6000, ''"})
+  void guessesNoPositionAfterAnEditOfABlockedFile(int editedLineIndex, String replacement)
       throws IOException {
-    String content = readNumberedLines(6100);
-    ResumePosition end = reader.getResumePosition(0);
-    var blocked =
-        new ResumePosition(end.position().withOffset(content.indexOf("[6000]")), end.fingerprint());
-    String keptLines =
-        content.substring(0, content.indexOf("[" + keptCount + "]"))
-            + "[12345678]\n".repeat(keptCount / 3000);
-
-    Files.writeString(file, keptLines + content.substring(content.indexOf("[6001]")));
-    Repair repair = source.createPositionVerifier().verifyPosition(blocked).orElseThrow();
-
-    assertThat(repair.position().offset())
-        .isBetween(keptLines.length() - 11L, (long) keptLines.length());
-  }
-
-  @Test
-  @ExpectedFailure(bug = "blocked-file-edit-shifts-lines", message = "offset of the blocking line")
-  void continuesAtABlockingRecordOnceTheDeletionOfANearbyLineIsAccepted() throws IOException {
     String content = readNumberedLines(6010);
     ResumePosition end = reader.getResumePosition(0);
     var blocked =
         new ResumePosition(end.position().withOffset(content.indexOf("[6000]")), end.fingerprint());
 
-    Files.writeString(file, content.replace("[5990]\n", ""));
-    Repair repair = source.createPositionVerifier().verifyPosition(blocked).orElseThrow();
+    Files.writeString(
+        file,
+        content.replace(
+            "[" + editedLineIndex + "]\n", replacement.isEmpty() ? "" : replacement + "\n"));
 
-    assertThat(repair.position().offset())
-        .as("offset of the blocking line")
-        .isEqualTo(Files.readString(file).indexOf("[6000]"));
+    assertThat(
+            source
+                .createPositionVerifier()
+                .verifyPosition(blocked)
+                .orElseThrow()
+                .requiresPosition())
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-1, from 0 to 13", "1, such as 3", "4, such as 8", "14, from 0 to 13"})
+  void refusesAnOffsetThatIsNotTheStartOfALine(long offset, String expectedMessage)
+      throws IOException {
+    readNumberedLines(1);
+    Files.writeString(file, "\uFEFF[0]\r\n[1]\r\n[2");
+
+    assertThatThrownBy(() -> resumeAtOffset(offset))
+        .isInstanceOf(SplitUnavailableException.class)
+        .hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 3", "3, 3", "8, 2", "13, 1", "16, 0"})
+  void acceptsEachLineStartOfAFileWithAByteOrderMarkAndNoFinalNewline(long offset, int lineCount)
+      throws IOException {
+    readNumberedLines(1);
+    Files.writeString(file, "\uFEFF[0]\r\n[1]\r\n[2]");
+
+    resumeAtOffset(offset);
+
+    assertThat(readToEnd()).hasSize(lineCount);
+  }
+
+  /** Released readers stored these fingerprints for the lines [0] to [2999]. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "v1 end=19890 head=abfd47c213231faa tail=90f17313 line=107356c7",
+        "v2 end=19890 head=abfd47c213231faa tail=90f17313 line=107356c7 prefixes=087df06491583d3357f4e751da82ce5964f1de074f5f0810b4a156cf722a63c01a3f7453"
+      })
+  void continuesAtAPositionOfAnEarlierRelease(String fingerprint) throws IOException {
+    String content = readNumberedLines(3000);
+    var stored =
+        new ResumePosition(
+            new SplitPosition(
+                "input.jsonl", "8d5162ca-104f-37e7-9fe8-0fd92bb657fb", content.length()),
+            fingerprint);
+    Files.writeString(file, "[3000]\n", StandardOpenOption.APPEND);
+
+    SplitEnumerator enumerator = source.createEnumerator();
+    assertThat(enumerator.discoverSplits()).hasSize(1);
+    assertThat(enumerator.compareSplits(List.of(stored)).orElseThrow().splitIdsByPosition())
+        .isEqualTo(Map.of(0, "input.jsonl"));
+    assertThat(source.createPositionVerifier().verifyPosition(stored)).isEmpty();
+    resumeOnNewReader(stored);
+    assertThat(readToEnd()).containsExactly("[3000]");
   }
 
   @Test
@@ -212,7 +219,8 @@ class FileEditTest {
 
   private static ResumePosition convertToFormatV1(ResumePosition position) {
     return new ResumePosition(
-        position.position(), position.fingerprint().replaceFirst("v2(.*) prefixes=.*", "v1$1"));
+        position.position(),
+        position.fingerprint().replaceFirst("v3(.*) prefixes=.*", "v1$1 line=0"));
   }
 
   private String readNumberedLines(int lineCount) throws IOException {
@@ -228,6 +236,11 @@ class FileEditTest {
   private void resumeOnNewReader(ResumePosition position) throws IOException {
     reader = source.createReader();
     reader.resumeSplits(List.of(position));
+  }
+
+  private void resumeAtOffset(long offset) throws IOException {
+    SplitPosition discovered = source.createEnumerator().discoverSplits().getFirst();
+    resumeOnNewReader(source.createPositionVerifier().resolveOffset(discovered, offset));
   }
 
   private List<String> readToEnd() throws IOException {

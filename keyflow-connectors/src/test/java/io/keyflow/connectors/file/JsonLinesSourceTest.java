@@ -188,6 +188,7 @@ class JsonLinesSourceTest {
     assertThat(enumerator.isPrefixOf(splits.getFirst(), splits.getLast())).isTrue();
     assertThat(enumerator.isPrefixOf(splits.getLast(), splits.getFirst())).isFalse();
     appendText("a.jsonl", "[2]\n");
+    splits = enumerator.discoverSplits();
     assertThat(enumerator.isPrefixOf(splits.getFirst(), splits.getLast())).isFalse();
   }
 

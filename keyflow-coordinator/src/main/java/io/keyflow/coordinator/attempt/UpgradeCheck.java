@@ -4,7 +4,7 @@ import io.keyflow.coordinator.config.JobDeployment;
 import io.keyflow.coordinator.leader.BlockingCaller;
 import io.keyflow.coordinator.leader.LeaderContext;
 import io.keyflow.coordinator.metadata.MetadataQueries;
-import io.keyflow.coordinator.source.ContentMatch;
+import io.keyflow.coordinator.source.ComparedSplits;
 import io.keyflow.coordinator.source.SplitDiscovery;
 import io.keyflow.coordinator.source.SplitMatch;
 import io.keyflow.coordinator.status.WaitReason;
@@ -94,7 +94,7 @@ final class UpgradeCheck {
 
   private Result checkInput() {
     List<SplitPosition> discovered = new ArrayList<>();
-    List<ContentMatch> contentMatches = new ArrayList<>();
+    List<ComparedSplits> comparisons = new ArrayList<>();
     Map<SplitId, Long> firstOffsets = new HashMap<>();
     for (SplitDiscovery discovery : discoveries) {
       if (discovery.getDiscoveredSplits().isEmpty()) {
@@ -102,14 +102,14 @@ final class UpgradeCheck {
       }
       discovered.addAll(discovery.getDiscoveredSplits().get());
       firstOffsets.putAll(discovery.getFirstOffsets());
-      discovery.getContentMatch().ifPresent(contentMatches::add);
+      discovery.getComparedSplits().ifPresent(comparisons::add);
     }
     var match =
         new SplitMatch(
             context.getMetadata().getInput().getSplitsList(),
             deployment.sources(),
             discovered,
-            contentMatches);
+            comparisons);
     for (SplitPosition position :
         MetadataQueries.applySplitChanges(context.getMetadata().getInput(), match.getChanges())
             .getSplitsList()) {

@@ -334,15 +334,20 @@ public final class Membership implements LeaderComponent {
             };
         reasons.add(
             new WaitReason(
-                code, member.getName(), condition.getMessage() + getCorrectiveAction(code)));
+                code,
+                member.getName(),
+                condition.getMessage() + getCorrectiveAction(code, condition.getMessage())));
       }
     }
   }
 
-  private static String getCorrectiveAction(WaitReason.Code code) {
+  private static String getCorrectiveAction(WaitReason.Code code, String message) {
     return switch (code) {
+      // A connector that needs another command names it.
       case SOURCE_DATA_LOST ->
-          ". To continue without that input, run `keyflow restore --skip-missing-input`.";
+          message.contains("`keyflow restore")
+              ? ""
+              : ". To continue without that input, run `keyflow restore --skip-missing-input`.";
       case CHECKPOINT_UNREADABLE ->
           ". If the store cannot be repaired, run `keyflow restore` with an earlier --checkpoint or a savepoint.";
       default -> "";

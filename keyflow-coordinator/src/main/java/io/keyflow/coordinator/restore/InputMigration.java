@@ -2,7 +2,7 @@ package io.keyflow.coordinator.restore;
 
 import io.keyflow.api.connector.Source;
 import io.keyflow.coordinator.metadata.MetadataQueries;
-import io.keyflow.coordinator.source.ContentMatch;
+import io.keyflow.coordinator.source.ComparedSplits;
 import io.keyflow.coordinator.source.SourceEnumerator;
 import io.keyflow.coordinator.source.SplitMatch;
 import io.keyflow.protocol.manifest.InputPosition;
@@ -17,6 +17,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,10 +32,21 @@ final class InputMigration {
    */
   static InputRepair planInput(
       Manifest manifest, InputPosition previous, Map<String, Source> sources) throws IOException {
+    return planInput(manifest, previous, sources, _ -> true);
+  }
+
+  /** {@code keepsEnded} selects the splits that were read and deleted, but count as no loss. */
+  static InputRepair planInput(
+      Manifest manifest,
+      InputPosition previous,
+      Map<String, Source> sources,
+      Predicate<SplitPosition> keepsEnded)
+      throws IOException {
     List<SplitPosition> stored = manifest.getInput().getSplitsList();
-    List<SplitPosition> discovered = discoverSplits(sources);
-    List<ContentMatch> contentMatches = compareSources(stored, discovered, sources);
-    SplitMatch match = matchSplits(stored, contentMatches, sources);
+    List<ComparedSplits> comparisons = compareSources(stored, sources);
+    List<SplitPosition> discovered =
+        comparisons.stream().flatMap(compared -> compared.getDiscoveredSplits().stream()).toList();
+    SplitMatch match = matchSplits(stored, comparisons, sources);
     Set<SplitId> conflictingIds = match.getConflictingIds();
     List<SplitPosition> kept =
         stored.stream().filter(position -> !conflictingIds.contains(position.getId())).toList();
@@ -52,13 +64,21 @@ final class InputMigration {
                 Collectors.partitioningBy(
                     position -> sources.containsKey(position.getId().getSource())));
 
+    Set<SplitId> endedIds = match.getEndedIds();
+    Map<Boolean, List<SplitPosition>> positionsByHasEnded =
+        positionsByIsRead.getOrDefault(true, List.of()).stream()
+            .collect(
+                Collectors.partitioningBy(
+                    position -> endedIds.contains(position.getId()) && keepsEnded.test(position)));
+
     InputRepair repair =
         InputRepair.planRepair(
-            replaceSplits(manifest, positionsByIsRead.getOrDefault(true, List.of())), sources);
-    List<SplitPosition> positions = new ArrayList<>(repair.manifest().getInput().getSplitsList());
+            replaceSplits(manifest, positionsByHasEnded.getOrDefault(false, List.of())), sources);
+    List<SplitPosition> positions =
+        new ArrayList<>(positionsByHasEnded.getOrDefault(true, List.of()));
+    positions.addAll(repair.manifest().getInput().getSplitsList());
 
     List<String> descriptions = new ArrayList<>(match.getConflicts());
-    contentMatches.forEach(content -> descriptions.addAll(content.describeBackups()));
     List<SplitPosition> droppedSplits = new ArrayList<>(repair.droppedSplits());
     stored.stream()
         .filter(position -> conflictingIds.contains(position.getId()))
@@ -97,31 +117,25 @@ final class InputMigration {
   static InputPosition movePositions(InputPosition input, Map<String, Source> sources)
       throws IOException {
     List<SplitPosition> stored = input.getSplitsList();
-    SplitMatch match =
-        matchSplits(stored, compareSources(stored, discoverSplits(sources), sources), sources);
+    SplitMatch match = matchSplits(stored, compareSources(stored, sources), sources);
     return MetadataQueries.applySplitChanges(
         input, match.getChanges().toBuilder().clearAdded().build());
   }
 
-  private static List<ContentMatch> compareSources(
-      List<SplitPosition> stored, List<SplitPosition> discovered, Map<String, Source> sources)
-      throws IOException {
-    List<ContentMatch> contentMatches = new ArrayList<>();
+  private static List<ComparedSplits> compareSources(
+      List<SplitPosition> stored, Map<String, Source> sources) throws IOException {
+    List<ComparedSplits> comparisons = new ArrayList<>();
     for (String sourceName : sources.keySet()) {
-      contentMatches.add(
-          ContentMatch.compareSplits(
-              sources, sourceName, stored, selectSource(discovered, sourceName)));
+      comparisons.add(ComparedSplits.listSplits(sources, sourceName, stored));
     }
-    return contentMatches;
+    return comparisons;
   }
 
   private static SplitMatch matchSplits(
-      List<SplitPosition> stored, List<ContentMatch> contentMatches, Map<String, Source> sources) {
-    List<SplitPosition> identified =
-        contentMatches.stream()
-            .flatMap(content -> content.listRestorableSplits().stream())
-            .toList();
-    return new SplitMatch(stored, sources, identified, contentMatches);
+      List<SplitPosition> stored, List<ComparedSplits> comparisons, Map<String, Source> sources) {
+    List<SplitPosition> restorable =
+        comparisons.stream().flatMap(compared -> compared.listRestorableSplits().stream()).toList();
+    return new SplitMatch(stored, sources, restorable, comparisons);
   }
 
   /** Returns the splits of all sources, with their start offsets. Blocks. */
@@ -192,7 +206,8 @@ final class InputMigration {
     }
     Set<String> storedSources =
         storedIds.stream().map(SplitId::getSource).collect(Collectors.toSet());
-    Set<SplitId> droppedIds = new HashSet<>(ReplacedPositions.listDroppedIds(previous, sources));
+    Set<SplitId> droppedIds =
+        new HashSet<>(ReplacedPositions.listDroppedIds(previous, stored, sources));
     droppedIds.removeAll(storedIds);
     return previous.getSplitsList().stream()
         .filter(
@@ -210,10 +225,6 @@ final class InputMigration {
                 "source %s, split %s: it was read after the checkpoint, and no longer exists"
                     .formatted(split.getId().getSource(), split.getId().getSplit()))
         .toList();
-  }
-
-  private static List<SplitPosition> selectSource(List<SplitPosition> splits, String sourceName) {
-    return splits.stream().filter(split -> split.getId().getSource().equals(sourceName)).toList();
   }
 
   private static String describeStart(SplitPosition split) {

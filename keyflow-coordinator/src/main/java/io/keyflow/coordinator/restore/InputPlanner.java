@@ -49,7 +49,7 @@ final class InputPlanner {
     return plan.planEmptyInput(
         manifest,
         starts,
-        callSources(() -> ReplacedPositions.listDroppedIds(plan.previous(), sources)));
+        callSources(() -> ReplacedPositions.listDroppedIds(plan.previous(), List.of(), sources)));
   }
 
   private InputPlan replacePositions(Manifest manifest) throws IOException {
@@ -95,7 +95,8 @@ final class InputPlanner {
             .repair()
             .addSkippedInput(
                 Truncation.listTruncations(
-                        partitions, ReplacedPositions.repairPositions(partitions, sources))
+                        partitions,
+                        ReplacedPositions.repairPositions(partitions, List.of(), sources))
                     .stream()
                     .map(Truncation::describeLoss)
                     .toList()));

@@ -18,8 +18,12 @@ import java.util.stream.Collectors;
 final class ReplacedPositions {
   private ReplacedPositions() {}
 
-  /** Moves {@code replaced} to the splits' present names, and to offsets that still exist. */
-  static InputRepair repairPositions(InputPosition replaced, Map<String, Source> sources)
+  /**
+   * Moves {@code replaced} to the splits' present names, and to offsets that still exist. A split
+   * that was read and deleted is dropped, unless a {@code restored} position is at its end too.
+   */
+  static InputRepair repairPositions(
+      InputPosition replaced, List<SplitPosition> restored, Map<String, Source> sources)
       throws IOException {
     Manifest manifest = Manifest.newBuilder().setInput(replaced).build();
     if (replaced.getSplitsCount() == 0) {
@@ -29,8 +33,14 @@ final class ReplacedPositions {
         replaced.getSplitsList().stream()
             .map(ReplacedPositions::reduceToOffset)
             .collect(Collectors.toSet());
+    Set<SplitPosition> restoredOffsets =
+        restored.stream().map(ReplacedPositions::reduceToOffset).collect(Collectors.toSet());
     InputRepair repair =
-        InputMigration.planInput(manifest, InputPosition.getDefaultInstance(), sources);
+        InputMigration.planInput(
+            manifest,
+            InputPosition.getDefaultInstance(),
+            sources,
+            ended -> restoredOffsets.contains(reduceToOffset(ended)));
     Manifest.Builder repaired = repair.manifest().toBuilder();
     for (SplitPosition.Builder position : repaired.getInputBuilder().getSplitsBuilderList()) {
       if (!originals.contains(reduceToOffset(position.build()))) {
@@ -96,9 +106,10 @@ final class ReplacedPositions {
   /**
    * Files with the same first line share an identity, so only their content tells which is gone.
    */
-  static Set<SplitId> listDroppedIds(InputPosition replaced, Map<String, Source> sources)
+  static Set<SplitId> listDroppedIds(
+      InputPosition replaced, List<SplitPosition> restored, Map<String, Source> sources)
       throws IOException {
-    return repairPositions(replaced, sources).droppedSplits().stream()
+    return repairPositions(replaced, restored, sources).droppedSplits().stream()
         .map(SplitPosition::getId)
         .filter(id -> sources.containsKey(id.getSource()))
         .collect(Collectors.toSet());

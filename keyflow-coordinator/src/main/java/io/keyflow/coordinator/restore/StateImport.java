@@ -166,7 +166,8 @@ final class StateImport implements CheckpointImporter {
             && !SavepointMarkers.isMarkerMissing(store, restored),
         replacedInput,
         restore.rereadsInput()
-            ? ReplacedPositions.repairPositions(replacedInput, sources)
+            ? ReplacedPositions.repairPositions(
+                replacedInput, input.repair().manifest().getInput().getSplitsList(), sources)
             : input.repair(),
         restore
             .droppedSplits()

@@ -1,5 +1,7 @@
 package io.keyflow.coordinator.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.coordinator.metadata.MetadataQueries;
@@ -27,34 +29,42 @@ public final class SourceEnumerator {
   private static final Logger LOG = LoggerFactory.getLogger(SourceEnumerator.class);
 
   private final String sourceName;
-  private final Source source;
+  private final Map<String, Source> sources;
   private @Nullable SplitEnumerator enumerator;
   private List<SplitPosition> reportedPositions = List.of();
   private boolean isClosed;
 
-  SourceEnumerator(String sourceName, Source source) {
+  SourceEnumerator(String sourceName, Map<String, Source> sources) {
     this.sourceName = sourceName;
-    this.source = source;
+    this.sources = sources;
   }
 
   /**
-   * Returns every existing split with its start offset, and reports {@code checkpointed} to lag
-   * monitors if this cluster owns its store.
+   * Compares every existing split with the {@code compared} positions, and reports {@code
+   * checkpointed} to lag monitors if this cluster owns its store.
    */
-  synchronized List<SplitPosition> synchronizeSplits(
-      String clusterId, InputPosition checkpointed, boolean isStoreOwner) throws IOException {
+  synchronized ComparedSplits synchronizeSplits(
+      String clusterId,
+      InputPosition checkpointed,
+      List<SplitPosition> compared,
+      boolean isStoreOwner)
+      throws IOException {
     if (isClosed) {
-      return List.of();
+      throw new IOException("The enumerator of source %s is closed".formatted(sourceName));
     }
     if (enumerator == null) {
-      enumerator = source.createEnumerator();
+      enumerator = requireNonNull(sources.get(sourceName)).createEnumerator();
     }
     try {
       List<SplitPosition> splits = discoverSplits(sourceName, enumerator);
       if (isStoreOwner) {
         reportPositions(enumerator, clusterId, checkpointed, splits);
       }
-      return rewindAddedSplits(enumerator, splits, checkpointed);
+      ComparedSplits result =
+          ComparedSplits.compareSplits(sources, sourceName, compared, splits, enumerator);
+      return result.dependsOnPositions()
+          ? result
+          : result.withStartOffsets(rewindAddedSplits(enumerator, splits, checkpointed));
     } catch (IOException | RuntimeException e) {
       closeEnumerator();
       throw e;

@@ -41,9 +41,10 @@ public final class SplitDiscovery implements LeaderComponent {
   /** {@code metadata} has the positions with which the splits were compared. */
   private record Discovery(
       ClusterMetadata metadata,
-      ContentMatch contentMatch,
+      ComparedSplits compared,
       List<SplitPosition> splits,
       Map<SplitId, Long> firstOffsets,
+      List<String> changes,
       List<String> omissions,
       boolean hasUnavailableSplit) {}
 
@@ -71,6 +72,7 @@ public final class SplitDiscovery implements LeaderComponent {
   private long lastNanosBeforeMoves;
   private long lastCheckpointIdWithoutStore;
   private boolean hasRequestedCheckpoint;
+  private Set<SplitId> missingIds = Set.of();
 
   public SplitDiscovery(
       LeaderContext context, String sourceName, Source source, CheckpointController checkpoints) {
@@ -78,7 +80,7 @@ public final class SplitDiscovery implements LeaderComponent {
     this.context = context;
     this.sourceName = sourceName;
     this.source = source;
-    this.enumerator = new SourceEnumerator(sourceName, source);
+    this.enumerator = new SourceEnumerator(sourceName, context.getDeployment().sources());
     this.caller = new BlockingCaller(context);
     this.writer = new CommandWriter(context);
   }
@@ -92,8 +94,8 @@ public final class SplitDiscovery implements LeaderComponent {
   }
 
   /** Is present if {@link #getDiscoveredSplits} is. */
-  public Optional<ContentMatch> getContentMatch() {
-    return findValidDiscovery().map(Discovery::contentMatch);
+  public Optional<ComparedSplits> getComparedSplits() {
+    return findValidDiscovery().map(Discovery::compared);
   }
 
   public Map<SplitId, Long> getFirstOffsets() {
@@ -155,6 +157,7 @@ public final class SplitDiscovery implements LeaderComponent {
                     + context.getConfig().checkpoint().splitDiscoveryInterval().toNanos();
           });
     }
+    requestFinalPositions();
     SplitChanges changes = getChanges();
     if (context.getStoreAccess() != StoreAccess.OWNED) {
       lastCheckpointIdWithoutStore = metadata.getLastCheckpointId();
@@ -199,6 +202,9 @@ public final class SplitDiscovery implements LeaderComponent {
                         "No new split is read, because %s. `keyflow restore --skip-missing-input` accepts that."
                             .formatted(conflict))));
     findValidDiscovery()
+        .flatMap(found -> found.changes().stream().findFirst())
+        .ifPresent(change -> reasons.add(new WaitReason(WaitReason.Code.SOURCE_DATA_LOST, change)));
+    findValidDiscovery()
         .flatMap(found -> found.omissions().stream().findFirst())
         .ifPresent(
             omission -> reasons.add(new WaitReason(WaitReason.Code.SOURCE_UNAVAILABLE, omission)));
@@ -215,6 +221,16 @@ public final class SplitDiscovery implements LeaderComponent {
   @Override
   public void close() {
     context.getEnvironment().getBlockingExecutor().execute(enumerator::close);
+  }
+
+  /** Only a later checkpoint can show that a missing split was read to its end. */
+  private void requestFinalPositions() {
+    Set<SplitId> current =
+        getComparedSplits().map(ComparedSplits::getMissingIds).orElse(missingIds);
+    if (!missingIds.containsAll(current) && hasWorkers(context.getMetadata())) {
+      var _ = checkpoints.requestCheckpoint();
+    }
+    missingIds = current;
   }
 
   /** A checkpoint from before the end of a store outage would make the job replay that outage. */
@@ -257,22 +273,30 @@ public final class SplitDiscovery implements LeaderComponent {
   /** Blocks. */
   private Discovery discoverSplits(ClusterMetadata metadata, boolean isStoreOwner)
       throws IOException {
-    ContentMatch contentMatch =
-        ContentMatch.compareCurrentSplits(
-            context.getDeployment().sources(),
-            sourceName,
-            MetadataQueries.getRestorableInput(metadata).getSplitsList(),
-            () ->
-                enumerator.synchronizeSplits(
-                    metadata.getClusterId(), metadata.getInput(), isStoreOwner));
-    List<SplitPosition> splits = contentMatch.getDiscoveredSplits();
-    List<String> omissions = new ArrayList<>(contentMatch.describeAmbiguities());
+    // Another source's positions can move to this one only in an upgrade.
+    Map<String, Source> sources = context.getDeployment().sources();
+    boolean isUpgrade = !runsLeadersJob(metadata);
+    List<SplitPosition> positions =
+        MetadataQueries.getRestorableInput(metadata).getSplitsList().stream()
+            .filter(
+                position ->
+                    isUpgrade
+                        || position.getId().getSource().equals(sourceName)
+                        || !sources.containsKey(position.getId().getSource()))
+            .toList();
+    ComparedSplits compared =
+        enumerator.synchronizeSplits(
+            metadata.getClusterId(), metadata.getInput(), positions, isStoreOwner);
+    List<SplitPosition> splits = compared.getDiscoveredSplits();
+    List<String> omissions = new ArrayList<>(compared.describeMissingSplit().stream().toList());
+    omissions.addAll(compared.describeWaitingSplits());
     omissions.addAll(enumerator.describeOmittedSplits());
     return new Discovery(
         metadata,
-        contentMatch,
-        contentMatch.listIdentifiedSplits(),
+        compared,
+        compared.listReadableSplits(),
         enumerator.getFirstOffsets(splits),
+        compared.describeChanges(),
         omissions,
         enumerator.hasUnavailableSplit() || lacksUnsavedSplit(metadata, splits));
   }
@@ -294,11 +318,15 @@ public final class SplitDiscovery implements LeaderComponent {
         .filter(found -> !mayHaveMoved(found));
   }
 
-  /** Positions move at the start of an attempt, or by an import while no worker runs (R3). */
+  /**
+   * Positions move at the start of an attempt, or by an import while no worker runs (R3). One that
+   * was added since may belong to a split that is renamed already.
+   */
   private boolean mayHaveMoved(Discovery found) {
     ClusterMetadata metadata = context.getMetadata();
-    return found.contentMatch().dependsOnPositions()
+    return found.compared().dependsOnPositions()
         && (metadata.getAttempt().getNumber() != found.metadata().getAttempt().getNumber()
+            || metadata.getInput().getSplitsCount() != found.metadata().getInput().getSplitsCount()
             || (!hasWorkers(metadata)
                 && !MetadataQueries.getDurableCheckpointId(metadata)
                     .equals(MetadataQueries.getDurableCheckpointId(found.metadata()))));
@@ -326,9 +354,9 @@ public final class SplitDiscovery implements LeaderComponent {
               MetadataQueries.getDurableCheckpointId(found.metadata()).value(),
               found.metadata().getReplicatedCheckpoint().getCheckpointId());
       boolean needsCheckpoint =
-          found.contentMatch().startsWithReadRecords(split.getId())
+          found.compared().findPrefixPosition(split.getId()).isPresent()
               && comparedId <= first.lastCheckpointId();
-      if (!found.contentMatch().wasCompared(split.getId())
+      if (!found.compared().resemblesKnownSplit(split)
           || (discoveryNumber > first.number() && !needsCheckpoint)) {
         confirmed.add(split);
       } else if (needsCheckpoint && !hasRequestedCheckpoint) {
@@ -337,6 +365,10 @@ public final class SplitDiscovery implements LeaderComponent {
       }
     }
     return confirmed;
+  }
+
+  private boolean runsLeadersJob(ClusterMetadata metadata) {
+    return metadata.getJob().getFingerprint().equals(context.getDeployment().fingerprint());
   }
 
   private static boolean hasWorkers(ClusterMetadata metadata) {
@@ -353,7 +385,7 @@ public final class SplitDiscovery implements LeaderComponent {
   private SplitChanges getChanges() {
     SplitChanges changes = getMatchedChanges();
     ClusterMetadata metadata = context.getMetadata();
-    if (metadata.getJob().getFingerprint().equals(context.getDeployment().fingerprint())) {
+    if (runsLeadersJob(metadata)) {
       return changes;
     }
     Set<String> identities =
@@ -366,7 +398,7 @@ public final class SplitDiscovery implements LeaderComponent {
                 .filter(
                     split ->
                         identities.contains(split.getIdentity())
-                            && !requireNonNull(discovery).contentMatch().wasCompared(split.getId()))
+                            && !requireNonNull(discovery).compared().resemblesKnownSplit(split))
                 .toList())
         .build();
   }
@@ -374,7 +406,7 @@ public final class SplitDiscovery implements LeaderComponent {
   private SplitChanges getMatchedChanges() {
     return findMatch()
         .filter(found -> found.getConflicts().isEmpty())
-        .map(SplitMatch::getChanges)
+        .map(found -> requireNonNull(discovery).compared().omitChangedSplits(found.getChanges()))
         .orElse(SplitChanges.getDefaultInstance());
   }
 
@@ -393,13 +425,10 @@ public final class SplitDiscovery implements LeaderComponent {
                   selectOwnPositions(metadata),
                   Map.of(sourceName, source),
                   splits.get(),
-                  getContentMatch().stream().toList()));
+                  getComparedSplits().stream().toList()));
     }
     // Until an upgrade has started, this coordinator's source can read other data than the
     // workers'.
-    return match.filter(
-        found ->
-            metadata.getJob().getFingerprint().equals(context.getDeployment().fingerprint())
-                || found.isContinued(sourceName));
+    return match.filter(found -> runsLeadersJob(metadata) || found.isContinued(sourceName));
   }
 }

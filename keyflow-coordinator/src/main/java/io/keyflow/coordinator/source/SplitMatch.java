@@ -26,11 +26,12 @@ import java.util.stream.Stream;
 public final class SplitMatch {
   private final Map<String, Source> sources;
   private final Map<SplitId, SplitPosition> stored;
-  private final List<ContentMatch> contentMatches;
+  private final List<ComparedSplits> comparisons;
 
   /** Stored positions whose data is not under their own name, and that have not moved. */
   private final Map<SplitId, SplitPosition> orphans;
 
+  private final Set<SplitId> endedIds = new HashSet<>();
   private final Set<String> continuedSources = new HashSet<>();
   private final List<SplitMove> moves = new ArrayList<>();
   private final List<SplitPosition> added = new ArrayList<>();
@@ -46,13 +47,14 @@ public final class SplitMatch {
       List<SplitPosition> storedPositions,
       Map<String, Source> sources,
       List<SplitPosition> discovered,
-      List<ContentMatch> contentMatches) {
+      List<ComparedSplits> comparisons) {
     this.sources = sources;
-    this.contentMatches = contentMatches;
+    this.comparisons = comparisons;
     this.stored =
         MetadataQueries.indexBySplit(
             InputPosition.newBuilder().addAllSplits(storedPositions).build());
     this.orphans = new LinkedHashMap<>(stored);
+    comparisons.forEach(comparison -> endedIds.addAll(comparison.getEndedIds()));
     List<SplitPosition> unmatched = new ArrayList<>();
     for (SplitPosition split : discovered) {
       SplitPosition own = stored.get(split.getId());
@@ -63,9 +65,10 @@ public final class SplitMatch {
         continuedSources.add(split.getId().getSource());
       } else {
         unmatched.add(split);
-        for (ContentMatch content : contentMatches) {
-          content
-              .findUnverifiedPosition(split.getId())
+        for (ComparedSplits comparison : comparisons) {
+          comparison
+              .findPrefixPosition(split.getId())
+              .filter(position -> mayHaveBeenRotated(position, split))
               .ifPresent(
                   position ->
                       addConflict(
@@ -100,8 +103,9 @@ public final class SplitMatch {
     SplitChanges.Builder changes = getChanges().toBuilder();
     for (SplitPosition.Builder split : changes.getAddedBuilderList()) {
       if (identitiesBySource
-          .getOrDefault(split.getId().getSource(), Set.of())
-          .contains(split.getIdentity())) {
+              .getOrDefault(split.getId().getSource(), Set.of())
+              .contains(split.getIdentity())
+          && comparisons.stream().noneMatch(comparison -> comparison.hasCompared(split.getId()))) {
         split
             .clearFingerprint()
             .setNextOffset(firstOffsets.getOrDefault(split.getId(), split.getNextOffset()));
@@ -120,6 +124,18 @@ public final class SplitMatch {
     return Set.copyOf(conflictingIds);
   }
 
+  /** Returns, as of after the moves, the positions whose splits were read and then deleted. */
+  public Set<SplitId> getEndedIds() {
+    Set<SplitId> ids = new HashSet<>(endedIds);
+    for (SplitMove move : moves) {
+      if (endedIds.contains(move.getFrom())) {
+        ids.remove(move.getFrom());
+        ids.add(move.getTo());
+      }
+    }
+    return ids;
+  }
+
   /** Returns whether the source reads any data of its own stored positions. */
   boolean isContinued(String sourceName) {
     return continuedSources.contains(sourceName);
@@ -132,6 +148,7 @@ public final class SplitMatch {
       String sourceName = orphan.getId().getSource();
       if (sources.containsKey(sourceName)
           && !isContinued(sourceName)
+          && !endedIds.contains(orphan.getId())
           && identifyData(orphan, orphan).isPresent()) {
         descriptions.putIfAbsent(
             sourceName,
@@ -179,22 +196,31 @@ public final class SplitMatch {
                     .build());
           }
         });
-    // The reader of a replaced split reports it, so its position must stay.
-    newSplits.stream().filter(split -> !orphans.containsKey(split.getId())).forEach(added::add);
-    for (SplitMove move : List.copyOf(moves)) {
-      if (orphans.containsKey(move.getTo())) {
-        moves.add(
-            SplitMove.newBuilder()
-                .setFrom(move.getTo())
-                .setTo(createReplacedId(move.getTo()))
-                .build());
+    List<SplitId> takenIds = new ArrayList<>(moves.stream().map(SplitMove::getTo).toList());
+    for (SplitPosition split : newSplits) {
+      // The reader of a replaced split reports it, so its position must stay unless it has ended.
+      if (!orphans.containsKey(split.getId()) || endedIds.contains(split.getId())) {
+        added.add(split);
+        takenIds.add(split.getId());
+      }
+    }
+    for (SplitId id : takenIds) {
+      if (orphans.containsKey(id)) {
+        moves.add(SplitMove.newBuilder().setFrom(id).setTo(createReplacedId(id)).build());
       }
     }
   }
 
+  /** Without a fingerprint, only the name shows that {@code split} may be the one that was read. */
+  private static boolean mayHaveBeenRotated(SplitPosition position, SplitPosition split) {
+    return position.getFingerprint().isEmpty()
+        && position.getNextOffset() > 0
+        && split.getId().getSplit().startsWith(position.getId().getSplit());
+  }
+
   /**
-   * Returns an unused ID for a position whose name another one takes. Its reader reports it as
-   * deleted, and it moves again if its data returns.
+   * Returns an unused ID for a position whose name another one takes. Its reader finds it deleted,
+   * and it moves again if its data returns.
    */
   private SplitId createReplacedId(SplitId formerId) {
     for (int number = 1; ; number++) {
@@ -228,7 +254,7 @@ public final class SplitMatch {
   }
 
   private boolean canContinue(SplitPosition position, SplitPosition split) {
-    return contentMatches.stream()
+    return comparisons.stream()
         .allMatch(match -> match.canContinue(position.getId(), split.getId()));
   }
 

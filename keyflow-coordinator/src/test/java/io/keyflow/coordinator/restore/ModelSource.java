@@ -6,9 +6,9 @@ import io.keyflow.api.connector.PositionVerifier;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.Source;
 import io.keyflow.api.connector.SourceReader;
+import io.keyflow.api.connector.SplitComparison;
 import io.keyflow.api.connector.SplitEnumerator;
 import io.keyflow.api.connector.SplitPosition;
-import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -65,6 +65,11 @@ final class ModelSource implements Source {
       }
 
       @Override
+      public Optional<SplitComparison> compareSplits(List<ResumePosition> positions) {
+        return matchesFilesByLength ? Optional.of(compareLengths(positions)) : Optional.empty();
+      }
+
+      @Override
       public long getFirstOffset(SplitPosition discovered) {
         return 0;
       }
@@ -74,13 +79,6 @@ final class ModelSource implements Source {
   @Override
   public PositionVerifier createPositionVerifier() {
     return new PositionVerifier() {
-      @Override
-      public Match matchSplit(ResumePosition read, String splitId) throws IOException {
-        return matchesFilesByLength && read.position().offset() != getSplit(splitId).eventIds.size()
-            ? Match.NONE
-            : PositionVerifier.super.matchSplit(read, splitId);
-      }
-
       // A record's timestamp is its event's ID, in seconds.
       @Override
       public OptionalLong findOffsetAt(SplitPosition discovered, Instant time) {
@@ -126,6 +124,18 @@ final class ModelSource implements Source {
   @Override
   public SourceReader createReader() {
     throw new UnsupportedOperationException("ModelJob reads splitsByName directly");
+  }
+
+  private SplitComparison compareLengths(List<ResumePosition> positions) {
+    Map<Integer, String> namesByPosition = new TreeMap<>();
+    for (int index = 0; index < positions.size(); index++) {
+      for (var file : splitsByName.entrySet()) {
+        if (file.getValue().eventIds.size() == positions.get(index).position().offset()) {
+          namesByPosition.put(index, file.getKey());
+        }
+      }
+    }
+    return new SplitComparison(namesByPosition, Set.of(), Map.of(), Map.of(), Map.of());
   }
 
   private SplitPosition getStart(String name) {

@@ -15,7 +15,7 @@ class FileSourceTest implements SourceContract {
 
   @Override
   public Source getSource() {
-    return Connectors.createSource(directory.toString(), Map.of());
+    return Connectors.createSource(directory.toString(), Map.of(), false);
   }
 
   @Override

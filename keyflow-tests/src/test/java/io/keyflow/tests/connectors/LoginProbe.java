@@ -47,7 +47,7 @@ final class LoginProbe {
     Map<String, String> properties = new HashMap<>();
     Files.readAllLines(propertiesFile)
         .forEach(line -> properties.put(line.split("=", 2)[0], line.split("=", 2)[1]));
-    Source source = Connectors.createSource("kafka:scans", properties);
+    Source source = Connectors.createSource("kafka:scans", properties, false);
     try (var enumerator = source.createEnumerator();
         var reader = source.createReader()) {
       reader.assignSplits(enumerator.discoverSplits());

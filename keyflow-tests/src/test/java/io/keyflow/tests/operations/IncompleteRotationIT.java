@@ -35,7 +35,14 @@ class IncompleteRotationIT {
       appendEvent(log);
     }
     Path copy = Files.copy(log, directory.resolve("copy"));
-    var settings = Map.of("sources.events", input.toUri().toString(), "checkpoint.interval", "10m");
+    var settings =
+        Map.of(
+            "sources.events",
+            input.toUri().toString(),
+            "source.follow-rotation",
+            "true",
+            "checkpoint.interval",
+            "10m");
     try (var cluster = new CounterCluster(directory.resolve("cluster"), 1, 2, settings);
         KeyflowClient client =
             KeyflowClient.builder(cluster.getCoordinatorAddresses())
@@ -81,7 +88,14 @@ class IncompleteRotationIT {
     Path input = Files.createDirectory(directory.resolve("input"));
     List<String> header = List.of(CounterTraffic.formatEvent(1));
     Path log = Files.write(input.resolve("log"), header);
-    var settings = Map.of("sources.events", input.toUri().toString(), "checkpoint.interval", "10m");
+    var settings =
+        Map.of(
+            "sources.events",
+            input.toUri().toString(),
+            "source.follow-rotation",
+            "true",
+            "checkpoint.interval",
+            "10m");
     try (var cluster = new CounterCluster(directory.resolve("cluster"), 1, 2, settings);
         KeyflowClient client = cluster.createClient()) {
       for (int index = 0; index < 20; index++) {

@@ -64,7 +64,11 @@ class RebindingIT {
     Path input = Files.createDirectories(directory.resolve("input"));
     Files.writeString(input.resolve("log"), formatEvent(1) + formatEvent(2));
     try (var cluster =
-            new CounterCluster(directory, 1, 1, Map.of("sources.events", input.toString()));
+            new CounterCluster(
+                directory,
+                1,
+                1,
+                Map.of("sources.events", input.toString(), "source.follow-rotation", "true"));
         KeyflowClient client = cluster.createClient()) {
       awaitCounter(client, 2, 3);
 
@@ -97,7 +101,13 @@ class RebindingIT {
                 directory,
                 1,
                 1,
-                Map.of("sources.events", input.toString(), "checkpoint.interval", "10m"));
+                Map.of(
+                    "sources.events",
+                    input.toString(),
+                    "source.follow-rotation",
+                    "true",
+                    "checkpoint.interval",
+                    "10m"));
         KeyflowClient client = cluster.createClient()) {
       awaitCounter(client, 1, 1);
       Files.writeString(input.resolve("log"), formatEvent(10), StandardOpenOption.APPEND);

@@ -120,7 +120,7 @@ class WorkerNodeTest {
         new WorkerJob(
             JobBuilder.buildGraph(new CounterJob()),
             "fingerprint",
-            Map.of("events", Connectors.createSource(inputDirectory.toString(), Map.of())),
+            Map.of("events", Connectors.createSource(inputDirectory.toString(), Map.of(), false)),
             new SimulatedStore()));
   }
 }

@@ -337,8 +337,10 @@ final class TableLoader<V> implements AttributedRecordHandler {
       throw decoderFailure;
     }
     for (int index = 0; index < positions.size(); index++) {
-      if (isPublished
-          && openReader.getLastCompactedOffset(index) >= positions.get(index).position().offset()) {
+      if (openReader.isSplitDeleted(index)
+          || (isPublished
+              && openReader.getLastCompactedOffset(index)
+                  >= positions.get(index).position().offset())) {
         discardCopy();
         return recordCount;
       }

@@ -30,6 +30,14 @@ public record SourceConfig(
             description =
                 "With `false`, a recovery waits for `source.catch-up-lag` without a time limit, also while a partition is unreachable.")
         boolean serveWhileBehind,
+    // Off by default, because an edit can leave the same files as a rotation, and would count
+    // twice.
+    // Turn it on if a file's name is used again. See journal/file-identity.md.
+    @Setting(
+            defaultValue = "false",
+            description =
+                "Declares that input files are rotated, so that new content under a known name is new input. With `false`, it stops the source.")
+        boolean followRotation,
     @Setting(
             defaultValue = "256MiB",
             description =
