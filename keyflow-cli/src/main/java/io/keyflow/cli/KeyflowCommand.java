@@ -9,6 +9,7 @@ import io.keyflow.cli.admin.StatusCommand;
 import io.keyflow.cli.admin.WaitCommand;
 import io.keyflow.cli.data.GetCommand;
 import io.keyflow.cli.data.ProduceCommand;
+import io.keyflow.cli.init.CredentialsCommand;
 import io.keyflow.cli.init.InitCommand;
 import io.keyflow.cli.local.LocalCommand;
 import io.keyflow.cli.logging.EscapingLogProvider;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       LocalCommand.class,
       InitCommand.class,
+      CredentialsCommand.class,
       CoordinatorCommand.class,
       WorkerCommand.class,
       GetCommand.class,

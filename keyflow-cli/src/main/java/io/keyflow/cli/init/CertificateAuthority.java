@@ -1,6 +1,7 @@
 package io.keyflow.cli.init;
 
 import io.keyflow.runtime.security.CertificateRoles;
+import io.keyflow.runtime.security.TlsCredentials;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -13,6 +14,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -25,25 +27,79 @@ import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
 /** A cluster's own certificate authority, with P-256 keys. */
 record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privateKey) {
-  private static final X500Name NAME = new X500Name("CN=Keyflow cluster CA");
-  private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
-  private static final Duration NODE_VALIDITY = Duration.ofDays(820);
+  static final Duration AUTHORITY_VALIDITY = Duration.ofDays(3650);
+  static final Duration NODE_VALIDITY = Duration.ofDays(820);
 
+  /** The role and the host names of a node's certificate. */
+  record NodeIdentity(X500Name subject, GeneralNames hosts) {
+    /** Each of {@code hosts} is a DNS name, a wildcard or an IP address. */
+    static NodeIdentity create(List<String> hosts, boolean isWorkerOnly) {
+      return new NodeIdentity(
+          new X500Name(
+              "CN=Keyflow node" + (isWorkerOnly ? "," + CertificateRoles.WORKER_ATTRIBUTE : "")),
+          new GeneralNames(
+              hosts.stream()
+                  .distinct()
+                  .map(
+                      host ->
+                          new GeneralName(
+                              IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName,
+                              host))
+                  .toArray(GeneralName[]::new)));
+    }
+
+    static NodeIdentity extractFrom(X509CertificateHolder certificate) throws IOException {
+      GeneralNames hosts =
+          GeneralNames.fromExtensions(
+              certificate.getExtensions(), Extension.subjectAlternativeName);
+      if (hosts == null) {
+        throw new IOException(
+            "The certificate of %s has no subject alternative name"
+                .formatted(certificate.getSubject()));
+      }
+      return new NodeIdentity(certificate.getSubject(), hosts);
+    }
+
+    boolean isWorkerOnly() {
+      return subject.toString().contains(CertificateRoles.WORKER_ATTRIBUTE);
+    }
+  }
+
+  /** Each authority has its own name, because some clients select an issuer by name alone. */
   static CertificateAuthority create() throws GeneralSecurityException, IOException {
     KeyPair keyPair = generateKeyPair();
+    var name = new X500Name("CN=Keyflow cluster CA %08x".formatted(new SecureRandom().nextInt()));
     return new CertificateAuthority(
         signCertificate(
-            startCertificate(NAME, keyPair.getPublic(), AUTHORITY_VALIDITY)
+            startCertificate(name, name, keyPair.getPublic(), AUTHORITY_VALIDITY)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)),
             keyPair.getPrivate()),
         keyPair.getPrivate());
+  }
+
+  /** Returns the one of {@code certificates} to which {@code privateKey} belongs. */
+  static CertificateAuthority selectByKey(
+      List<X509CertificateHolder> certificates, PrivateKey privateKey) throws IOException {
+    for (X509CertificateHolder certificate : certificates) {
+      PublicKey publicKey =
+          new JcaPEMKeyConverter().getPublicKey(certificate.getSubjectPublicKeyInfo());
+      if (TlsCredentials.isKeyPair(publicKey, privateKey)) {
+        return new CertificateAuthority(certificate, privateKey);
+      }
+    }
+    throw new IOException("The authority's key matches none of the authorities' certificates");
+  }
+
+  boolean isIssuerOf(X509CertificateHolder issued) {
+    return issued.getIssuer().equals(certificate.getSubject());
   }
 
   static KeyPair generateKeyPair() throws GeneralSecurityException {
@@ -52,25 +108,17 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
     return generator.generateKeyPair();
   }
 
-  /**
-   * Issues a server and client certificate for {@code host}: a DNS name, a wildcard or an IP
-   * address.
-   */
-  X509CertificateHolder issueCertificate(String host, boolean isWorkerOnly, PublicKey publicKey)
+  /** Issues a certificate for both servers and clients. */
+  X509CertificateHolder issueCertificate(
+      NodeIdentity identity, PublicKey publicKey, Duration validity)
       throws GeneralSecurityException, IOException {
-    var subject =
-        new X500Name(
-            "CN=Keyflow node" + (isWorkerOnly ? "," + CertificateRoles.WORKER_ATTRIBUTE : ""));
-    var hostName =
-        new GeneralName(
-            IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
     return signCertificate(
-        startCertificate(subject, publicKey, NODE_VALIDITY)
+        startCertificate(certificate.getSubject(), identity.subject(), publicKey, validity)
             .addExtension(
                 Extension.authorityKeyIdentifier,
                 false,
                 new JcaX509ExtensionUtils().createAuthorityKeyIdentifier(certificate))
-            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hostName))
+            .addExtension(Extension.subjectAlternativeName, false, identity.hosts())
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
             .addExtension(
                 Extension.extendedKeyUsage,
@@ -83,11 +131,11 @@ record CertificateAuthority(X509CertificateHolder certificate, PrivateKey privat
   }
 
   private static X509v3CertificateBuilder startCertificate(
-      X500Name subject, PublicKey publicKey, Duration validity)
+      X500Name issuer, X500Name subject, PublicKey publicKey, Duration validity)
       throws GeneralSecurityException, IOException {
     Instant now = Instant.now();
     return new JcaX509v3CertificateBuilder(
-            NAME,
+            issuer,
             new BigInteger(127, new SecureRandom()),
             Date.from(now.minus(Duration.ofDays(1))),
             Date.from(now.plus(validity)),

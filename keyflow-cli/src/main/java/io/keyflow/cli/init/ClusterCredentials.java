@@ -4,35 +4,35 @@ import static java.util.Objects.requireNonNull;
 
 import io.keyflow.cli.CommandException;
 import io.keyflow.cli.PrivateFiles;
+import io.keyflow.cli.init.CertificateAuthority.NodeIdentity;
 import io.keyflow.runtime.security.TokenFile;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import java.util.stream.Stream;
 import org.bouncycastle.cert.X509CertificateHolder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemWriter;
 
 /** Stores a cluster's authority and tokens in a directory, and issues each host's files from it. */
 public final class ClusterCredentials {
-  private static final String CA_FILE = "ca.pem";
+  static final String CA_FILE = "ca.pem";
   private static final String CA_KEY_FILE = "ca-key.pem";
   private static final String CERTIFICATE_FILE = "node.pem";
   private static final String KEY_FILE = "node-key.pem";
   private static final String READ_TOKEN_FILE = "read.token";
   private static final String ADMIN_TOKEN_FILE = "admin.token";
   private static final int TOKEN_SIZE_BYTES = 24;
+
+  /** As in {@code hosts/HOST/node.pem}. */
+  private static final int MAX_CERTIFICATE_DEPTH = 3;
 
   private ClusterCredentials() {}
 
@@ -48,7 +48,7 @@ public final class ClusterCredentials {
   public static Map<String, String> provideHostSettings(
       Path directory, String host, Path hostDirectory) {
     if (!Files.exists(hostDirectory)) {
-      issueHostFiles(directory, host, /* isWorkerOnly= */ false, hostDirectory);
+      issueHostFiles(directory, List.of(host), /* isWorkerOnly= */ false, hostDirectory);
     }
     return getSecuritySettings(hostDirectory);
   }
@@ -71,43 +71,96 @@ public final class ClusterCredentials {
     return settings;
   }
 
-  /**
-   * Writes the files of the nodes on {@code host}. The authority's key stays in {@code directory}.
-   * A host without a coordinator gets only the digests of the admin tokens.
-   */
+  /** Writes the files of the nodes that are reached at {@code hosts}. */
   static void issueHostFiles(
-      Path directory, String host, boolean isWorkerOnly, Path hostDirectory) {
+      Path directory, List<String> hosts, boolean isWorkerOnly, Path hostDirectory) {
     try {
       if (!Files.exists(directory.resolve(CA_FILE))) {
         createSharedFiles(directory);
       }
-      var authority =
-          new CertificateAuthority(
-              (X509CertificateHolder) readPem(directory.resolve(CA_FILE)),
-              new JcaPEMKeyConverter()
-                  .getPrivateKey((PrivateKeyInfo) readPem(directory.resolve(CA_KEY_FILE))));
-      KeyPair keyPair = CertificateAuthority.generateKeyPair();
-      writePem(
-          hostDirectory.resolve(KEY_FILE),
-          "PRIVATE KEY",
-          requireNonNull(keyPair.getPrivate().getEncoded()));
-      writePem(
-          hostDirectory.resolve(CERTIFICATE_FILE),
-          "CERTIFICATE",
-          authority.issueCertificate(host, isWorkerOnly, keyPair.getPublic()).getEncoded());
-      for (String fileName : List.of(CA_FILE, READ_TOKEN_FILE)) {
-        PrivateFiles.replaceFile(
-            hostDirectory.resolve(fileName), Files.readString(directory.resolve(fileName)));
-      }
-      PrivateFiles.replaceFile(
-          hostDirectory.resolve(ADMIN_TOKEN_FILE),
-          TokenFile.readTokens(directory.resolve(ADMIN_TOKEN_FILE)).stream()
-              .map(token -> isWorkerOnly ? TokenFile.convertToDigest(token) : token)
-              .collect(Collectors.joining("\n", "", "\n")));
+      writeHostFiles(
+          directory,
+          NodeIdentity.create(hosts, isWorkerOnly),
+          CertificateAuthority.NODE_VALIDITY,
+          hostDirectory);
     } catch (IOException | GeneralSecurityException e) {
       throw new CommandException(
-          "Cannot issue a certificate for %s from %s: %s".formatted(host, directory, e), e);
+          "Cannot issue a certificate for %s from %s: %s".formatted(hosts.getFirst(), directory, e),
+          e);
     }
+  }
+
+  /** Writes the files of every host again, and returns the number of hosts. */
+  static int renewHostFiles(Path directory, Duration validity) {
+    try {
+      List<Path> hostDirectories = listHostDirectories(directory);
+      for (Path hostDirectory : hostDirectories) {
+        writeHostFiles(
+            directory,
+            NodeIdentity.extractFrom(readHostCertificate(hostDirectory)),
+            validity,
+            hostDirectory);
+      }
+      return hostDirectories.size();
+    } catch (IOException | GeneralSecurityException e) {
+      throw new CommandException(
+          "Cannot renew the certificates in %s: %s".formatted(directory, e), e);
+    }
+  }
+
+  /** Writes the key last, so that an interrupted call leaves the previous authority usable. */
+  static void addAuthority(Path directory) {
+    try {
+      List<Path> hostDirectories = listHostDirectories(directory);
+      var certificates = new ArrayList<>(PemFiles.readCertificates(directory.resolve(CA_FILE)));
+      CertificateAuthority authority = CertificateAuthority.create();
+      certificates.add(authority.certificate());
+      writeAuthorities(directory, hostDirectories, certificates);
+      PemFiles.writePrivateKey(directory.resolve(CA_KEY_FILE), authority.privateKey());
+    } catch (IOException | GeneralSecurityException e) {
+      throw new CommandException("Cannot add an authority in %s: %s".formatted(directory, e), e);
+    }
+  }
+
+  static void removeOldAuthorities(Path directory) {
+    try {
+      List<Path> hostDirectories = listHostDirectories(directory);
+      CertificateAuthority authority = readAuthority(directory);
+      for (Path hostDirectory : hostDirectories) {
+        if (!authority.isIssuerOf(readHostCertificate(hostDirectory))) {
+          throw new CommandException(
+              "The certificate in %s is of an old authority. Run `keyflow credentials renew` and copy the files to the hosts first."
+                  .formatted(hostDirectory));
+        }
+      }
+      writeAuthorities(directory, hostDirectories, List.of(authority.certificate()));
+    } catch (IOException e) {
+      throw new CommandException(
+          "Cannot remove the old authorities in %s: %s".formatted(directory, e), e);
+    }
+  }
+
+  /**
+   * The authority's key stays in {@code directory}. A host without a coordinator gets only the
+   * digests of the admin tokens.
+   */
+  private static void writeHostFiles(
+      Path directory, NodeIdentity identity, Duration validity, Path hostDirectory)
+      throws IOException, GeneralSecurityException {
+    List<String> readTokens = TokenFile.readTokens(directory.resolve(READ_TOKEN_FILE));
+    List<String> adminTokens =
+        TokenFile.readTokens(directory.resolve(ADMIN_TOKEN_FILE)).stream()
+            .map(token -> identity.isWorkerOnly() ? TokenFile.convertToDigest(token) : token)
+            .toList();
+    KeyPair keyPair = CertificateAuthority.generateKeyPair();
+    X509CertificateHolder certificate =
+        readAuthority(directory).issueCertificate(identity, keyPair.getPublic(), validity);
+    PrivateFiles.replaceFile(
+        hostDirectory.resolve(CA_FILE), Files.readString(directory.resolve(CA_FILE)));
+    PemFiles.writePrivateKey(hostDirectory.resolve(KEY_FILE), keyPair.getPrivate());
+    PemFiles.writeCertificates(hostDirectory.resolve(CERTIFICATE_FILE), List.of(certificate));
+    writeTokens(hostDirectory.resolve(READ_TOKEN_FILE), readTokens);
+    writeTokens(hostDirectory.resolve(ADMIN_TOKEN_FILE), adminTokens);
   }
 
   private static void createSharedFiles(Path directory)
@@ -115,27 +168,48 @@ public final class ClusterCredentials {
     for (String fileName : List.of(READ_TOKEN_FILE, ADMIN_TOKEN_FILE)) {
       byte[] token = new byte[TOKEN_SIZE_BYTES];
       new SecureRandom().nextBytes(token);
-      PrivateFiles.replaceFile(directory.resolve(fileName), HexFormat.of().formatHex(token) + "\n");
+      writeTokens(directory.resolve(fileName), List.of(HexFormat.of().formatHex(token)));
     }
     CertificateAuthority authority = CertificateAuthority.create();
-    writePem(
-        directory.resolve(CA_KEY_FILE),
-        "PRIVATE KEY",
-        requireNonNull(authority.privateKey().getEncoded()));
-    writePem(directory.resolve(CA_FILE), "CERTIFICATE", authority.certificate().getEncoded());
+    PemFiles.writePrivateKey(directory.resolve(CA_KEY_FILE), authority.privateKey());
+    PemFiles.writeCertificates(directory.resolve(CA_FILE), List.of(authority.certificate()));
   }
 
-  private static Object readPem(Path file) throws IOException {
-    try (var parser = new PEMParser(Files.newBufferedReader(file))) {
-      return parser.readObject();
+  private static void writeTokens(Path file, List<String> tokens) {
+    PrivateFiles.replaceFile(file, String.join("\n", tokens) + "\n");
+  }
+
+  private static void writeAuthorities(
+      Path directory, List<Path> hostDirectories, List<X509CertificateHolder> certificates)
+      throws IOException {
+    PemFiles.writeCertificates(directory.resolve(CA_FILE), certificates);
+    for (Path hostDirectory : hostDirectories) {
+      PemFiles.writeCertificates(hostDirectory.resolve(CA_FILE), certificates);
     }
   }
 
-  private static void writePem(Path file, String type, byte[] content) throws IOException {
-    var text = new StringWriter();
-    try (var writer = new PemWriter(text)) {
-      writer.writeObject(new PemObject(type, content));
+  private static CertificateAuthority readAuthority(Path directory) throws IOException {
+    return CertificateAuthority.selectByKey(
+        PemFiles.readCertificates(directory.resolve(CA_FILE)),
+        PemFiles.readPrivateKey(directory.resolve(CA_KEY_FILE)));
+  }
+
+  private static X509CertificateHolder readHostCertificate(Path hostDirectory) throws IOException {
+    return PemFiles.readCertificates(hostDirectory.resolve(CERTIFICATE_FILE)).getFirst();
+  }
+
+  private static List<Path> listHostDirectories(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(CA_KEY_FILE))) {
+      throw new CommandException(
+          "%s has no %s. Set --dir to the output directory of `keyflow init`."
+              .formatted(directory, CA_KEY_FILE));
     }
-    PrivateFiles.replaceFile(file, text.toString());
+    try (Stream<Path> paths = Files.walk(directory.toRealPath(), MAX_CERTIFICATE_DEPTH)) {
+      return paths
+          .filter(path -> path.endsWith(CERTIFICATE_FILE))
+          .map(path -> requireNonNull(path.getParent()))
+          .sorted()
+          .toList();
+    }
   }
 }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
     name = "init",
     description = {
       "Writes a secured cluster's configuration, certificates and tokens, one directory per host.",
-      "A later run on the same directory adds hosts and renews certificates; it keeps the authority, the tokens and each keyflow.yaml."
+      "A later run on the same directory adds hosts and renews the named ones; it keeps the authority, the tokens and each keyflow.yaml."
     })
 public final class InitCommand implements Runnable {
   @Option(names = "--dir", required = true, paramLabel = "D", description = "The output directory.")
@@ -34,8 +35,25 @@ public final class InitCommand implements Runnable {
   @Option(
       names = "--coordinators",
       paramLabel = "HOST:PORT,...",
-      description = "Three coordinators, or one. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Five coordinators for production, or three, or one. Default: ${DEFAULT-VALUE}.")
   private String coordinators = "127.0.0.1:7000";
+
+  @Option(
+      names = "--joining-coordinators",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Coordinators for `keyflow coordinators add`. --coordinators lists the present members.")
+  private List<NodeAddress> joiningCoordinators = new ArrayList<>();
+
+  @Option(
+      names = "--client-hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description =
+          "Further names in every certificate, for node.client-host. A wildcard covers many.")
+  private List<String> clientHosts = new ArrayList<>();
 
   @Option(
       names = "--workers",
@@ -71,16 +89,13 @@ public final class InitCommand implements Runnable {
             "checkpoint.uri",
             checkpointUri));
     settings.putAll(setOption.getSettings());
-    workerHosts.forEach(
-        host ->
-            checkSetting(
-                host.matches("(\\*\\.)?[A-Za-z0-9:][A-Za-z0-9._:-]*"),
-                "--workers",
-                host,
-                "a host name or IP address"));
+    workerHosts.forEach(host -> checkHost("--workers", host));
+    clientHosts.forEach(host -> checkHost("--client-hosts", host));
+    joiningCoordinators.forEach(address -> checkHost("--joining-coordinators", address.host()));
     var hosts = new TreeSet<>(workerHosts);
     List<NodeAddress> addresses =
-        Settings.bind(KeyflowConfig.class, settings).cluster().coordinators();
+        new ArrayList<>(Settings.bind(KeyflowConfig.class, settings).cluster().coordinators());
+    addresses.addAll(joiningCoordinators);
     addresses.forEach(address -> hosts.add(address.host()));
     hosts.forEach(host -> writeHostDirectory(host, settings, addresses));
     System.out.printf(
@@ -94,12 +109,24 @@ public final class InitCommand implements Runnable {
         directory, hosts.size());
   }
 
+  private static void checkHost(String optionName, String host) {
+    checkSetting(
+        host.matches("(\\*\\.)?[A-Za-z0-9:][A-Za-z0-9._:-]*") && !host.matches("[^:]*:[^:]*"),
+        optionName,
+        host,
+        "a host name or IP address, without a port");
+  }
+
   private void writeHostDirectory(
       String host, Map<String, String> sharedSettings, List<NodeAddress> coordinatorAddresses) {
     Path hostDirectory = directory.resolve("hosts").resolve(host.replace("*", "_"));
     Optional<NodeAddress> coordinator =
         coordinatorAddresses.stream().filter(address -> address.host().equals(host)).findFirst();
-    ClusterCredentials.issueHostFiles(directory, host, coordinator.isEmpty(), hostDirectory);
+    ClusterCredentials.issueHostFiles(
+        directory,
+        Stream.concat(Stream.of(host), clientHosts.stream()).toList(),
+        coordinator.isEmpty(),
+        hostDirectory);
     var settings = new TreeMap<>(sharedSettings);
     settings.putIfAbsent(
         "node.listen-host", host.startsWith("127.") || host.equals("localhost") ? host : "0.0.0.0");

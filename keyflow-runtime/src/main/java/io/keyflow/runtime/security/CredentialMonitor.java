@@ -71,6 +71,14 @@ public final class CredentialMonitor {
           .tag("certificate", kind)
           .register(registry);
     }
+    Gauge.builder(
+            "keyflow.credentials.authorities",
+            () -> security.getCredentials().orElseThrow().getAuthorityCount())
+        .description("Authorities that the node trusts")
+        .register(registry);
+    Gauge.builder("keyflow.credentials.tokens", security::getTokenCount)
+        .description("Read and admin tokens that the node accepts")
+        .register(registry);
     Gauge.builder("keyflow.credentials.invalid", () -> security.listReloadFailures().size())
         .description("Changed TLS or token files that the node has refused to load")
         .register(registry);

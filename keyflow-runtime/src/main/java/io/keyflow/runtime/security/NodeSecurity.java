@@ -123,6 +123,10 @@ public final class NodeSecurity {
     }
   }
 
+  int getTokenCount() {
+    return readDigests.get().size() + adminDigests.get().size();
+  }
+
   /** Returns why any of the present files are not in use. */
   List<String> listReloadFailures() {
     return Stream.concat(tls.stream(), tokenFiles.stream())

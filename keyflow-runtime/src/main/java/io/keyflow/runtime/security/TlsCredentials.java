@@ -82,6 +82,10 @@ public final class TlsCredentials {
     return trustManager;
   }
 
+  int getAuthorityCount() {
+    return authorities.size();
+  }
+
   TlsContexts getContexts() {
     return contexts;
   }
@@ -97,7 +101,7 @@ public final class TlsCredentials {
   public void checkCoordinatorRole() {
     if (CertificateRoles.isWorkerOnly(getCertificate())) {
       throw new ConfigException(
-          "security.certificate-file %s has %s, expected a coordinator's certificate. Run `keyflow init` with this host in --coordinators."
+          "security.certificate-file %s has %s, expected a coordinator's certificate. Run `keyflow init` with this host in --coordinators or --joining-coordinators."
               .formatted(certificatePath, CertificateRoles.WORKER_ATTRIBUTE));
     }
   }

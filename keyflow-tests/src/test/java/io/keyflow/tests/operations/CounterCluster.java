@@ -68,7 +68,11 @@ final class CounterCluster implements AutoCloseable {
                 new NodeCustomizer() {
                   @Override
                   public Map<String, String> getSettings(LocalNode node) {
-                    return node.role() == NodeRole.KAFKA ? customizer.getSettings(node) : overrides;
+                    var nodeSettings = new HashMap<>(customizer.getSettings(node));
+                    if (node.role() != NodeRole.KAFKA) {
+                      nodeSettings.putAll(overrides);
+                    }
+                    return nodeSettings;
                   }
 
                   @Override

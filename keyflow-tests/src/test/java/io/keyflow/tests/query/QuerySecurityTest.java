@@ -15,6 +15,7 @@ import io.keyflow.query.RawConnection;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.config.SecurityConfig;
 import io.keyflow.runtime.config.Settings;
+import io.keyflow.runtime.security.CredentialMonitor;
 import io.keyflow.runtime.security.NodeSecurity;
 import io.keyflow.runtime.security.Permission;
 import io.keyflow.runtime.security.TokenFile;
@@ -22,8 +23,10 @@ import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +105,43 @@ class QuerySecurityTest {
     assertThat(executeHttp("POST /admin", adminToken))
         .startsWith("HTTP/1.1 200")
         .doesNotContain(adminToken);
+  }
+
+  @Test
+  void closesOnlyTheConnectionsAndEventStreamsOfAWithdrawnToken() throws IOException {
+    node.close();
+    NodeSecurity security = NodeSecurity.load(config);
+    node = new FakeNode(Map.of(), security);
+    String adminToken = TokenFile.readTokens(config.adminTokenFile().orElseThrow()).getFirst();
+    try (var withdrawn = openTlsConnection(node.getAddress().getRespEndpoint());
+        var renewed = openTlsConnection(node.getAddress().getRespEndpoint());
+        var stream = openTlsConnection(node.getAddress().getHttpEndpoint())) {
+      assertThat(withdrawn.executeCommand("AUTH", readToken)).isEqualTo("+OK");
+      assertThat(renewed.executeCommand("AUTH", readToken)).isEqualTo("+OK");
+      assertThat(renewed.executeCommand("AUTH", adminToken)).isEqualTo("+OK");
+      stream.sendBytes(
+          "GET /v1/state/length/k HTTP/1.1\r\nAccept: text/event-stream\r\nAuthorization: Bearer "
+              + readToken
+              + "\r\n\r\n");
+      assertThat(stream.readUntil("key_length")).startsWith("HTTP/1.1 200");
+
+      Files.writeString(config.readTokenFile().orElseThrow(), "the-next-read-token");
+      var monitor = new CredentialMonitor(security, List.of(), false, InstantSource.system());
+      await()
+          .pollInSameThread()
+          .until(
+              () -> {
+                monitor.checkCredentials();
+                return security.authenticate(readToken) == Permission.NONE;
+              });
+
+      assertThat(withdrawn.readUntilClosed()).isEmpty();
+      assertThat(stream.readUntilClosed()).doesNotContain("key_length");
+      assertThat(renewed.executeCommand("GET", "k")).contains("key_length");
+    }
+    assertThat(executeHttp("GET /v1/state/length/k", readToken)).startsWith("HTTP/1.1 401");
+    assertThat(readValue("the-next-read-token", config.caFile().orElseThrow()))
+        .contains("key_length");
   }
 
   @Test

@@ -29,6 +29,28 @@ class DrainScenarioTest extends SimulationScenario {
   }
 
   @Test
+  void endsADrainBeforeItsTimeoutIfAllCoordinatorsHaveExited() {
+    startCluster(2);
+
+    cluster.getCoordinators().forEach(coordinator -> coordinator.getProcess().killProcess());
+    var drain = getWorker(0).getController().requestDrain(Duration.ofSeconds(25));
+    runForSeconds(4);
+
+    assertThat(drain).isCompletedWithValue(false);
+  }
+
+  @Test
+  void completesADrainThatStartsWithTheExitOfTheLeader() {
+    startCluster(2);
+
+    cluster.getLeader().getProcess().killProcess();
+    var drain = getWorker(0).getController().requestDrain(Duration.ofSeconds(25));
+    runForSeconds(20);
+
+    assertThat(drain).isCompletedWithValue(true);
+  }
+
+  @Test
   void drainsAWorkerOfTheMachineThatAPauseHasEvicted() {
     startCluster(6, 2, Map.of());
     getWorker(3).getProcess().pauseFor(Duration.ofSeconds(5));
