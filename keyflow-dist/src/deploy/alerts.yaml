@@ -10,17 +10,17 @@ groups:
         annotations:
           summary: No coordinator is the leader, so queries are refused.
       - alert: KeyflowCoordinatorMissing
-        expr: count by (job) (keyflow_coordinator_leader) < 3
+        expr: count by (job) (keyflow_coordinator_leader) < sum by (job) (keyflow_cluster_coordinators >= 0)
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: Fewer than three coordinators run. A failure or restart of another stops the cluster.
+          summary: A coordinator does not run. With three, a failure or restart of another stops the cluster.
       - alert: KeyflowCoordinatorNotReady
         expr: max by (job, state) (keyflow_cluster_coordinators{state=~"UNREACHABLE|NOT_READY"}) > 0
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "A coordinator is {{ $labels.state }}. Do not restart another one."
+          summary: "A coordinator is {{ $labels.state }}. With three, do not restart another one."
       - alert: KeyflowKeyGroupsUnprotected
         expr: >
           max by (job) (keyflow_cluster_unprotected_key_groups) > 0
@@ -64,11 +64,27 @@ groups:
         annotations:
           summary: "The job is {{ $labels.state }}. keyflow status shows the cause."
       - alert: KeyflowWaiting
-        expr: max by (job, code) (keyflow_cluster_wait_reasons) > 0
+        expr: max by (job, code) (keyflow_cluster_wait_reasons{code!~"CERTIFICATE_EXPIRING|CREDENTIALS_INVALID"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "The cluster reports {{ $labels.code }}. See docs/operations.md."
+      - alert: KeyflowCertificateExpiring
+        expr: min by (job, certificate) (keyflow_certificate_remaining_seconds < clamp_max(keyflow_certificate_lifetime_seconds / 4, 30 * 86400))
+        labels: {severity: warning}
+        annotations:
+          summary: "A {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. keyflow status names the nodes."
+      - alert: KeyflowCertificateAboutToExpire
+        expr: min by (job, certificate) (keyflow_certificate_remaining_seconds < clamp_max(keyflow_certificate_lifetime_seconds / 10, 3 * 86400))
+        labels: {severity: critical}
+        annotations:
+          summary: "A {{ $labels.certificate }} certificate expires in {{ $value | humanizeDuration }}. New connections then fail."
+      - alert: KeyflowCredentialsInvalid
+        expr: max by (job) (keyflow_credentials_invalid) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node has refused its changed TLS or token files, and a restart would lose its valid ones. keyflow status has the cause.
       - alert: KeyflowCheckpointOverdue
         expr: >
           max by (job) (keyflow_cluster_checkpoint_age_seconds) > 120

@@ -95,6 +95,11 @@ public final class InitCommand implements Runnable {
     var hosts = new TreeSet<>(workerHosts);
     List<NodeAddress> addresses =
         new ArrayList<>(Settings.bind(KeyflowConfig.class, settings).cluster().coordinators());
+    checkSetting(
+        addresses.size() % 2 == 1 || !joiningCoordinators.isEmpty(),
+        "--coordinators",
+        coordinators,
+        "five, three or one addresses");
     addresses.addAll(joiningCoordinators);
     addresses.forEach(address -> hosts.add(address.host()));
     hosts.forEach(host -> writeHostDirectory(host, settings, addresses));

@@ -35,8 +35,9 @@ abstract class PemParser extends SslContext {
 
   /** Returns a key of the JDK's own provider for {@code algorithm}. */
   static PrivateKey parsePrivateKey(CredentialFile file, String algorithm) {
+    InputStream input = openCompleteBlocks(file);
     try {
-      byte[] encoded = requireNonNull(toPrivateKey(openCompleteBlocks(file), null).getEncoded());
+      byte[] encoded = requireNonNull(toPrivateKey(input, null).getEncoded());
       return KeyFactory.getInstance(algorithm).generatePrivate(new PKCS8EncodedKeySpec(encoded));
     } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
       throw new ConfigException(
