@@ -80,6 +80,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [client-limits](client-limits.md) | Bounding the memory and connections that clients can hold |
 | | [stock-clients](stock-clients.md) | Redis and HTTP clients through losses and handoffs |
 | | [subscriptions](subscriptions.md) | Subscriptions, bulk reads and pages |
+| | [credentials-and-kubernetes](credentials-and-kubernetes.md) | Reloading credentials, addresses for clients, safe rollouts, and stopping all nodes |
 | Testing | [benchmark](benchmark.md) | The load generator and its oracle |
 | | [machine-loss-benchmark](machine-loss-benchmark.md) | Silent network cuts on one machine and on a fleet, and their timing |
 | | [fault-harness](fault-harness.md) | Fault injection into real processes, and the checker |

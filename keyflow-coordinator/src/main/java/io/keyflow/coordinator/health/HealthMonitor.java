@@ -168,6 +168,7 @@ public final class HealthMonitor implements LeaderComponent {
             : "The symptom followed the data of a removed worker, so look for the cause in the job or its input.";
     sustainedFault.ifPresent(fault -> reasons.add(createWaitReason(fault, consequence)));
     replaceSlowViewReasons(reasons);
+    ClientAddressConflicts.collectWaitReasons(membership.getMembers(), reasons);
     for (WorkerFault fault : slownessFaults) {
       if (!isLeaving(fault)) {
         findDrainRefusal(fault).ifPresent(refusal -> reasons.add(createWaitReason(fault, refusal)));

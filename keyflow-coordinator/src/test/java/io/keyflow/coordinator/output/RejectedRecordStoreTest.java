@@ -76,7 +76,9 @@ class RejectedRecordStoreTest {
     assertThat(removeRecords(RecordSelection.ALL, true).recordCount()).isEqualTo(1);
     leader.runForSeconds(1);
 
-    assertThat(readResubmissions()).extracting(ResubmittedRecord::getOffset).containsExactly(1L, 0L);
+    assertThat(readResubmissions())
+        .extracting(ResubmittedRecord::getOffset)
+        .containsExactly(1L, 0L);
     assertThat(leader.store.listAllObjects("rejected/")).isEmpty();
     assertThat(leader.store.listAllObjects("replays/"))
         .map(object -> object.name().substring(object.name().lastIndexOf('.')))
@@ -130,7 +132,9 @@ class RejectedRecordStoreTest {
     rejectRecords(4, createLine(1, "a"));
 
     assertThat(removeRecords(RecordSelection.ALL, true).skippedCount()).isEqualTo(1);
-    assertThat(readResubmissions()).extracting(ResubmittedRecord::getCheckpointId).containsExactly(1L, 4L);
+    assertThat(readResubmissions())
+        .extracting(ResubmittedRecord::getCheckpointId)
+        .containsExactly(1L, 4L);
   }
 
   @Test
@@ -154,8 +158,8 @@ class RejectedRecordStoreTest {
   }
 
   /**
-   * Offset 0 was never resubmitted, 1 is in the state, 2 waits in a resubmission, and 3 in two that did not
-   * commit.
+   * Offset 0 was never resubmitted, 1 is in the state, 2 waits in a resubmission, and 3 in two that
+   * did not commit.
    */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -278,8 +282,10 @@ class RejectedRecordStoreTest {
     leader.runForSeconds(1);
   }
 
-  private Removal removeRecords(RecordSelection selection, boolean isResubmission) throws IOException {
-    Removal removal = editor.prepareRemoval(leader.getMetadata(), selection, isResubmission, _ -> {});
+  private Removal removeRecords(RecordSelection selection, boolean isResubmission)
+      throws IOException {
+    Removal removal =
+        editor.prepareRemoval(leader.getMetadata(), selection, isResubmission, _ -> {});
     assertThat(removal.commitRemoval(leader.operations)).isCompletedWithValue(true);
     return removal;
   }
@@ -290,7 +296,8 @@ class RejectedRecordStoreTest {
       var reader = Resubmissions.openResubmission(leader.store, resubmission);
       reader.readBlocks(
           reader.readIndex(),
-          (_, entry, block) -> records.addAll(Resubmissions.decodeBlock(block, entry.rawSizeBytes())));
+          (_, entry, block) ->
+              records.addAll(Resubmissions.decodeBlock(block, entry.rawSizeBytes())));
     }
     return records;
   }

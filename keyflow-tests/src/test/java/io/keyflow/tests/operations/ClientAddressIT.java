@@ -65,6 +65,13 @@ class ClientAddressIT {
       }
       traffic.awaitExactState(cluster);
       assertThat(forwardingsByWorker.get("worker-2").resp().getConnectionCount()).isPositive();
+
+      cluster.overrideSetting(
+          "node.client-port",
+          Integer.toString(forwardingsByWorker.get("worker-1").address().port()));
+      cluster.getProcesses().addWorker();
+      cluster.awaitStatus(
+          status -> status.path("wait_reasons").toString().contains("both send clients to"));
     }
   }
 

@@ -27,11 +27,17 @@ class KubernetesManifestTest {
 
     assertThat(pod.at("/securityContext/runAsNonRoot").asBoolean()).isTrue();
     assertThat(pod.at("/securityContext/runAsUser").asInt()).isPositive();
-    assertThat(pod.at("/securityContext/seccompProfile/type").asString()).isEqualTo("RuntimeDefault");
-    assertThat(pod.propertyNames()).doesNotContain("hostNetwork", "hostPID", "hostIPC", "initContainers");
+    assertThat(pod.at("/securityContext/seccompProfile/type").asString())
+        .isEqualTo("RuntimeDefault");
+    assertThat(pod.propertyNames())
+        .doesNotContain("hostNetwork", "hostPID", "hostIPC", "initContainers");
     assertThat(pod.findValues("hostPort")).isEmpty();
-    assertThat(pod.path("volumes")).allMatch(volume -> volume.has("secret") || volume.has("emptyDir"));
-    assertThat(pod.path("containers").valueStream().map(container -> container.path("securityContext").toString()))
+    assertThat(pod.path("volumes"))
+        .allMatch(volume -> volume.has("secret") || volume.has("emptyDir"));
+    assertThat(
+            pod.path("containers")
+                .valueStream()
+                .map(container -> container.path("securityContext").toString()))
         .containsExactly(
             "{\"allowPrivilegeEscalation\":false,\"readOnlyRootFilesystem\":true,\"capabilities\":{\"drop\":[\"ALL\"]}}");
   }
@@ -43,7 +49,8 @@ class KubernetesManifestTest {
     JsonNode container = findPodSpec(role).at("/containers/0");
 
     assertThat(budget.path("maxUnavailable").asInt()).isOne();
-    assertThat(budget.path("selector")).isEqualTo(findObject("StatefulSet", role).at("/spec/selector"));
+    assertThat(budget.path("selector"))
+        .isEqualTo(findObject("StatefulSet", role).at("/spec/selector"));
     assertThat(container.at("/readinessProbe/httpGet/path").asString()).isEqualTo("/readyz");
     assertThat(container.at("/livenessProbe/httpGet/path").asString()).isEqualTo("/healthz");
     assertThat(container.at("/startupProbe/httpGet/path").asString()).isEqualTo("/healthz");
@@ -58,7 +65,9 @@ class KubernetesManifestTest {
             .toList();
     JsonNode container = findPodSpec(role).at("/containers/0");
 
-    assertThat(container.path("env").findValuesAsString("name")).isNotEmpty().isSubsetOf(knownVariables);
+    assertThat(container.path("env").findValuesAsString("name"))
+        .isNotEmpty()
+        .isSubsetOf(knownVariables);
     assertThat(container.findValues("subPath")).isEmpty();
   }
 
@@ -70,8 +79,12 @@ class KubernetesManifestTest {
 
     assertThat(coordinators.path("replicas").asInt()).isEqualTo(5);
     assertThat(coordinators.path("podManagementPolicy").asString()).isEqualTo("Parallel");
-    assertThat(findObject("ValidatingAdmissionPolicy", binding.path("policyName").asString()).at("/spec/matchConstraints/objectSelector"))
-        .isEqualTo(findObject("PodDisruptionBudget", binding.at("/paramRef/name").asString()).at("/spec/selector"));
+    assertThat(
+            findObject("ValidatingAdmissionPolicy", binding.path("policyName").asString())
+                .at("/spec/matchConstraints/objectSelector"))
+        .isEqualTo(
+            findObject("PodDisruptionBudget", binding.at("/paramRef/name").asString())
+                .at("/spec/selector"));
   }
 
   private JsonNode findPodSpec(String role) {
@@ -80,7 +93,10 @@ class KubernetesManifestTest {
 
   private JsonNode findObject(String kind, String name) {
     return objects.stream()
-        .filter(object -> object.path("kind").asString().equals(kind) && object.at("/metadata/name").asString().equals(name))
+        .filter(
+            object ->
+                object.path("kind").asString().equals(kind)
+                    && object.at("/metadata/name").asString().equals(name))
         .findFirst()
         .orElseThrow();
   }
