@@ -1,7 +1,6 @@
 package io.keyflow.connectors.kafka;
 
-import static java.util.Objects.requireNonNullElse;
-
+import io.keyflow.api.connector.RecordsRefusedException;
 import io.keyflow.api.connector.SinkBatch;
 import io.keyflow.api.connector.SinkPublisher;
 import io.keyflow.api.format.TopicRecord;
@@ -9,16 +8,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
+import org.apache.kafka.clients.producer.Callback;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerConfig;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,26 +31,15 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: see {@link SinkPublisher}.
  */
 final class KafkaSinkPublisher implements SinkPublisher {
-  /**
-   * The producer sizes a large record's batch with this much spare capacity for a key and a value.
-   */
-  private static final int MAX_SPARE_BATCH_BYTES = 10;
-
-  /** Lower than any usual {@code max.message.bytes}. */
-  private static final int LARGE_RECORD_BYTES = 16 << 10;
-
   private static final long MAX_CLOCK_STEP_MILLIS = 5000;
 
-  private record RefusedRecord(long index, Exception refusal) {}
-
   private final TopicClient topic;
-  private final String topicName;
   private final SinkProgress progress;
 
   private final KafkaProducer<byte[], byte[]> producer;
-  private RefusalFinder refusals = new RefusalFinder(this::probeRecord);
-  private final boolean isUncompressed;
-  private boolean hasUnflushedLargeRecord;
+  private final RecordSender sender;
+  private final RecordProber prober;
+  private final RefusalFinder refusals;
   private final LongSupplier clockOffsetMillis;
   private final long initialClockOffsetMillis;
   private boolean isInitialized;
@@ -66,8 +53,6 @@ final class KafkaSinkPublisher implements SinkPublisher {
       LongSupplier clockOffsetMillis)
       throws IOException {
     this.topic = topic;
-    this.topicName = topicName;
-    this.isUncompressed = "none".equals(properties.get(ProducerConfig.COMPRESSION_TYPE_CONFIG));
     this.progress = new SinkProgress(topicName, transactionalId, properties);
     this.clockOffsetMillis = clockOffsetMillis;
     this.initialClockOffsetMillis = clockOffsetMillis.getAsLong();
@@ -80,6 +65,14 @@ final class KafkaSinkPublisher implements SinkPublisher {
     } catch (KafkaException e) {
       throw topic.convertFailure("create a producer for", e);
     }
+    this.sender =
+        new RecordSender(
+            producer,
+            topicName,
+            "none".equals(properties.get(ProducerConfig.COMPRESSION_TYPE_CONFIG)));
+    this.prober = new RecordProber(producer, sender);
+    // Half leaves room for the batch's header, and for the producer's estimate of compression.
+    this.refusals = new RefusalFinder(prober, getBatchSize(producerProperties) / 2);
   }
 
   @Override
@@ -116,7 +109,7 @@ final class KafkaSinkPublisher implements SinkPublisher {
       throw progress.createLossException(checkpointId);
     }
     try {
-      commitBatch(-1, _ -> {});
+      var _ = commitBatch(-1, _ -> {});
     } catch (KafkaException e) {
       throw topic.convertFailure("record the progress of", e);
     }
@@ -130,18 +123,22 @@ final class KafkaSinkPublisher implements SinkPublisher {
       return;
     }
     try {
-      refusals.checkBatch(batch);
-      RefusedRecord refused = commitBatch(checkpointId, batch);
-      if (refused != null) {
-        refusals.addRefusal(batch, refused.index(), refused.refusal());
-        refusals.checkBatch(batch);
-        throw new KafkaException(refused.refusal());
+      try {
+        refusals.checkKnownRefusals(batch);
+        prober.abortTransaction();
+        Exception refusal = commitBatch(checkpointId, batch);
+        if (refusal != null) {
+          refusals.searchBatch(batch);
+          throw new KafkaException(refusal);
+        }
+      } catch (RecordsRefusedException e) {
+        prober.abortTransaction();
+        throw e;
       }
     } catch (KafkaException e) {
       throw topic.convertFailure("publish checkpoint " + checkpointId + " to", e);
     }
     lastPublishedId = OptionalLong.of(checkpointId);
-    refusals = new RefusalFinder(this::probeRecord);
   }
 
   @Override
@@ -149,89 +146,41 @@ final class KafkaSinkPublisher implements SinkPublisher {
     return lastPublishedId.orElse(-1);
   }
 
-  /** Returns null after the commit, or the record because of which the transaction was aborted. */
-  private @Nullable RefusedRecord commitBatch(long checkpointId, SinkBatch batch)
-      throws IOException {
-    // Only the first is certain: the producer fails unsent records with the same exception.
-    var firstRefused = new AtomicReference<@Nullable RefusedRecord>();
-    long[] nextIndex = {0};
+  /** Returns null after the commit, or the possible refusal that has aborted the transaction. */
+  private @Nullable Exception commitBatch(long checkpointId, SinkBatch batch) throws IOException {
+    var firstRefusal = new AtomicReference<@Nullable Exception>();
+    var lastRecord = new AtomicReference<@Nullable TopicRecord<byte[], byte[]>>();
+    Callback callback =
+        (_, failure) -> {
+          if (failure != null && RecordProber.mayBeRefusal(failure)) {
+            firstRefusal.compareAndSet(null, failure);
+          }
+        };
     producer.beginTransaction();
     try {
-
       batch.forEachWholeRecord(
           record -> {
-            long index = nextIndex[0]++;
-            isolateLargeRecords(RefusalFinder.getSizeBytes(record));
-            checkSend(
-                producer.send(
-                    convertRecord(record),
-                    (_, failure) -> {
-                      if (failure != null && RefusalFinder.isRefusal(failure)) {
-                        firstRefused.compareAndSet(null, new RefusedRecord(index, failure));
-                      }
-                    }));
+            lastRecord.setPlain(record);
+            sender.sendRecord(record, null, callback);
           });
-      checkSend(producer.send(progress.createRecord(checkpointId)));
-
+      RecordSender.checkSend(producer.send(progress.createRecord(checkpointId)));
       producer.commitTransaction();
-      return null;
     } catch (KafkaException e) {
-      if (firstRefused.get() == null) {
+      if (firstRefusal.get() == null) {
         throw e;
       }
       producer.abortTransaction();
-      return firstRefused.get();
+      return firstRefusal.get();
     }
+    Optional.ofNullable(lastRecord.getPlain()).ifPresent(prober::setAcceptedRecord);
+    return null;
   }
 
-  /**
-   * Keeps the next record out of a large record's batch. If the broker refused that batch, the
-   * producer would split it into the same batch until its timeout, and never name the record.
-   */
-  private void isolateLargeRecords(long nextRecordBytes) {
-    if (hasUnflushedLargeRecord && nextRecordBytes <= MAX_SPARE_BATCH_BYTES) {
-      producer.flush();
-      hasUnflushedLargeRecord = false;
-    }
-    hasUnflushedLargeRecord |= isUncompressed && nextRecordBytes >= LARGE_RECORD_BYTES;
-  }
-
-  private @Nullable Exception probeRecord(TopicRecord<byte[], byte[]> record) {
-
-    producer.beginTransaction();
-    Future<?> result = producer.send(convertRecord(record));
-    Throwable failure = null;
-    try {
-      var _ = result.get();
-    } catch (ExecutionException e) {
-      failure = requireNonNullElse(e.getCause(), e);
-    } catch (InterruptedException e) {
-      throw new InterruptException(e);
-    }
-    if (failure != null && !RefusalFinder.isRefusal(failure)) {
-      throw new KafkaException(failure);
-    }
-    producer.abortTransaction();
-    return (Exception) failure;
-  }
-
-  private ProducerRecord<byte[], byte[]> convertRecord(TopicRecord<byte[], byte[]> record) {
-    Long timestamp = record.timestamp() == TopicRecord.NO_TIMESTAMP ? null : record.timestamp();
-    var converted =
-        new ProducerRecord<byte[], byte[]>(
-            topicName, null, timestamp, record.key(), record.value());
-    record.headers().forEach(header -> converted.headers().add(header.name(), header.value()));
-    return converted;
-  }
-
-  /**
-   * A send that has waited {@code max.block.ms} for metadata returns a failed future, and every
-   * further send would wait as long again. {@code commitTransaction} reports later failures.
-   */
-  private static void checkSend(Future<?> result) {
-    if (result.state() == Future.State.FAILED) {
-      throw new KafkaException(result.exceptionNow());
-    }
+  private static int getBatchSize(Map<String, Object> properties) {
+    String name = ProducerConfig.BATCH_SIZE_CONFIG;
+    Object size =
+        properties.getOrDefault(name, ProducerConfig.configDef().defaultValues().get(name));
+    return (Integer) ConfigDef.parseType(name, size, ConfigDef.Type.INT);
   }
 
   /** Leaves an open transaction to the next publisher, which aborts it. */

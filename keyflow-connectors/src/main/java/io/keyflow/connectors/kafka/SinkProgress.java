@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The ID of a sink's last published checkpoint, kept under its transactional ID in partition 0 of
@@ -37,6 +38,32 @@ final class SinkProgress {
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(100);
   private static final Duration DELETION_CHECK_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_EMPTY_POLL_COUNT = 600;
+
+  /** The number of offsets before the end that are read first, and its growth for each miss. */
+  private static final long INITIAL_WINDOW_SIZE = 256;
+
+  private static final int WINDOW_GROWTH_FACTOR = 16;
+
+  private record TopicLayout(Optional<Integer> partitionCount, Map<String, String> settings) {}
+
+  private static final Map<String, String> REQUIRED_SETTINGS =
+      Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_COMPACT);
+
+  /**
+   * In order of preference. Small segments only let compaction start earlier, and further
+   * partitions stay empty, so a broker's policy may refuse both.
+   */
+  private static final List<TopicLayout> LAYOUTS =
+      List.of(
+          new TopicLayout(
+              Optional.of(1),
+              Map.of(
+                  TopicConfig.CLEANUP_POLICY_CONFIG,
+                  TopicConfig.CLEANUP_POLICY_COMPACT,
+                  TopicConfig.SEGMENT_BYTES_CONFIG,
+                  "4194304")),
+          new TopicLayout(Optional.of(1), REQUIRED_SETTINGS),
+          new TopicLayout(Optional.empty(), REQUIRED_SETTINGS));
 
   private final TopicPartition partition;
   private final String transactionalId;
@@ -91,14 +118,7 @@ final class SinkProgress {
   OptionalLong readLastPublishedId(Producer<byte[], byte[]> producer, int minReplicaCount)
       throws IOException {
     try (var topic = new TopicClient(partition.topic(), properties)) {
-      topic.createTopicIfAbsent(
-          Optional.of(1),
-          minReplicaCount,
-          Map.of(
-              TopicConfig.CLEANUP_POLICY_CONFIG,
-              TopicConfig.CLEANUP_POLICY_COMPACT,
-              TopicConfig.SEGMENT_BYTES_CONFIG,
-              "4194304"));
+      createTopicIfAbsent(topic, minReplicaCount);
       topicId = topic.describeTopic().topicId();
       String cleanupPolicy = topic.fetchTopicSetting(TopicConfig.CLEANUP_POLICY_CONFIG);
       if (!cleanupPolicy.equals(TopicConfig.CLEANUP_POLICY_COMPACT)) {
@@ -110,6 +130,26 @@ final class SinkProgress {
         return readUpToOffset(commitFence(producer));
       } catch (KafkaException | NumberFormatException e) {
         throw topic.convertFailure("read", e);
+      }
+    }
+  }
+
+  private static void createTopicIfAbsent(TopicClient topic, int minReplicaCount)
+      throws IOException {
+    for (TopicLayout layout : LAYOUTS) {
+      try {
+        topic.createTopicIfAbsent(layout.partitionCount(), minReplicaCount, layout.settings());
+        return;
+      } catch (IOException e) {
+        if (!TopicClient.isRefusedByPolicy(e)) {
+          throw e;
+        }
+        if (layout.equals(LAYOUTS.getLast())) {
+          throw new IOException(
+              e.getMessage()
+                  + ". Create that topic with cleanup.policy=compact and the settings that the broker requires",
+              e);
+        }
       }
     }
   }
@@ -131,33 +171,52 @@ final class SinkProgress {
     return result.resultNow().offset() + 1;
   }
 
+  /** Reads windows from the end, so that the cost does not depend on how much is compacted. */
   private OptionalLong readUpToOffset(long endOffset) throws IOException {
     var consumer =
         new KafkaConsumer<>(properties, new StringDeserializer(), new StringDeserializer());
     try {
       consumer.assign(List.of(partition));
       consumer.seekToBeginning(List.of(partition));
-      String lastValue = null;
-      int emptyPollCount = 0;
-      while (consumer.position(partition) < endOffset) {
-        List<ConsumerRecord<String, String>> records =
-            consumer.poll(POLL_TIMEOUT).records(partition);
-        if (records.isEmpty() && ++emptyPollCount > MAX_EMPTY_POLL_COUNT) {
-          throw new IOException(
-              "Cannot read Kafka topic '%s' up to offset %d: a broker is unavailable, or another sink's transaction is still open"
-                  .formatted(partition.topic(), endOffset));
+      long startOffset = consumer.position(partition);
+      long windowEnd = endOffset;
+      for (long size = INITIAL_WINDOW_SIZE; windowEnd > startOffset; size *= WINDOW_GROWTH_FACTOR) {
+        long windowStart = Math.max(startOffset, windowEnd - size);
+        consumer.seek(partition, windowStart);
+        ConsumerRecord<String, String> record = findLastRecord(consumer, windowEnd);
+        if (record != null) {
+          return record.value() == null
+              ? OptionalLong.empty()
+              : OptionalLong.of(Long.parseLong(record.value().strip()));
         }
-        for (ConsumerRecord<String, String> record : records) {
-          if (transactionalId.equals(record.key())) {
-            lastValue = record.value();
-          }
-        }
+        windowEnd = windowStart;
       }
-      return lastValue == null
-          ? OptionalLong.empty()
-          : OptionalLong.of(Long.parseLong(lastValue.strip()));
+      return OptionalLong.empty();
     } finally {
       consumer.close(CloseOptions.timeout(Duration.ZERO));
     }
+  }
+
+  /**
+   * Returns this sink's last record from the consumer's position to {@code endOffset} or beyond.
+   */
+  private @Nullable ConsumerRecord<String, String> findLastRecord(
+      KafkaConsumer<String, String> consumer, long endOffset) throws IOException {
+    ConsumerRecord<String, String> lastRecord = null;
+    int emptyPollCount = 0;
+    while (consumer.position(partition) < endOffset) {
+      List<ConsumerRecord<String, String>> records = consumer.poll(POLL_TIMEOUT).records(partition);
+      if (records.isEmpty() && ++emptyPollCount > MAX_EMPTY_POLL_COUNT) {
+        throw new IOException(
+            "Cannot read Kafka topic '%s' up to offset %d: a broker is unavailable, or another sink's transaction is still open"
+                .formatted(partition.topic(), endOffset));
+      }
+      for (ConsumerRecord<String, String> record : records) {
+        if (transactionalId.equals(record.key())) {
+          lastRecord = record;
+        }
+      }
+    }
+    return lastRecord;
   }
 }

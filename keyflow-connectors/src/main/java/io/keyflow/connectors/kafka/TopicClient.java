@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -33,6 +34,10 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.InvalidRequestException;
+import org.apache.kafka.common.errors.PolicyViolationException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -47,6 +52,14 @@ final class TopicClient implements Closeable {
   private static final int MIN_REPLICATION_FACTOR = 3;
   private static final int MAX_VISIBILITY_RETRIES = 50;
   private static final Duration VISIBILITY_RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Without their subclasses, among which are the errors of authentication and authorization. */
+  private static final Set<Class<?>> POLICY_ERRORS =
+      Set.of(
+          PolicyViolationException.class,
+          InvalidConfigurationException.class,
+          InvalidPartitionsException.class,
+          InvalidRequestException.class);
 
   private final String topicName;
   private final String bootstrapServers;
@@ -169,6 +182,13 @@ final class TopicClient implements Closeable {
         && type.isInstance(wrapper.getCause());
   }
 
+  /** Returns whether the broker has refused the settings or the layout of a new topic. */
+  static boolean isRefusedByPolicy(IOException failure) {
+    return failure.getCause() instanceof ExecutionException wrapper
+        && wrapper.getCause() != null
+        && POLICY_ERRORS.contains(wrapper.getCause().getClass());
+  }
+
   String fetchTopicSetting(String settingName) throws IOException {
     var resource = new ConfigResource(ConfigResource.Type.TOPIC, topicName);
     var configs =
@@ -213,7 +233,15 @@ final class TopicClient implements Closeable {
         admin.createTopics(
             List.of(new NewTopic(topicName, Optional.empty(), Optional.empty())),
             new CreateTopicsOptions().validateOnly(true));
-    int defaultFactor = awaitResult("create", validation.replicationFactor(topicName));
+    int defaultFactor = 1;
+    try {
+      defaultFactor = awaitResult("create", validation.replicationFactor(topicName));
+    } catch (IOException e) {
+      // A policy that refuses the defaults can still accept the actual request.
+      if (!isRefusedByPolicy(e)) {
+        throw e;
+      }
+    }
     int brokerCount = awaitResult("count the brokers for", admin.describeCluster().nodes()).size();
     return (short) Math.max(defaultFactor, Math.min(MIN_REPLICATION_FACTOR, brokerCount));
   }

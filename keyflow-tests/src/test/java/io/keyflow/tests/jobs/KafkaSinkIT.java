@@ -1,6 +1,7 @@
 package io.keyflow.tests.jobs;
 
 import static io.keyflow.tests.connectors.SinkContract.createBatch;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -337,6 +338,56 @@ class KafkaSinkIT implements SinkContract {
                 }
               });
       assertThat(findRefusedIndexes(publisher, inMicroseconds)).hasSize(1000);
+    }
+  }
+
+  @Test
+  void namesEveryRecordOfABackfillThatIsTooOldForTheTopic() throws Exception {
+    long nowMillis = System.currentTimeMillis();
+    long dayMillis = Duration.ofDays(1).toMillis();
+    admin
+        .createTopics(
+            List.of(
+                new NewTopic(topic, 3, (short) 1)
+                    .configs(Map.of("message.timestamp.before.max.ms", Long.toString(dayMillis)))))
+        .all()
+        .get();
+    SinkBatch batch =
+        SinkBatch.of(
+            consumer -> {
+              for (int index = 0; index < 6000; index++) {
+                byte[] key = Integer.toString(index).getBytes(UTF_8);
+                consumer.acceptRecord(
+                    TopicRecord.of(key, key)
+                        .withTimestamp(nowMillis + index - (index % 3 == 0 ? 2 * dayMillis : 0)));
+              }
+            });
+    try (SinkPublisher publisher = createPublisher("a", Map.of())) {
+      assertThat(findRefusedIndexes(publisher, batch))
+          .hasSize(2000)
+          .allMatch(index -> index % 3 == 0);
+    }
+  }
+
+  @Test
+  void findsProgressThatIsFarBeforeTheEndOfItsTopic() throws Exception {
+    try (SinkPublisher first = createPublisher("a", Map.of())) {
+      first.publish(1, createBatch("1"));
+      first.publish(2, createBatch("2"));
+    }
+    try (var otherCluster =
+        new KafkaProducer<>(
+            Map.of("bootstrap.servers", bootstrapServers),
+            new StringSerializer(),
+            new StringSerializer())) {
+      for (int index = 0; index < 10_000; index++) {
+        var _ = otherCluster.send(new ProducerRecord<>(topic + ".keyflow-progress", "other", "9"));
+      }
+    }
+    try (SinkPublisher second = createPublisher("a", Map.of())) {
+      second.fenceEarlierPublishers();
+
+      assertThat(second.getLastPublishedId()).isEqualTo(2);
     }
   }
 
