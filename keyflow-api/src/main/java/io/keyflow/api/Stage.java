@@ -124,10 +124,18 @@ public final class Stage<O> extends EventStream<O> {
     return StreamOrigin.ofNode(outputs, name, listSources());
   }
 
-  <I> void addInput(Partitioning<?> partitioning, Codec<I> codec, KeyedFunction<I, O> function) {
+  <I> void addInput(
+      Partitioning<?> partitioning,
+      Codec<I> codec,
+      KeyedFunction<I, O> function,
+      @Nullable String inputName) {
+    if (inputName != null && inputs.stream().anyMatch(input -> inputName.equals(input.name()))) {
+      throw new IllegalArgumentException(
+          "Stage '%s' has two inputs named '%s'".formatted(name, inputName));
+    }
     partitioning.connectToStage(stageIndex, inputs.size());
     originsByInput.add(List.copyOf(partitioning.stream().getOrigins()));
-    inputs.add(new StageInput<>(codec, function));
+    inputs.add(new StageInput<>(codec, function, describeOrigins(List.of()), inputName));
   }
 
   StageNode<O> buildNode() {
@@ -183,7 +191,7 @@ public final class Stage<O> extends EventStream<O> {
   private static <I, O> StageInput<I, O> applyLatePolicy(
       StageInput<I, O> input, InputOrigins origins, LatePolicy policy) {
     if (policy == LatePolicy.PROCESS) {
-      return new StageInput<>(input.codec(), input.function(), origins);
+      return new StageInput<>(input.codec(), input.function(), origins, input.name());
     }
     return new StageInput<I, O>(
         input.codec(),
@@ -197,6 +205,7 @@ public final class Stage<O> extends EventStream<O> {
                     .formatted(context.getTimestamp(), context.getWatermark()));
           }
         },
-        origins);
+        origins,
+        input.name());
   }
 }

@@ -12,6 +12,7 @@ import io.keyflow.operators.call.TimerLoopDetector;
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.operators.held.HeldItem;
 import io.keyflow.operators.held.HeldKeys;
+import io.keyflow.operators.record.InputMatcher;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.operators.record.RecordMetadata;
@@ -40,6 +41,7 @@ public final class StageOperator<O> implements KeyedOperator {
   private static final int MAX_PROCESSING_TIMERS_PER_RECORD = 64;
 
   private final StageNode<O> stage;
+  private final InputMatcher inputs;
   private final KeyedStore store;
   private final HeldKeys<O> heldKeys;
   private final @Nullable MapLookahead mapLookahead;
@@ -68,7 +70,8 @@ public final class StageOperator<O> implements KeyedOperator {
       String jobFingerprint) {
     this.stage = stage;
     this.store = store;
-    caller = new FunctionCaller<>(stage, store, output, guard, timerLoops);
+    inputs = new InputMatcher(stage, jobFingerprint);
+    caller = new FunctionCaller<>(stage, inputs, store, output, guard, timerLoops);
     resetCaller(null);
     mapLookahead = MapLookahead.createIfNeeded(stage, store);
     heldKeys = new HeldKeys<>(stage, this, store, jobFingerprint);
@@ -92,7 +95,7 @@ public final class StageOperator<O> implements KeyedOperator {
     GroupedKey key = getCurrentKey();
     caller =
         new FunctionCaller<>(
-            stage, store, caller.getOutput().createSuccessor(), newGuard, timerLoops);
+            stage, inputs, store, caller.getOutput().createSuccessor(), newGuard, timerLoops);
     resetCaller(null);
     byte[] batch = currentBatch;
     currentBatch = null;
@@ -454,7 +457,8 @@ public final class StageOperator<O> implements KeyedOperator {
   public void resetCaller(@Nullable Throwable failure) {
     if (FunctionCaller.needsReplacementAfter(failure)) {
       caller =
-          new FunctionCaller<>(stage, store, caller.getOutput(), caller.getGuard(), timerLoops);
+          new FunctionCaller<>(
+              stage, inputs, store, caller.getOutput(), caller.getGuard(), timerLoops);
     }
     caller.setOutputIdle(isOutputIdle);
 

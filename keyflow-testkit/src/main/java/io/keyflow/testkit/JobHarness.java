@@ -35,7 +35,9 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,10 +70,12 @@ public final class JobHarness implements AutoCloseable {
 
   public JobHarness(Job job, Map<String, String> parameters) {
     graph = JobBuilder.buildGraph(job, parameters);
+    // Another instance of a job counts as an upgrade.
+    String jobFingerprint = Objects.toIdentityString(job) + new TreeMap<>(parameters);
     router = new RecordRouter(graph);
     graph.tables().forEach(this::loadEmptyTable);
     for (StageNode<?> stage : graph.stages()) {
-      stages.add(new StageRunner<>(stage, stages.size(), router));
+      stages.add(new StageRunner<>(stage, stages.size(), router, jobFingerprint));
     }
     for (SourceNode<?> source : graph.sources()) {
       if (source.eventTime() != null) {

@@ -9,6 +9,7 @@ import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.graph.View;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.KeyedOperatorFactory;
+import io.keyflow.operators.call.CallGuard;
 import io.keyflow.operators.held.HeldEventDescription;
 import io.keyflow.operators.held.HeldEvents;
 import io.keyflow.operators.view.ViewReader;
@@ -27,11 +28,12 @@ final class StageRunner<O> implements AutoCloseable {
   private final ViewReader viewReader;
   private long checkpointId;
 
-  StageRunner(StageNode<O> stage, int stageIndex, RecordRouter router) {
+  StageRunner(StageNode<O> stage, int stageIndex, RecordRouter router, String jobFingerprint) {
     this.stage = stage;
     this.inputBatch = router.getInputBatch(stageIndex);
     this.factory = new KeyedOperatorFactory<>(stage, 0);
-    this.operator = factory.createOperator(router.createOutput(stage));
+    this.operator =
+        factory.createOperator(router.createOutput(stage), new CallGuard(), jobFingerprint);
     this.viewReader = operator.createViewReader();
     operator.rollBack(checkpointId);
     operator.adoptKeyGroup(factory.createDetachedKeyGroup(RecordRouter.KEY_GROUP));

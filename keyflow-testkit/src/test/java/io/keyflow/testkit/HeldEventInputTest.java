@@ -3,12 +3,19 @@ package io.keyflow.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keyflow.api.EventStream;
 import io.keyflow.api.Job;
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.KeyedStream;
+import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.function.KeyedContext;
 import io.keyflow.api.function.TwoInputKeyedFunction;
+import io.keyflow.operators.record.InputMatcher;
 import io.keyflow.testsupport.ExpectedFailure;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A held event keeps its input across an upgrade that changes the inputs of its stage. */
@@ -64,33 +71,73 @@ class HeldEventInputTest {
   void staysHeldWhenOneOfTwoEqualInputsIsRemoved() {
     Job job = builder -> readMovements(builder, "arrivals").process("stock", (_, _) -> {});
     try (var harness = new JobHarness(job)) {
-      harness.restoreCheckpoint(holdArrival(splitSource(true, false)));
+      harness.restoreCheckpoint(holdArrival(splitSource(true, false, null, null)));
       assertThat(harness.getHeldEvents()).hasSize(1);
     }
   }
 
   @Test
   void staysHeldWhenItsInputBecomesTwoEqualOnes() {
-    try (var harness = new JobHarness(splitSource(false, true))) {
+    try (var harness = new JobHarness(splitSource(false, true, null, null))) {
       harness.restoreCheckpoint(holdArrival());
       assertThat(harness.getHeldEvents()).hasSize(1);
     }
   }
 
   @Test
-  void keepsItsIndexAmongTwoEqualInputs() {
-    assertRoutedToPositiveInput(splitSource(true, true));
+  void keepsItsIndexAmongTwoEqualInputsOfTheSameJob() {
+    var isFixed = new AtomicBoolean();
+    Job job = builder -> splitSource(true, isFixed.get(), null, null).define(builder);
+    HarnessCheckpoint checkpoint = holdArrival(job);
+    isFixed.set(true);
+
+    assertRoutedToPositiveInput(checkpoint, job);
   }
 
   @Test
-  @ExpectedFailure(bug = "swapped-equal-inputs", message = "the receiving input")
-  void followsItsInputWhenTwoEqualInputsAreSwapped() {
-    assertRoutedToPositiveInput(splitSource(false, true));
+  void staysHeldUntilAnUpgradeOfTwoEqualInputsNamesItsInput() {
+    HarnessCheckpoint checkpoint;
+    try (var harness = new JobHarness(splitSource(false, true, null, null))) {
+      harness.restoreCheckpoint(holdArrival(splitSource(true, false, null, null)));
+      assertThat(harness.getOutput("output")).isEmpty();
+      assertThat(harness.getHeldEvents())
+          .singleElement()
+          .extracting(HeldEvent::cause)
+          .asString()
+          .contains("withInputName(\"input-0\")");
+      checkpoint = harness.takeCheckpoint();
+    }
+
+    assertRoutedToPositiveInput(checkpoint, splitSource(false, true, "input-1", "input-0"));
   }
 
-  private static void assertRoutedToPositiveInput(Job upgradedJob) {
+  @Test
+  void followsItsNameWhenTwoEqualInputsAreSwapped() {
+    assertRoutedToPositiveInput(
+        holdArrival(splitSource(true, false, "positive", "other")),
+        splitSource(false, true, "other", "positive"));
+    assertRoutedToPositiveInput(
+        holdArrival(splitSource(true, false, null, "other")),
+        splitSource(false, true, "other", null));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "removed-equal-input", message = "Expecting code to raise a throwable")
+  void matchesNoInputIfVersion020StoredTheEventOfARemovedEqualInput() {
+    Job job = builder -> readMovements(builder, "arrivals").process("stock", (_, _) -> {});
+    var matcher = new InputMatcher(JobBuilder.buildGraph(job, Map.of()).stages().getFirst(), "");
+
+    assertThatThrownBy(
+            () ->
+                matcher.findInputIndex(
+                    0, List.of(), "arrivals", Codecs.of(Movement.class).getSchema()))
+        .isInstanceOf(IllegalStateException.class);
+  }
+
+  private static void assertRoutedToPositiveInput(HarnessCheckpoint checkpoint, Job upgradedJob) {
     try (var harness = new JobHarness(upgradedJob)) {
-      harness.restoreCheckpoint(holdArrival(splitSource(true, false)));
+      harness.restoreCheckpoint(checkpoint);
+      harness.retryHeldEvents();
       assertThat(harness.getOutput("output"))
           .map(OutputRecord::key)
           .as("the receiving input")
@@ -99,22 +146,31 @@ class HeldEventInputTest {
   }
 
   /** Returns a job with one input for the positive quantities of a source, and one for the rest. */
-  private static Job splitSource(boolean isFirstPositive, boolean isFixed) {
+  private static Job splitSource(
+      boolean isFirstPositive,
+      boolean isFixed,
+      @Nullable String firstName,
+      @Nullable String secondName) {
     return job -> {
       var movements = job.readJson("arrivals", Movement.class);
-      movements
-          .filter(movement -> (movement.quantity() > 0) == isFirstPositive)
-          .keyBy(Movement.class, Movement::item)
+      selectMovements(movements, isFirstPositive, firstName)
           .processWith(
               "stock",
-              movements
-                  .filter(movement -> (movement.quantity() > 0) != isFirstPositive)
-                  .keyBy(Movement.class, Movement::item),
+              selectMovements(movements, !isFirstPositive, secondName),
               isFirstPositive
                   ? new InputLabeler("positive", "other", isFixed)
                   : new InputLabeler("other", "positive", isFixed))
           .writeJson("output", String.class, label -> label);
     };
+  }
+
+  private static KeyedStream<Movement> selectMovements(
+      EventStream<Movement> movements, boolean isPositive, @Nullable String inputName) {
+    KeyedStream<Movement> selected =
+        movements
+            .filter(movement -> (movement.quantity() > 0) == isPositive)
+            .keyBy(Movement.class, Movement::item);
+    return inputName == null ? selected : selected.withInputName(inputName);
   }
 
   private static HarnessCheckpoint holdArrival() {

@@ -3,6 +3,7 @@ package io.keyflow.operators.call;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.record.InputMatcher;
 import io.keyflow.operators.record.OperatorOutput;
 import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.operators.record.RecordMetadata;
@@ -32,6 +33,7 @@ public final class FunctionCaller<O> {
 
   public FunctionCaller(
       StageNode<O> stage,
+      InputMatcher inputs,
       KeyedStore store,
       OperatorOutput<O> output,
       CallGuard guard,
@@ -41,7 +43,7 @@ public final class FunctionCaller<O> {
     this.output = output;
     this.guard = guard;
     transaction = store.replaceTransaction(guard::checkActive);
-    context = new FunctionContext<>(stage, transaction, output, guard, event, metadata);
+    context = new FunctionContext<>(stage, inputs, transaction, output, guard, event, metadata);
   }
 
   /** Returns whether {@code failure} may have left a caller's buffers inconsistent or large. */

@@ -46,13 +46,13 @@ public final class FunctionContext<O> implements StageContext<O> {
 
   FunctionContext(
       StageNode<O> stage,
+      InputMatcher inputs,
       KeyTransaction transaction,
       OperatorOutput<O> output,
       CallGuard guard,
       CurrentEvent event,
       RecordMetadata metadata) {
     this.slots = new StateSlots(stage);
-    var inputs = new InputMatcher(stage);
     this.inputNames = inputs.getInputNames();
     this.inputSchemas = inputs.encodeSchemas();
     this.transaction = transaction;

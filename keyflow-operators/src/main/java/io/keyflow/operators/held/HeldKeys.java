@@ -80,7 +80,7 @@ public final class HeldKeys<O> implements HeldEvents {
     this.store = store;
     this.jobFingerprint = jobFingerprint;
 
-    inputMatcher = new InputMatcher(stage);
+    inputMatcher = new InputMatcher(stage, jobFingerprint);
     inputSchemas = inputMatcher.encodeSchemas();
   }
 

@@ -5,6 +5,7 @@ import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.graph.StageInput;
 import io.keyflow.api.graph.StageNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -18,24 +19,35 @@ public final class InputMatcher {
   /** Follows the names of two inputs that differ only in their functions. */
   private static final String EQUAL_INPUTS_MARKER = "=";
 
+  /** Separates an input's origins from the name that the job has given it. */
+  private static final String NAME_SEPARATOR = "#";
+
+  /** With a stored index, the name by which a job claims events that match no single input. */
+  private static final String CLAIM_PREFIX = "input-";
+
   private final List<? extends StageInput<?, ?>> inputs;
   private final List<String> inputNames;
 
-  public InputMatcher(StageNode<?> stage) {
+  public InputMatcher(StageNode<?> stage, String jobFingerprint) {
     inputs = stage.inputs();
-    List<String> names =
-        inputs.stream()
-            .map(input -> String.join(",", new TreeSet<>(input.origins().nodeNames())))
-            .toList();
+    List<String> names = inputs.stream().map(InputMatcher::describeInput).toList();
     inputNames =
-        hasRepeatedName(names) && getSchema(0).equals(getSchema(1))
-            ? List.of(names.get(0), names.get(1), EQUAL_INPUTS_MARKER)
+        hasRepeatedName(names) && hasEqualInputs()
+            ? List.of(names.get(0), names.get(1), EQUAL_INPUTS_MARKER, jobFingerprint)
             : names;
   }
 
+  /** Returns whether two inputs agree in their origins and in their type. */
+  public boolean hasEqualInputs() {
+    return inputs.size() == 2
+        && inputs.get(0).origins().nodeNames().equals(inputs.get(1).origins().nodeNames())
+        && getSchema(0).equals(getSchema(1));
+  }
+
   /**
-   * Returns, by input, the names of the sources and stages that are directly before it. If two
-   * inputs agree in those and in their type, {@value #EQUAL_INPUTS_MARKER} follows.
+   * Returns, by input, the sources and stages that are directly before it, and its own name. If two
+   * inputs agree in those and in their type, their order holds only within this job, so {@value
+   * #EQUAL_INPUTS_MARKER} and the job's fingerprint follow.
    */
   public List<String> getInputNames() {
     return inputNames;
@@ -60,6 +72,17 @@ public final class InputMatcher {
       @Nullable String sourceName,
       @Nullable Schema schema) {
     String storedName = storedNames.isEmpty() ? null : storedNames.get(storedIndex);
+    List<Integer> allIndexes = IntStream.range(0, inputs.size()).boxed().toList();
+    if (storedName != null && storedName.contains(NAME_SEPARATOR)) {
+      return findNamedInput(
+              allIndexes, storedName.substring(storedName.lastIndexOf(NAME_SEPARATOR) + 1))
+          .orElseThrow(() -> createMismatchError(storedIndex, storedName));
+    }
+    if (storedNames.indexOf(EQUAL_INPUTS_MARKER) == 2) {
+      return storedNames.equals(inputNames)
+          ? storedIndex
+          : findClaimingInput(allIndexes, storedIndex, storedName);
+    }
     Predicate<Integer> hasName = index -> inputNames.get(index).equals(storedName);
     List<Predicate<Integer>> criteria =
         List.of(
@@ -73,8 +96,7 @@ public final class InputMatcher {
                     && schema.kind() == Schema.Kind.RECORD
                     && getSchema(index).names().containsAll(schema.names()));
     List<Integer> candidates =
-        IntStream.range(0, inputs.size())
-            .boxed()
+        allIndexes.stream()
             .filter(hasName.or(index -> !storedNames.contains(inputNames.get(index))))
             .toList();
     boolean hasMatched = false;
@@ -84,32 +106,53 @@ public final class InputMatcher {
         hasMatched = true;
       }
     }
-    boolean wereInputsEqual = storedNames.indexOf(EQUAL_INPUTS_MARKER) == 2;
     // Of two inputs with one origin, only the type tells whether the event's input is the one left.
     boolean mayBeOtherInput =
         hasRepeatedName(storedNames)
             && !hasRepeatedName(inputNames)
             && candidates.stream().noneMatch(index -> getSchema(index).equals(schema));
-    if (candidates.size() == 1
-        && (hasMatched || storedNames.size() == 1)
-        && !wereInputsEqual
-        && !mayBeOtherInput) {
+    if (candidates.size() == 1 && (hasMatched || storedNames.size() == 1) && !mayBeOtherInput) {
       return candidates.getFirst();
     }
-    // Two inputs with one origin and one type differ only in their functions, which may change.
-    boolean areCandidatesEqual =
-        candidates.size() == 2 && (schema == null || getSchema(0).equals(getSchema(1)));
-    if (hasRepeatedName(inputNames)
-        && (storedNames.isEmpty() || hasRepeatedName(storedNames))
-        && (areCandidatesEqual || wereInputsEqual)) {
-      return storedIndex;
+    if (candidates.size() == 2) {
+      return findClaimingInput(candidates, storedIndex, storedName);
     }
-    throw new IllegalStateException(
-        "The event belongs to input %d%s of an earlier job, which matches no single one of the stage's inputs %s. Apply it with a job that has the earlier inputs"
-            .formatted(
-                storedIndex,
-                storedName == null ? "" : " (" + storedName + ")",
-                inputNames.subList(0, inputs.size())));
+    throw createMismatchError(storedIndex, storedName);
+  }
+
+  private int findClaimingInput(
+      List<Integer> candidates, int storedIndex, @Nullable String storedName) {
+    return findNamedInput(candidates, CLAIM_PREFIX + storedIndex)
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "%s. Call withInputName(\"%s\") on the input that should receive it"
+                        .formatted(
+                            describeMismatch(storedIndex, storedName),
+                            CLAIM_PREFIX + storedIndex)));
+  }
+
+  private Optional<Integer> findNamedInput(List<Integer> candidates, String name) {
+    return candidates.stream().filter(index -> name.equals(inputs.get(index).name())).findFirst();
+  }
+
+  private IllegalStateException createMismatchError(int storedIndex, @Nullable String storedName) {
+    return new IllegalStateException(
+        describeMismatch(storedIndex, storedName)
+            + ". Apply it with a job that has the earlier inputs");
+  }
+
+  private String describeMismatch(int storedIndex, @Nullable String storedName) {
+    return "The event belongs to input %d%s of an earlier job, which matches no single one of the stage's inputs %s"
+        .formatted(
+            storedIndex,
+            storedName == null ? "" : " (" + storedName + ")",
+            inputNames.subList(0, inputs.size()));
+  }
+
+  private static String describeInput(StageInput<?, ?> input) {
+    return String.join(",", new TreeSet<>(input.origins().nodeNames()))
+        + (input.name() == null ? "" : NAME_SEPARATOR + input.name());
   }
 
   private static boolean hasRepeatedName(List<String> names) {

@@ -97,6 +97,7 @@ record Tasks(List<List<SourceTask<?>>> sources, List<List<KeyedTask<?>>> stages)
         new ResubmissionTask(
             new ResubmissionTask.Definition(
                 graph,
+                settings.failures().jobFingerprint(),
                 connectors,
                 hasEventTimeByStage,
                 settings.source(),

@@ -195,6 +195,7 @@ final class ResubmissionRouter {
     int inputIndex =
         StoredEvents.findInputIndex(
             stage,
+            definition.jobFingerprint(),
             record,
             definition.sources().containsKey(sourceName) ? sourceName : null,
             epoch.splits().isOriginRemoved(sourceName, record.getPartition()));

@@ -55,6 +55,7 @@ public final class ResubmissionTask extends MailboxTask {
   /** What the task needs in every attempt. */
   public record Definition(
       JobGraph graph,
+      String jobFingerprint,
       Map<String, Source> sources,
       List<Boolean> hasEventTimeByStage,
       SourceConfig config,

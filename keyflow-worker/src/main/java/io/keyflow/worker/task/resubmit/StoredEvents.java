@@ -30,6 +30,7 @@ final class StoredEvents {
    */
   static int findInputIndex(
       StageNode<?> stage,
+      String jobFingerprint,
       ResubmittedRecord record,
       @Nullable String sourceName,
       boolean isSourceRemoved) {
@@ -37,8 +38,10 @@ final class StoredEvents {
         record.getInputNames().isEmpty()
             ? List.of()
             : List.of(record.getInputNames().split(" ", -1));
+    var matcher = new InputMatcher(stage, jobFingerprint);
     // Release 0.2.0 stored no names, so only the source can contradict its index.
     if (inputNames.isEmpty()
+        && !matcher.hasEqualInputs()
         && record.getInputIndex() < stage.inputs().size()
         && (sourceName == null
             || stage
@@ -49,12 +52,11 @@ final class StoredEvents {
                 .contains(sourceName))) {
       return record.getInputIndex();
     }
-    return new InputMatcher(stage)
-        .findInputIndex(
-            record.getInputIndex(),
-            inputNames,
-            sourceName,
-            record.hasPayload() && !isSourceRemoved ? decodeSchema(record) : null);
+    return matcher.findInputIndex(
+        record.getInputIndex(),
+        inputNames,
+        sourceName,
+        record.hasPayload() && !isSourceRemoved ? decodeSchema(record) : null);
   }
 
   /** Returns the event in the binary form of {@code codec}. */
