@@ -79,6 +79,8 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [small-worker-queries](small-worker-queries.md) | The cost of sparse queries and of reconnections |
 | | [client-limits](client-limits.md) | Bounding the memory and connections that clients can hold |
 | | [stock-clients](stock-clients.md) | Redis and HTTP clients through losses and handoffs |
+| | [indistinguishable-values](indistinguishable-values.md) | Refusing values and inputs that share a stored form, and schema IDs in headers |
+| | [refused-output-search](refused-output-search.md) | Finding the records that a Kafka broker refuses, and the progress topic |
 | | [subscriptions](subscriptions.md) | Subscriptions, bulk reads and pages |
 | | [credentials-and-kubernetes](credentials-and-kubernetes.md) | Reloading credentials, addresses for clients, safe rollouts, and stopping all nodes |
 | Testing | [benchmark](benchmark.md) | The load generator and its oracle |

@@ -18,3 +18,5 @@ This is an argument. None of these was implemented.
 **Workaround.** Add a boolean component that says whether the value is present.
 
 **Test.** `AvroFormatsTest.keepsOrRefusesAnAbsentComponent` is an expected failure.
+
+**Since 0.3.0,** [indistinguishable-values](indistinguishable-values.md) replaces what is open above.

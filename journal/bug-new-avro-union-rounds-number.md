@@ -11,3 +11,5 @@
 **Tests:** `AvroFormatsTest.selectsTheRecordBranchIfTheMapBranchRoundsADecimal` fails without the fix, and that case passes on real processes. `selectsTheMapBranchIfTheRecordBranchRoundsAComponent` is an expected failure.
 
 **Cost:** Two `BigDecimal`s for each double within a union that has a map branch.
+
+**Since 0.3.0,** [indistinguishable-values](indistinguishable-values.md) replaces what is open above.

@@ -19,3 +19,5 @@ So a rule either misroutes one of them, or refuses both. Refusing breaks the pro
 The same holds for the removal of an equal input after 0.2.0, which stored neither the inputs' names nor their number: an event of the removed input 0 equals one of a stage that always had one input.
 
 **Test:** `HeldEventInputTest`, with the swap as an expected failure.
+
+**Since 0.3.0,** [indistinguishable-values](indistinguishable-values.md) replaces what is open above.

@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.Codecs;
+import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.format.RecordDecoder;
 import io.keyflow.api.format.SourceFormat;
 import io.keyflow.api.format.ValueEncoder;
 import io.keyflow.registry.RegisteredSchema;
+import io.keyflow.registry.SchemaId;
 import io.keyflow.registry.SchemaRegistry;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Function;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
@@ -80,10 +83,13 @@ public final class AvroFormats {
 
   private static <T> SourceFormat<T> frameFormat(
       SchemaRegistry registry, Function<Schema, SourceFormat<T>> formatFactory) {
-    return SchemaRegistry.frameFormat(
+    return SchemaRegistry.frameFormatBySchemaId(
         id -> {
           Schema writerSchema = fetchSchema(registry, id);
-          return BytesFraming.adaptFormat(writerSchema, formatFactory.apply(writerSchema));
+          SourceFormat<T> format = formatFactory.apply(writerSchema);
+          return id instanceof SchemaId.Apicurio
+              ? format
+              : BytesFraming.adaptFormat(writerSchema, format);
         });
   }
 
@@ -108,10 +114,20 @@ public final class AvroFormats {
     };
   }
 
-  private static Schema fetchSchema(SchemaRegistry registry, int id) {
+  private static Schema fetchSchema(SchemaRegistry registry, SchemaId id) {
     // Registries hold schemas that older, more lenient versions of Avro accepted.
     var parser = new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
-    return parseSchema(registry, registry.fetchSchema(id, SCHEMA_TYPE), parser, new HashSet<>());
+    RegisteredSchema schema = registry.fetchSchema(id, SCHEMA_TYPE);
+    try {
+      return parseSchema(registry, schema, parser, new HashSet<>());
+    } catch (AvroRuntimeException e) {
+      if (id instanceof SchemaId.Apicurio) {
+        // Its API returns the text without its type, and that of a content ID without references.
+        throw new DecodeException(
+            "Schema %s is not a complete Avro schema: %s".formatted(id, e.getMessage()), e);
+      }
+      throw e;
+    }
   }
 
   /** Uses the first reference of each name in depth-first order, as Confluent's serializer does. */

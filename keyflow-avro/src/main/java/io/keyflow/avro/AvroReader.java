@@ -11,8 +11,6 @@ import io.keyflow.api.codec.Schema.Kind;
 import io.keyflow.api.format.RecordDecoder;
 import io.keyflow.api.format.SourceFormat;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +35,6 @@ final class AvroReader<T> implements SourceFormat<T> {
   private static final int MAX_JSON_BYTES = 64 << 20;
 
   private static final int MAX_RETAINED_BYTES = 1 << 20;
-  private static final int MAX_DECIMAL_BYTES = 400;
   private static final Codec<Float> FLOAT = Codecs.of(Float.class);
   private static final Codec<byte[]> BYTES = Codecs.of(byte[].class);
 
@@ -165,19 +162,12 @@ final class AvroReader<T> implements SourceFormat<T> {
         cursor.output.writeNull(); // Counts an empty value toward MAX_JSON_BYTES.
       };
     }
-    if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
+    DecimalType decimal = DecimalType.findType(schema, type);
+    if (decimal != null) {
       return cursor -> {
         byte[] unscaled =
             cursor.readBytes(isFixed ? schema.getFixedSize() : cursor.input.readLong());
-        if (unscaled.length > MAX_DECIMAL_BYTES) {
-          throw new DecodeException(
-              "A decimal has %d bytes, the limit is %d"
-                  .formatted(unscaled.length, MAX_DECIMAL_BYTES));
-        }
-        cursor
-            .output
-            .getOutput()
-            .writeUtf8(new BigDecimal(new BigInteger(unscaled), decimal.getScale()).toString());
+        cursor.output.getOutput().writeUtf8(decimal.readNumber(unscaled).toString());
       };
     }
     if (isFixed && schema.getLogicalType() instanceof LogicalTypes.Uuid) {

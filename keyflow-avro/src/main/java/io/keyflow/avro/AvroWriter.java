@@ -10,6 +10,7 @@ import io.keyflow.api.codec.Codecs;
 import io.keyflow.api.codec.JsonNumber;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.NestedOptionals;
 import io.keyflow.api.codec.Schema.Kind;
 import io.keyflow.api.format.ValueEncoder;
 import java.io.ByteArrayOutputStream;
@@ -52,9 +53,10 @@ final class AvroWriter<T> implements ValueEncoder<T> {
     @Nullable Object convertValue(@Nullable Object value);
   }
 
-  private record FieldStep(Schema.Field field, String name, boolean isDeclared, Step step) {}
+  private record FieldStep(
+      Schema.Field field, String name, boolean isDeclared, boolean isOmittable, Step step) {}
 
-  private record Branch(Schema schema, Step step, boolean measuresLoss) {}
+  private record Branch(Schema schema, Step step) {}
 
   private record RecordBinding(String avroName, JavaType type) {}
 
@@ -64,6 +66,7 @@ final class AvroWriter<T> implements ValueEncoder<T> {
   private final ValueEncoder<Object> datumEncoder;
 
   AvroWriter(Schema schema, Codec<T> codec, JavaType type) {
+    NestedOptionals.checkFixedRecordType(codec, "Avro's " + schema.getName());
     this.codec = codec;
     this.root = compileValue(schema, type);
     this.datumEncoder = createDatumEncoder(new GenericDatumWriter<>(schema));
@@ -121,7 +124,12 @@ final class AvroWriter<T> implements ValueEncoder<T> {
       case LONG -> value -> convertInteger(value, time);
       case FLOAT -> compileFloatingPoint(Codecs.of(Float.class), Float::valueOf, type);
       case DOUBLE -> compileFloatingPoint(Codecs.DOUBLE, Double::valueOf, type);
-      case BYTES, FIXED -> value -> convertBytes(value, schema, type);
+      case BYTES, FIXED -> {
+        DecimalType decimal = DecimalType.findType(schema, type);
+        yield decimal != null
+            ? value -> decimal.convertNumber(((JsonNumber) value).toBigDecimal())
+            : value -> convertBytes(value, schema, type);
+      }
       case ENUM -> {
         Map<String, Object> symbols = new HashMap<>();
         schema
@@ -173,16 +181,16 @@ final class AvroWriter<T> implements ValueEncoder<T> {
   private static int rankBranch(Schema branch, JavaType type) {
     Kind kind = type.getKind();
     // The schema of a time or a UUID has a type name, unlike that of plain text.
-    int logicalRank =
-        branch.getLogicalType() instanceof LogicalTypes.Decimal
-                || (kind == Kind.STRING && !type.schema().names().isEmpty())
-            ? 0
-            : 1;
+    int logicalRank = kind == Kind.STRING && !type.schema().names().isEmpty() ? 0 : 1;
     return switch (branch.getType()) {
       case FLOAT -> kind == Kind.FLOAT ? -1 : 3;
       case DOUBLE -> kind == Kind.DOUBLE ? -1 : 2;
       case BYTES, FIXED ->
-          kind == Kind.BYTES ? -1 : branch.getLogicalType() == null ? 2 : logicalRank;
+          kind == Kind.BYTES
+              ? -1
+              : DecimalType.findType(branch, type) != null
+                  ? 0
+                  : branch.getLogicalType() == null ? 2 : logicalRank;
       case INT, LONG -> branch.getLogicalType() == null ? 0 : logicalRank;
       case RECORD -> kind == Kind.MAP ? 1 : 0;
       case MAP -> kind == Kind.RECORD || kind == Kind.UNION ? 1 : 0;
@@ -190,27 +198,13 @@ final class AvroWriter<T> implements ValueEncoder<T> {
     };
   }
 
-  /**
-   * Selects the first branch, by {@link #rankBranch}, that can hold the value. For a time, and for
-   * a map or an untyped object in a union with a map branch, it is the first that loses the least.
-   */
+  /** Of the branches that can hold the value, selects the first that changes it the least. */
   private Step compileUnion(Schema schema, JavaType type) {
-    boolean comparesMembers =
-        (type.getKind() == Kind.MAP || type.getKind() == Kind.JSON)
-            && schema.getIndexNamed(Schema.Type.MAP.getName()) != null;
     List<Branch> branches =
         schema.getTypes().stream()
             .filter(branch -> !branch.isNullable() && !type.hasCloserBranch(schema, branch))
             .sorted(Comparator.comparingInt(branch -> rankBranch(branch, type)))
-            .map(
-                branch ->
-                    new Branch(
-                        branch,
-                        compileValue(branch, type),
-                        TimeType.findType(branch) != null
-                            || (comparesMembers
-                                && (branch.getType() == Schema.Type.RECORD
-                                    || branch.getType() == Schema.Type.MAP))))
+            .map(branch -> new Branch(branch, compileValue(branch, type)))
             .toList();
     return value -> {
       if (value == null && schema.isNullable()) {
@@ -222,10 +216,7 @@ final class AvroWriter<T> implements ValueEncoder<T> {
       for (Branch branch : branches) {
         try {
           Object datum = branch.step().convertValue(value);
-          long loss =
-              branches.size() > 1 && branch.measuresLoss()
-                  ? measureLoss(branch.schema(), type, value, datum)
-                  : 0;
+          long loss = branches.size() > 1 ? measureLoss(branch.schema(), type, value, datum) : 0;
           if (loss == 0) {
             return datum;
           }
@@ -246,8 +237,8 @@ final class AvroWriter<T> implements ValueEncoder<T> {
 
   /**
    * Returns how much {@code datum}, the converted form of {@code value}, differs from it: the sum
-   * of {@link TimeType#measureLoss} of its times, and 1 for each rounded float and each added
-   * field.
+   * of {@link TimeType#measureLoss} of its times, and 1 for each rounded float and each field that
+   * is added to a map.
    */
   private long measureLoss(
       Schema schema, JavaType type, @Nullable Object value, @Nullable Object datum) {
@@ -272,7 +263,11 @@ final class AvroWriter<T> implements ValueEncoder<T> {
               ? 1
               : 0;
       case DOUBLE ->
-          value instanceof JsonNumber number && isRoundedAsDouble(number, (Double) datum) ? 1 : 0;
+          type.getKind() != Kind.DOUBLE
+                  && value instanceof JsonNumber number
+                  && isRoundedAsDouble(number, (Double) datum)
+              ? 1
+              : 0;
       case ARRAY ->
           sumLosses(
               schema.getElementType(), type.getElementType(), (List<?>) value, (List<?>) datum);
@@ -310,7 +305,7 @@ final class AvroWriter<T> implements ValueEncoder<T> {
     for (FieldStep step :
         requireNonNull(fieldsByRecord.get(new RecordBinding(schema.getFullName(), recordType)))) {
       loss +=
-          members.containsKey(step.name()) || step.isDeclared()
+          members.containsKey(step.name()) || recordType.getKind() == Kind.RECORD
               ? measureLoss(
                   step.field().schema(),
                   recordType.getMemberType(step.name()),
@@ -352,6 +347,7 @@ final class AvroWriter<T> implements ValueEncoder<T> {
               field,
               name,
               type.schema().names().contains(name),
+              type.getMemberType(name).typeNames().isOmittable(),
               compileValue(field.schema(), type.getMemberType(name))));
     }
     return fields;
@@ -367,6 +363,10 @@ final class AvroWriter<T> implements ValueEncoder<T> {
               && field.hasDefaultValue()
               && !(step.isDeclared() && field.schema().isNullable());
       try {
+        if (step.isOmittable() && !members.containsKey(step.name())) {
+          throw new IllegalArgumentException(
+              "the Omittable is absent, which Avro cannot tell from a present value. Make it an Optional, and add a boolean component if null and absent differ");
+        }
         record.put(
             field.pos(),
             usesDefault
@@ -411,13 +411,6 @@ final class AvroWriter<T> implements ValueEncoder<T> {
 
   private static Object convertBytes(Object value, Schema schema, JavaType type) {
     boolean isFixed = schema.getType() == Schema.Type.FIXED;
-    if (schema.getLogicalType() instanceof LogicalTypes.Decimal decimal) {
-      var conversion = new Conversions.DecimalConversion();
-      BigDecimal number = ((JsonNumber) value).toBigDecimal();
-      return isFixed
-          ? conversion.toFixed(number, schema, decimal)
-          : conversion.toBytes(number, schema, decimal);
-    }
     if (schema.getLogicalType() instanceof LogicalTypes.Uuid uuid) {
       UUID parsed = UUID.fromString((String) value);
       if (!parsed.toString().equalsIgnoreCase((String) value)) {

@@ -20,9 +20,10 @@ import java.util.stream.Stream;
  *
  * @param names the class's simple name and its {@link JsonName}
  * @param children in the order of the schema's children
+ * @param isOmittable whether the type is the content of an {@link Omittable}
  */
-record TypeNames(List<String> names, List<TypeNames> children) {
-  static final TypeNames EMPTY = new TypeNames(List.of(), List.of());
+record TypeNames(List<String> names, List<TypeNames> children, boolean isOmittable) {
+  static final TypeNames EMPTY = new TypeNames(List.of(), List.of(), false);
 
   static TypeNames of(Type type, Map<Type, TypeNames> variables) {
     return switch (type) {
@@ -50,7 +51,8 @@ record TypeNames(List<String> names, List<TypeNames> children) {
 
   private static TypeNames resolveClass(Class<?> type, List<TypeNames> arguments) {
     if ((type == Optional.class || type == Omittable.class) && !arguments.isEmpty()) {
-      return arguments.getFirst();
+      TypeNames content = arguments.getFirst();
+      return new TypeNames(content.names(), content.children(), type == Omittable.class);
     }
     Map<Type, TypeNames> variables = new HashMap<>();
     for (int index = 0; index < arguments.size(); index++) {
@@ -68,7 +70,8 @@ record TypeNames(List<String> names, List<TypeNames> children) {
     JsonName name = type.getAnnotation(JsonName.class);
     return new TypeNames(
         name == null ? List.of(type.getSimpleName()) : List.of(type.getSimpleName(), name.value()),
-        children);
+        children,
+        false);
   }
 
   private static List<TypeNames> resolveTypes(

@@ -10,15 +10,17 @@ import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.codec.JsonFallback;
 import io.keyflow.api.codec.JsonName;
 import io.keyflow.api.codec.Omittable;
+import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.format.ValueEncoder;
 import io.keyflow.registry.SchemaRegistry;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.testsupport.connector.FakeSchemaRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -43,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Avro's own library writes the records that are read, and the bytes that are expected. */
@@ -376,7 +379,6 @@ class AvroFormatsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "avro-union-rounds-record", message = "index of the branch")
   void selectsTheMapBranchIfTheRecordBranchRoundsAComponent() throws IOException {
     record Precise(double x) {}
     record Holder(Precise value) {}
@@ -655,23 +657,100 @@ class AvroFormatsTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "avro-absent-becomes-null", message = "the absent component")
-  void keepsOrRefusesAnAbsentComponent() throws IOException {
+  void refusesAnAbsentComponent() throws IOException {
     record Patch(Omittable<String> value) {}
-    var expected = new Patch(Omittable.absent());
-    String avroType = "['null','string']";
-    assertWritesField(new Patch(Omittable.of(null)), avroType, "null");
-    byte[] avro;
-    try {
-      avro = writeField(expected, avroType);
-    } catch (IllegalArgumentException e) {
-      assertThat(e).hasMessageContaining("absent");
-      return;
-    }
+    record Patches(List<Patch> value) {}
+    var absent = new Patch(Omittable.absent());
+    assertWritesField(new Patch(Omittable.of(null)), "['null','string']", "null");
 
-    assertThat(decodeRecord(AvroFormats.createFormat(parseField(avroType), Patch.class), avro))
-        .as("the absent component")
-        .isEqualTo(expected);
+    for (String avroType :
+        List.of(
+            "['null','string']", "['null','string'],'default':null", "'string','default':'A'")) {
+      assertThatThrownBy(() -> writeField(absent, avroType))
+          .hasMessageContainingAll("Field.value", "absent");
+    }
+    String withField =
+        "{'type':'record','name':'Set','fields':[{'name':'value','type':['null','string']}]}";
+    assertWritesField(
+        new Patches(List.of(absent, new Patch(Omittable.of(null)))),
+        "{'type':'array','items':[" + withField + ",{'type':'record','name':'Keep','fields':[]}]}",
+        "[{'Keep':{}},{'Set':{'value':null}}]");
+  }
+
+  @Test
+  void refusesATypeWithNestedOptionalTypes() {
+    record Patch(Optional<Optional<String>> value) {}
+
+    assertThatThrownBy(
+            () -> AvroFormats.createEncoder(parseField("['null','string']"), Patch.class))
+        .hasMessageContaining("Patch.value");
+  }
+
+  @Test
+  void selectsTheRecordBranchThatKeepsAComponent() throws IOException {
+    record Precise(double x) {}
+    record Holder(Precise value) {}
+    String union =
+        "[{'type':'record','name':'A','fields':[{'name':'x','type':'float'}]},"
+            + "{'type':'record','name':'B','fields':[{'name':'x','type':'double'}]}]";
+
+    assertWritesField(new Holder(new Precise(0.1)), union, "{'B':{'x':0.1}}");
+    assertWritesField(new Holder(new Precise(0.5)), union, "{'A':{'x':0.5}}");
+    assertWritesField(
+        new Holder(new Precise(0.5)),
+        formatRecordAndMap("'float'", "'double'"),
+        "{'Point':{'x':0.5}}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "'type':'bytes','precision':64,'scale':127 | 19.25",
+        "'type':'bytes','precision':2,'scale':4 | 0.0065",
+        "'type':'bytes','precision':38,'scale':-2 | -1200",
+        "'type':'bytes','scale':2 | 1.5",
+        "'type':'fixed','name':'F','size':4,'precision':20,'scale':2 | -1.5"
+      })
+  void readsAndWritesADecimalThatAvrosParserIgnores(String properties, BigDecimal number)
+      throws IOException {
+    record Amount(BigDecimal value) {}
+    String avroType = "{'logicalType':'decimal'," + properties + "}";
+    Schema schema = parseField(avroType);
+    int scale = (Integer) schema.getField("value").schema().getObjectProp("scale");
+
+    byte[] avro = writeField(new Amount(number), avroType);
+
+    assertThat(decodeRecord(AvroFormats.createFormat(schema, Amount.class), avro).value())
+        .isEqualByComparingTo(number);
+    assertThat(
+            new BigInteger(
+                decodeRecord(AvroFormats.createFormat(schema, BytesField.class), avro).value()))
+        .isEqualTo(number.setScale(scale).unscaledValue());
+    assertThatThrownBy(() -> writeField(new Amount(BigDecimal.valueOf(1, scale + 1)), avroType))
+        .hasMessageContaining("Field.value");
+  }
+
+  @Test
+  void readsAKeyAndAValueWhoseSchemaIdsAreInHeaders() throws IOException {
+    record Note(Optional<String> value) {}
+    Schema schema = parseField("['null','string']");
+    int keyId = server.addSchema("scans-key", "AVRO", "\"string\"");
+    int valueId = server.addSchema("scans-value", "AVRO", schema.toString());
+
+    TopicRecord<String, Note> record =
+        decodeRecord(
+            AvroFormats.createFormat(registry, String.class).map(String::strip),
+            AvroFormats.createFormat(registry, Note.class),
+            new byte[] {2, 'A'},
+            encodeWithAvro(schema, "{'value':null}"),
+            new RecordHeader("__value_schema_id", FakeSchemaRegistry.encodeGuidHeader(keyId)),
+            new RecordHeader("__key_schema_id", FakeSchemaRegistry.frameRecord(keyId, new byte[0])),
+            new RecordHeader("__value_schema_id", FakeSchemaRegistry.encodeGuidHeader(valueId)));
+
+    assertThat(record.key()).isEqualTo("A");
+    assertThat(record.value()).isEqualTo(new Note(Optional.empty()));
   }
 
   private static <T> T readField(String avroType, String json, Class<T> type) throws IOException {

@@ -11,6 +11,7 @@ import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.format.RecordDecoder;
 import io.keyflow.api.format.SourceFormat;
 import io.keyflow.api.format.ValueEncoder;
+import io.keyflow.registry.SchemaId;
 import io.keyflow.registry.SchemaRegistry;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -60,8 +61,9 @@ public final class ProtobufFormats {
       SchemaRegistry registry, T prototype) {
     String expectedName = prototype.getDescriptorForType().getFullName();
     RecordDecoder<T> messageDecoder = createFormat(prototype).createDecoder();
-    return SchemaRegistry.frameFormat(
+    return SchemaRegistry.frameFormatBySchemaId(
         id -> {
+          checkFraming(id);
           List<Integer> expectedIndexes = findMessageIndexes(registry, id, expectedName);
           return () ->
               (array, offset, length) -> {
@@ -69,7 +71,7 @@ public final class ProtobufFormats {
                 List<Integer> indexes = readIndexes(input);
                 if (!indexes.equals(expectedIndexes)) {
                   throw new DecodeException(
-                      "The record holds message %s of schema %d, which is not %s"
+                      "The record holds message %s of schema %s, which is not %s"
                           .formatted(indexes, id, expectedName));
                 }
                 return messageDecoder.decode(array, input.getPosition(), input.getRemaining());
@@ -82,14 +84,16 @@ public final class ProtobufFormats {
    */
   public static <T extends Message> SourceFormat<T> createUncheckedFormat(T prototype) {
     RecordDecoder<T> messageDecoder = createFormat(prototype).createDecoder();
-    return SchemaRegistry.frameFormat(
-        _ ->
-            () ->
-                (array, offset, length) -> {
-                  ByteReader input = new ByteReader(array).wrap(array, offset, length);
-                  checkIndexes(readIndexes(input), prototype.getDescriptorForType());
-                  return messageDecoder.decode(array, input.getPosition(), input.getRemaining());
-                });
+    return SchemaRegistry.frameFormatBySchemaId(
+        id -> {
+          checkFraming(id);
+          return () ->
+              (array, offset, length) -> {
+                ByteReader input = new ByteReader(array).wrap(array, offset, length);
+                checkIndexes(readIndexes(input), prototype.getDescriptorForType());
+                return messageDecoder.decode(array, input.getPosition(), input.getRemaining());
+              };
+        });
   }
 
   /** Writes messages without a registry's prefix. */
@@ -116,7 +120,7 @@ public final class ProtobufFormats {
   private static <T extends Message> ValueEncoder<T> resolveEncoder(
       SchemaRegistry registry, String subject, String messageName) {
     int id = registry.fetchLatestSchemaId(subject);
-    List<Integer> indexes = findMessageIndexes(registry, id, messageName);
+    List<Integer> indexes = findMessageIndexes(registry, new SchemaId.Numeric(id), messageName);
     if (indexes.isEmpty()) {
       throw new IllegalStateException(
           "Schema %d, the latest of subject '%s', has no message %s"
@@ -133,6 +137,15 @@ public final class ProtobufFormats {
           }
           output.writeBytes(message.toByteArray());
         });
+  }
+
+  /** Only some versions of Apicurio's serializer put the type's name before the message. */
+  private static void checkFraming(SchemaId id) {
+    if (id instanceof SchemaId.Apicurio) {
+      throw new DecodeException(
+          "The record's header names schema %s, expected Confluent's framing. Read plain messages with ProtobufFormats.createFormat(prototype)"
+              .formatted(id));
+    }
   }
 
   /** Reads the path to the message within its file. The count 0 stands for the first message. */
@@ -164,14 +177,14 @@ public final class ProtobufFormats {
 
   /** Returns an empty list if the schema has no such message. */
   private static List<Integer> findMessageIndexes(
-      SchemaRegistry registry, int id, String messageName) {
+      SchemaRegistry registry, SchemaId id, String messageName) {
     String text = registry.fetchSchema(id, SCHEMA_TYPE).text();
     FileDescriptorProto file;
     try {
       file = FileDescriptorProto.parseFrom(Base64.getDecoder().decode(text));
     } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new IllegalStateException(
-          "The schema registry did not return schema %d as a file descriptor. It must support format=serialized."
+          "The schema registry did not return schema %s as a file descriptor. It must support format=serialized."
               .formatted(id),
           e);
     }

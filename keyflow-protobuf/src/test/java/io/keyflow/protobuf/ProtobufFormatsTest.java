@@ -9,6 +9,8 @@ import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Message;
 import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.format.Formats;
+import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.SourceFormat;
 import io.keyflow.protobuf.ScanMessages.Scan;
 import io.keyflow.protobuf.ScanMessages.ScanBatch;
@@ -17,6 +19,7 @@ import io.keyflow.testsupport.connector.FakeSchemaRegistry;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,6 +85,29 @@ class ProtobufFormatsTest {
     assertThat(decodeRecord(ProtobufFormats.createFormat(SCAN), SCAN.toByteArray()))
         .isEqualTo(SCAN);
     assertThat(encodeValue(ProtobufFormats.createEncoder(), SCAN)).isEqualTo(SCAN.toByteArray());
+  }
+
+  @Test
+  void readsTheSchemaIdAndTheIndexesFromAHeader() {
+    var first =
+        new RecordHeader(
+            "__value_schema_id", FakeSchemaRegistry.encodeGuidHeader(schemaId, (byte) 0));
+    var nested = new RecordHeader("__value_schema_id", frameHex(schemaId, "040200"));
+    var apicurio = new RecordHeader("apicurio.value.globalId", new byte[8]);
+
+    assertThat(decodeScan(format, first)).isEqualTo(SCAN);
+    assertThat(decodeScan(ProtobufFormats.createUncheckedFormat(SCAN), first)).isEqualTo(SCAN);
+    assertThatThrownBy(() -> decodeScan(format, nested))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageContaining("not carrier.Scan");
+    assertThatThrownBy(() -> decodeScan(format, apicurio))
+        .isInstanceOf(DecodeException.class)
+        .hasMessageContaining("Apicurio");
+  }
+
+  private static @Nullable Scan decodeScan(SourceFormat<Scan> scanFormat, RecordHeader header) {
+    return decodeRecord(Formats.bytes(), scanFormat, new byte[0], SCAN.toByteArray(), header)
+        .value();
   }
 
   private <T extends Message> void assertRoundTrip(T message, String hex) {

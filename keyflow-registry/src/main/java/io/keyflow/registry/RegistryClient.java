@@ -36,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class RegistryClient {
   static final int NOT_FOUND = 404;
 
+  /** Apicurio's own API, relative to the URL of its Confluent API. Versions 2 and 3 serve it. */
+  static final String APICURIO_API_PATH = "/../../registry/v2";
+
   private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long REFRESH_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
@@ -84,6 +87,10 @@ final class RegistryClient {
 
   RegistryClient withClientFactory(Supplier<HttpClient> newFactory) {
     return new RegistryClient(urls, authenticator, newFactory);
+  }
+
+  boolean isApicurio() {
+    return urls.stream().allMatch(url -> url.matches(".*/apis/ccompat/v[0-9]+"));
   }
 
   /**
@@ -161,7 +168,7 @@ final class RegistryClient {
       client = clientFactory.get();
     }
     HttpRequest.Builder builder =
-        HttpRequest.newBuilder(URI.create(urls.get(index) + request.path()))
+        HttpRequest.newBuilder(URI.create(urls.get(index) + request.path()).normalize())
             .timeout(REQUEST_TIMEOUT);
     if (request.body() != null) {
       builder
@@ -183,7 +190,7 @@ final class RegistryClient {
                 HttpResponse.BodyHandlers.ofString(), MAX_REPLY_BYTES))
         .orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
         .whenComplete((_, _) -> isResponsive = true)
-        .thenCompose(RegistryClient::convertResponse)
+        .thenCompose(response -> convertResponse(request, response))
         // This replica may be behind. For a lookup before a registration, 404 is the usual reply.
         .thenCompose(
             reply ->
@@ -199,8 +206,12 @@ final class RegistryClient {
             });
   }
 
-  private static CompletableFuture<Reply> convertResponse(HttpResponse<String> response) {
-    if (response.statusCode() == 200 && !response.body().stripLeading().startsWith("{")) {
+  private static CompletableFuture<Reply> convertResponse(
+      Request request, HttpResponse<String> response) {
+    // Apicurio's own API returns a schema's text, in whatever language.
+    if (response.statusCode() == 200
+        && !request.path().startsWith(APICURIO_API_PATH)
+        && !response.body().stripLeading().startsWith("{")) {
       return CompletableFuture.failedFuture(
           new IOException(
               "invalid reply, expected a JSON object: %.300s".formatted(response.body())));

@@ -14,17 +14,17 @@ import io.keyflow.api.format.SourceFormat;
 import io.keyflow.api.format.ValueEncoder;
 import java.net.URLEncoder;
 import java.net.http.HttpClient;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A schema registry with Confluent's HTTP API, and its framing of records: a zero byte and a
- * big-endian 32-bit schema ID precede the payload.
+ * big-endian 32-bit schema ID precede the payload, or a header names the schema.
  *
  * <p>Creating it performs no I/O. Each schema is requested once, when a record first needs it.
  * Until the reply arrives, that record fails and is retried; an outage never rejects one.
@@ -40,7 +40,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread ownership: thread-safe.
  */
 public final class SchemaRegistry {
-  private static final int PREFIX_BYTES = 5;
+  /** How long an ID from a header may be unknown, as on a replica that is behind. */
+  private static final Duration UNKNOWN_ID_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int MAX_CACHED_SCHEMA_COUNT = 4096;
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
@@ -53,9 +55,16 @@ public final class SchemaRegistry {
   private record IdBody(int id) {}
 
   private final RegistryClient client;
+  private final Map<SchemaId, Long> firstMissNanosById = new ConcurrentHashMap<>();
+  private final LongSupplier nanoClock;
 
   private SchemaRegistry(RegistryClient client) {
+    this(client, System::nanoTime);
+  }
+
+  private SchemaRegistry(RegistryClient client, LongSupplier nanoClock) {
     this.client = client;
+    this.nanoClock = nanoClock;
   }
 
   /**
@@ -93,6 +102,10 @@ public final class SchemaRegistry {
         client.withClientFactory(() -> createClientBuilder().sslContext(context).build()));
   }
 
+  SchemaRegistry withClock(LongSupplier newClock) {
+    return new SchemaRegistry(client, newClock);
+  }
+
   /**
    * Returns the encoder of JSON with the ID of {@code jsonSchema}, against which values are not
    * validated. {@link Formats#json} reads such records without a registry.
@@ -102,28 +115,31 @@ public final class SchemaRegistry {
         () -> registerSchema(subject, "JSON", jsonSchema), Formats.jsonEncoder(Codecs.of(type)));
   }
 
+  /** Like {@link #frameFormatBySchemaId}, but rejects a record that has no 32-bit schema ID. */
+  public static <T> SourceFormat<T> frameFormat(IntFunction<SourceFormat<T>> payloadFormats) {
+    return frameFormatBySchemaId(
+        id -> {
+          if (id instanceof SchemaId.Numeric numeric) {
+            return payloadFormats.apply(numeric.id());
+          }
+          throw new DecodeException(
+              "The record's header names schema %s, expected a 32-bit ID".formatted(id));
+        });
+  }
+
   /**
-   * Returns the format of framed records.
+   * Returns the format of records whose schema ID is in a prefix or in a header.
    *
    * @param payloadFormats returns the format for a schema ID. Its results are cached
    */
-  public static <T> SourceFormat<T> frameFormat(IntFunction<SourceFormat<T>> payloadFormats) {
-    Map<Integer, SourceFormat<T>> formats = new ConcurrentHashMap<>();
-    IntFunction<RecordDecoder<T>> decoderFactory =
+  public static <T> SourceFormat<T> frameFormatBySchemaId(
+      Function<SchemaId, SourceFormat<T>> payloadFormats) {
+    Map<SchemaId, SourceFormat<T>> formats = new ConcurrentHashMap<>();
+    Function<SchemaId, RecordDecoder<T>> decoderFactory =
         id -> getCached(formats, id, payloadFormats).createDecoder();
     return () -> {
-      Map<Integer, RecordDecoder<T>> decoders = new HashMap<>();
-      return (array, offset, length) -> {
-        if (length < PREFIX_BYTES || array[offset] != 0) {
-          throw new DecodeException(
-              "Expected a zero byte and a schema ID, found the bytes [%s]"
-                  .formatted(
-                      HexFormat.ofDelimiter(" ")
-                          .formatHex(array, offset, offset + Math.min(length, PREFIX_BYTES))));
-        }
-        return getCached(decoders, ByteBuffer.wrap(array).getInt(offset + 1), decoderFactory)
-            .decode(array, offset + PREFIX_BYTES, length - PREFIX_BYTES);
-      };
+      Map<SchemaId, RecordDecoder<T>> decoders = new HashMap<>();
+      return new FramedDecoder<>(id -> getCached(decoders, id, decoderFactory));
     };
   }
 
@@ -151,12 +167,27 @@ public final class SchemaRegistry {
    * @throws DecodeException if it does not have {@code expectedType}
    */
   public RegisteredSchema fetchSchema(int id, String expectedType) {
+    return fetchSchema(new SchemaId.Numeric(id), expectedType);
+  }
+
+  /**
+   * Like {@link #fetchSchema(int, String)}. Apicurio's API does not tell a schema's type.
+   *
+   * @throws DecodeException also if the registry has not known a GUID or an Apicurio ID for 10 s
+   */
+  public RegisteredSchema fetchSchema(SchemaId id, String expectedType) {
+    String query = expectedType.equals("PROTOBUF") ? "?format=serialized" : "";
     RegisteredSchema schema =
-        fetchPath(
-            "/schemas/ids/" + id + (expectedType.equals("PROTOBUF") ? "?format=serialized" : ""));
+        switch (id) {
+          case SchemaId.Numeric _ -> fetchPath("/schemas/ids/" + id + query);
+          case SchemaId.Guid _ -> parseSchema(requestHeaderId(id, "/schemas/guids/" + id + query));
+          case SchemaId.Apicurio apicurio ->
+              new RegisteredSchema(
+                  expectedType, requestHeaderId(id, getApicurioPath(apicurio)).body(), List.of());
+        };
     if (!schema.type().equals(expectedType)) {
       throw new DecodeException(
-          "Schema %d has the type %s, expected %s".formatted(id, schema.type(), expectedType));
+          "Schema %s has the type %s, expected %s".formatted(id, schema.type(), expectedType));
     }
     return schema;
   }
@@ -188,11 +219,43 @@ public final class SchemaRegistry {
   }
 
   private RegisteredSchema fetchPath(String path) {
-    SchemaBody body = sendRequest(path, null).parseBody(SchemaBody.class);
+    return parseSchema(sendRequest(path, null));
+  }
+
+  private static RegisteredSchema parseSchema(RegistryClient.Reply reply) {
+    SchemaBody body = reply.parseBody(SchemaBody.class);
     return new RegisteredSchema(
         requireNonNullElse(body.schemaType(), "AVRO"),
         body.schema(),
         requireNonNullElse(body.references(), List.of()));
+  }
+
+  /** Its Confluent API takes either kind of ID, by a server's setting, so it cannot be asked. */
+  private String getApicurioPath(SchemaId.Apicurio id) {
+    if (!client.isApicurio()) {
+      throw new DecodeException(
+          "The record's header names schema %s, but the registry's URL %s does not end with /apis/ccompat/VERSION"
+              .formatted(id, client));
+    }
+    return RegistryClient.APICURIO_API_PATH
+        + (id.isGlobal()
+            ? "/ids/globalIds/" + id.id() + "?dereference=true"
+            : "/ids/contentIds/" + id.id());
+  }
+
+  /** Many registries lack the API for these IDs, so an unknown one must not block forever. */
+  private RegistryClient.Reply requestHeaderId(SchemaId id, String path) {
+    RegistryClient.Reply reply = client.sendRequest(path, null);
+    if (reply.status() != RegistryClient.NOT_FOUND) {
+      return reply;
+    }
+    long firstMissNanos = getCached(firstMissNanosById, id, _ -> nanoClock.getAsLong());
+    String cause =
+        "The schema registry %s does not have schema %s, which the record's header names"
+            .formatted(client, id);
+    throw nanoClock.getAsLong() - firstMissNanos < UNKNOWN_ID_TIMEOUT.toNanos()
+        ? new IllegalStateException(cause)
+        : new DecodeException(cause);
   }
 
   /** An unknown schema rejects no record: the URL may be wrong, or a replica may be behind. */
@@ -206,7 +269,8 @@ public final class SchemaRegistry {
   }
 
   /** Unlike {@code computeIfAbsent}, it holds no lock while {@code factory} waits for a reply. */
-  private static <V> V getCached(Map<Integer, V> cache, int id, IntFunction<V> factory) {
+  private static <V> V getCached(
+      Map<SchemaId, V> cache, SchemaId id, Function<SchemaId, V> factory) {
     V value = cache.get(id);
     if (value == null) {
       value = factory.apply(id);

@@ -25,7 +25,6 @@ import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
 import io.keyflow.api.codec.Omittable;
 import io.keyflow.codec.JobRecords;
-import io.keyflow.testsupport.ExpectedFailure;
 import java.beans.ConstructorProperties;
 import java.math.BigDecimal;
 import java.util.Arrays;
@@ -533,18 +532,6 @@ class AnnotatedRecordTest {
     assertRoundTrip(
         NestedOptionals.class,
         new NestedOptionals(Optional.of(Omittable.of("a")), Optional.of(Optional.of("b"))));
-  }
-
-  record Notes(List<Optional<Optional<String>>> notes) {}
-
-  /** Both elements are written as null. */
-  @Test
-  @ExpectedFailure(
-      bug = "nested-optional-types",
-      message = "but was: Notes[notes=[Optional[Optional.empty],")
-  void distinguishesTheEmptyValuesOfNestedOptionalTypes() {
-    assertRoundTrip(
-        Notes.class, new Notes(List.of(Optional.empty(), Optional.of(Optional.empty()))));
   }
 
   @Test

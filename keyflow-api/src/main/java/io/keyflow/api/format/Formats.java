@@ -6,6 +6,7 @@ import io.keyflow.api.codec.Codec;
 import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.codec.JsonReader;
 import io.keyflow.api.codec.JsonWriter;
+import io.keyflow.api.codec.NestedOptionals;
 import io.keyflow.api.function.KeySelector;
 import java.util.Arrays;
 import java.util.List;
@@ -58,6 +59,7 @@ public final class Formats {
   }
 
   public static <T> ValueEncoder<T> jsonEncoder(Codec<T> codec) {
+    NestedOptionals.checkJsonType(codec, "JSON output");
     return (value, output) -> codec.writeJson(value, new JsonWriter(output));
   }
 
@@ -75,6 +77,7 @@ public final class Formats {
    * an unpaired surrogate is rejected.
    */
   public static <T> SinkFormat<T> keyedJson(Codec<T> codec, KeySelector<T> keySelector) {
+    NestedOptionals.checkJsonType(codec, "JSON output");
     return (event, keyOutput, valueOutput) -> {
       String key = keySelector.getKey(event);
       if (key != null) {

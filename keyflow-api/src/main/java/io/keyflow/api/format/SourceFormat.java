@@ -1,5 +1,6 @@
 package io.keyflow.api.format;
 
+import io.keyflow.api.connector.RecordAttributes;
 import java.util.function.Function;
 
 /** The encoding of a source's records. Implementations are immutable and shared by all threads. */
@@ -17,7 +18,18 @@ public interface SourceFormat<T> {
             (array, offset, length, timestamp, attributes) ->
                 mapper.apply(whole.decodeRecord(array, offset, length, timestamp, attributes));
       }
-      return (array, offset, length) -> mapper.apply(decoder.decode(array, offset, length));
+      return new RecordDecoder<R>() {
+        @Override
+        public R decode(byte[] array, int offset, int length) {
+          return mapper.apply(decoder.decode(array, offset, length));
+        }
+
+        @Override
+        public R decodeWithHeaders(
+            byte[] array, int offset, int length, RecordAttributes attributes, boolean isKey) {
+          return mapper.apply(decoder.decodeWithHeaders(array, offset, length, attributes, isKey));
+        }
+      };
     };
   }
 }

@@ -14,7 +14,7 @@ final class TopicRecordDecoder<K, V>
   private final RecordDecoder<V> valueDecoder;
   private final RecordDecoder<String> nameDecoder = Formats.text().createDecoder();
   private final List<RecordHeader> headers = new ArrayList<>();
-  private @Nullable K key;
+  private byte @Nullable [] keyBytes;
 
   TopicRecordDecoder(RecordDecoder<K> keyDecoder, RecordDecoder<V> valueDecoder) {
     this.keyDecoder = keyDecoder;
@@ -28,20 +28,27 @@ final class TopicRecordDecoder<K, V>
       int length,
       long timestampMillis,
       RecordAttributes attributes) {
-    key = null;
+    keyBytes = null;
     headers.clear();
     attributes.visitAttributes(this);
     return new TopicRecord<K, V>(
-        key,
-        array == null ? null : valueDecoder.decode(array, offset, length),
+        keyBytes == null ? null : decodeKey(keyBytes, attributes),
+        array == null
+            ? null
+            : valueDecoder.decodeWithHeaders(array, offset, length, attributes, false),
         Math.max(timestampMillis, TopicRecord.NO_TIMESTAMP),
         headers);
   }
 
   @Override
   public void onKey(byte[] array, int offset, int length) {
+    // Its decoder can need the headers, which follow it.
+    keyBytes = Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  private K decodeKey(byte[] key, RecordAttributes attributes) {
     try {
-      key = keyDecoder.decode(array, offset, length);
+      return keyDecoder.decodeWithHeaders(key, 0, key.length, attributes, true);
     } catch (DecodeException e) {
       throw new DecodeException("The record's key: " + e.getMessage(), e);
     }

@@ -67,6 +67,11 @@ record OptionalCodec(
             && converting.scalarCodec() instanceof OptionalCodec);
   }
 
+  /** Returns whether the Java type is {@link Optional}. */
+  boolean isOptionalClass() {
+    return emptyValue instanceof Optional;
+  }
+
   boolean isEmpty(@Nullable Object value) {
     return Objects.equals(emptyValue, value);
   }

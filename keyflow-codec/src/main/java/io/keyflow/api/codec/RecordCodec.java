@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class RecordCodec<T> implements Codec<T> {
   private final String typeName;
+  private final List<RecordField> fields;
   private final Schema schema;
   private final NameTable names;
   private final boolean hasImmutableValues;
@@ -29,6 +30,7 @@ abstract class RecordCodec<T> implements Codec<T> {
 
   RecordCodec(Class<T> type, List<RecordField> fields, MethodHandle constructor) {
     typeName = type.getSimpleName();
+    this.fields = List.copyOf(fields);
     schema =
         new Schema(
             Schema.Kind.RECORD,
@@ -51,6 +53,10 @@ abstract class RecordCodec<T> implements Codec<T> {
       absentValues[index] = fields.get(index).getAbsentValue();
       requiredFields[index / Integer.SIZE] |= fields.get(index).isRequired() ? 1 << index : 0;
     }
+  }
+
+  final List<RecordField> getFields() {
+    return fields;
   }
 
   /** Collects the values in an array. The subclass overrides this unless the record is wide. */

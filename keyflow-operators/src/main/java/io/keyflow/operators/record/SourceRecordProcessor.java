@@ -75,7 +75,7 @@ public final class SourceRecordProcessor<T> {
       if (wholeRecordDecoder != null) {
         event = wholeRecordDecoder.decodeRecord(array, offset, length, recordTimestamp, attributes);
       } else if (array != null) {
-        event = decoder.decode(array, offset, length);
+        event = decoder.decodeWithHeaders(array, offset, length, attributes, false);
       } else {
         return null;
       }

@@ -1,5 +1,6 @@
 package io.keyflow.operators.table;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.api.ReferenceTable;
@@ -7,6 +8,7 @@ import io.keyflow.api.codec.DecodeException;
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.format.Formats;
 import io.keyflow.api.format.RecordDecoder;
+import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.format.WholeRecordDecoder;
 import io.keyflow.api.graph.TableNode;
@@ -14,6 +16,7 @@ import io.keyflow.operators.call.HeapExhaustion;
 import java.nio.ByteBuffer;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -41,6 +44,9 @@ public final class TableRows<V> implements ReferenceTable<V> {
   /** The map's node, the row, and the headers of the key and the value. */
   private static final int ROW_OVERHEAD_BYTES = 160;
 
+  /** The objects of a header that a deferred value keeps. Like its value, they count twice. */
+  private static final int HEADER_OVERHEAD_BYTES = 48;
+
   /** A retry of {@link #decodeDeferredRows} ends after this many failures. */
   private static final int MAX_RETRY_FAILURE_COUNT = 16;
 
@@ -58,7 +64,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
   }
 
   /** A value whose decoder has failed, but may succeed later. */
-  private record DeferredValue(ByteBuffer bytes, Throwable failure) {}
+  private record DeferredValue(ByteBuffer bytes, List<RecordHeader> headers, Throwable failure) {}
 
   private record Row<V>(
       @Nullable V value,
@@ -73,11 +79,20 @@ public final class TableRows<V> implements ReferenceTable<V> {
     }
   }
 
-  /** Omits the headers, so that an invalid one cannot hide a row's update. */
-  private record KeyFilter(RecordAttributes.Visitor visitor) implements RecordAttributes.Visitor {
+  /** Copies a record's key and headers. An invalid header name must not hide a row's update. */
+  private static final class AttributeCopy implements RecordAttributes.Visitor {
+    private final List<RecordHeader> headers = new ArrayList<>();
+    private byte @Nullable [] key;
+
+    static AttributeCopy of(RecordAttributes attributes) {
+      var copy = new AttributeCopy();
+      attributes.visitAttributes(copy);
+      return copy;
+    }
+
     @Override
     public void onKey(byte[] array, int offset, int length) {
-      visitor.onKey(array, offset, length);
+      key = Arrays.copyOfRange(array, offset, offset + length);
     }
 
     @Override
@@ -87,7 +102,14 @@ public final class TableRows<V> implements ReferenceTable<V> {
         int nameLength,
         byte @Nullable [] valueArray,
         int valueOffset,
-        int valueLength) {}
+        int valueLength) {
+      headers.add(
+          new RecordHeader(
+              new String(nameArray, nameOffset, nameLength, UTF_8),
+              valueArray == null
+                  ? null
+                  : Arrays.copyOfRange(valueArray, valueOffset, valueOffset + valueLength)));
+    }
   }
 
   private final String name;
@@ -192,9 +214,11 @@ public final class TableRows<V> implements ReferenceTable<V> {
       RecordAttributes attributes,
       @Nullable String readFailure,
       Runnable beforeChange) {
+    AttributeCopy copy;
     String key;
     try {
-      key = decodeKey(splitId, offset, timestamp, attributes);
+      copy = AttributeCopy.of(attributes);
+      key = decodeKey(splitId, offset, timestamp, copy);
     } catch (DecodeException e) {
       return countInvalidRecord(splitId, offset, String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
@@ -203,7 +227,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
               .formatted(splitId, offset, e),
           e);
     }
-    Row<V> row = decodeRow(key, splitId, offset, timestamp, value, readFailure);
+    Row<V> row = decodeRow(key, splitId, offset, timestamp, value, copy.headers, readFailure);
 
     beforeChange.run();
     putRow(key, row);
@@ -216,9 +240,9 @@ public final class TableRows<V> implements ReferenceTable<V> {
   public void reapplyTombstone(
       String splitId, long offset, long timestamp, RecordAttributes attributes) {
     try {
-      String key = decodeKey(splitId, offset, timestamp, attributes);
+      String key = decodeKey(splitId, offset, timestamp, AttributeCopy.of(attributes));
       if (rows.containsKey(key)) {
-        putRow(key, decodeRow(key, splitId, offset, timestamp, null, null));
+        putRow(key, decodeRow(key, splitId, offset, timestamp, null, List.of(), null));
       }
     } catch (DecodeException _) {
       // applyRecord has counted it.
@@ -259,20 +283,29 @@ public final class TableRows<V> implements ReferenceTable<V> {
         remainingCount--) {
       String key = deferredKeys.getFirst();
       Row<V> row = requireNonNull(rows.get(key));
-      byte[] value = requireNonNull(row.deferred()).bytes().array();
-      putRow(key, decodeRow(key, row.splitId(), row.offset(), row.timestamp(), value, null));
+      DeferredValue deferred = requireNonNull(row.deferred());
+      putRow(
+          key,
+          decodeRow(
+              key,
+              row.splitId(),
+              row.offset(),
+              row.timestamp(),
+              deferred.bytes().array(),
+              deferred.headers(),
+              null));
       failureCount += deferredKeys.contains(key) ? 1 : 0;
     }
     return deferredKeys.stream().findFirst().map(rows::get).map(TableRows::createLookupFailure);
   }
 
   private static RuntimeException createLookupFailure(Row<?> row) {
-    return new IllegalStateException(
-        row.error(), row.deferred() == null ? null : row.deferred().failure());
+    return row.deferred() == null
+        ? new IllegalStateException(row.error())
+        : new UndecodedRowException(row.error(), row.deferred().failure());
   }
 
-  private String decodeKey(
-      String splitId, long offset, long timestamp, RecordAttributes attributes) {
+  private String decodeKey(String splitId, long offset, long timestamp, AttributeCopy attributes) {
     String key;
     try {
       key =
@@ -284,7 +317,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
                           0,
                           0,
                           timestamp,
-                          visitor -> attributes.visitAttributes(new KeyFilter(visitor))))
+                          RecordAttributes.of(attributes.key, attributes.headers)))
               .key();
     } catch (NumberFormatException | DateTimeParseException e) {
       throw new DecodeException(e.toString(), e); // These describe the input, so no retry succeeds.
@@ -301,6 +334,7 @@ public final class TableRows<V> implements ReferenceTable<V> {
       long offset,
       long timestamp,
       byte @Nullable [] value,
+      List<RecordHeader> headers,
       @Nullable String readFailure) {
     V decoded = null;
     DeferredValue deferred = null;
@@ -312,7 +346,9 @@ public final class TableRows<V> implements ReferenceTable<V> {
         decoded =
             callDecoder(
                 new DecoderInput(splitId, offset, timestamp, false),
-                () -> valueDecoder.decode(value, 0, value.length));
+                () ->
+                    valueDecoder.decodeWithHeaders(
+                        value, 0, value.length, RecordAttributes.of(null, headers), false));
       } catch (DecodeException e) {
         contentBytes = 0;
         error = countInvalidRecord(splitId, offset, String.valueOf(e.getMessage()));
@@ -320,9 +356,17 @@ public final class TableRows<V> implements ReferenceTable<V> {
         if (!defersFailures && !deferredKeys.contains(key)) {
           throw e;
         }
+        for (RecordHeader header : headers) {
+          contentBytes +=
+              HEADER_OVERHEAD_BYTES
+                  + header.name().length()
+                  + (header.value() == null ? 0 : header.value().length);
+        }
         deferred =
             new DeferredValue(
-                ByteBuffer.wrap(value), failuresByClass.computeIfAbsent(e.getClass(), _ -> e));
+                ByteBuffer.wrap(value),
+                headers,
+                failuresByClass.computeIfAbsent(e.getClass(), _ -> e));
         error =
             "Table '%s' cannot decode the record in partition '%s' at offset %d yet: %s"
                 .formatted(name, splitId, offset, e);

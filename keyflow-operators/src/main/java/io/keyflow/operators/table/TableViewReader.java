@@ -9,7 +9,8 @@ import java.util.function.Supplier;
 
 /**
  * Refuses a read whose view has looked up a table, if another owner of the key may have shown a
- * newer row before, or may show an older one afterwards (K9). Other reads are unaffected.
+ * newer row before, or may show an older one afterwards (K9). It also refuses a read that fails for
+ * lack of a row that can still arrive. Other reads are unaffected.
  *
  * <p>Thread ownership: see {@link ViewReader}.
  *
@@ -18,6 +19,9 @@ import java.util.function.Supplier;
 public record TableViewReader(
     ViewReader delegate, BooleanSupplier hasRequiredRows, IntPredicate isAheadOfNextOwner)
     implements ViewReader {
+  /** A chain of causes can be a cycle. */
+  private static final int MAX_CAUSE_DEPTH = 16;
+
   private static final ThreadLocal<long[]> LOOKUP_COUNT =
       ThreadLocal.withInitial(() -> new long[1]);
 
@@ -45,10 +49,29 @@ public record TableViewReader(
     boolean hadRequiredRows = hasRequiredRows.getAsBoolean();
     long[] lookupCount = LOOKUP_COUNT.get();
     lookupCount[0] = 0;
-    Result result = read.get();
+    Result result;
+    try {
+      result = read.get();
+    } catch (RuntimeException e) {
+      if (lookupCount[0] > 0 && (!hadRequiredRows || isCausedByUndecodedRow(e))) {
+        return Result.BUSY;
+      }
+      throw e;
+    }
     return lookupCount[0] == 0 || (hadRequiredRows && !isAheadOfNextOwner.test(keyGroup))
         ? result
         : Result.BUSY;
+  }
+
+  private static boolean isCausedByUndecodedRow(Throwable failure) {
+    Throwable cause = failure;
+    for (int depth = 0; cause != null && depth < MAX_CAUSE_DEPTH; depth++) {
+      if (cause instanceof UndecodedRowException) {
+        return true;
+      }
+      cause = cause.getCause();
+    }
+    return false;
   }
 
   @Override

@@ -5,8 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.api.connector.RecordAttributes;
 import io.keyflow.api.format.Formats;
+import io.keyflow.api.format.RecordDecoder;
+import io.keyflow.api.format.RecordHeader;
+import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.format.TopicRecord;
+import io.keyflow.api.format.WholeRecordDecoder;
 import io.keyflow.api.graph.TableNode;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,6 +43,47 @@ class TableRowsTest {
         };
 
     assertThat(rows.applyRecord("0", 0, 0, new byte[] {'v'}, attributes, null)).isNull();
+    assertThat(rows.get("k")).isEqualTo("v");
+  }
+
+  @Test
+  void passesTheHeadersToTheDecodersAlsoInARetry() {
+    var isFailing = new AtomicBoolean(true);
+    SourceFormat<String> headerFormat =
+        () ->
+            new RecordDecoder<>() {
+              @Override
+              public String decode(byte[] array, int offset, int length) {
+                return "no headers";
+              }
+
+              @Override
+              public String decodeWithHeaders(
+                  byte[] array,
+                  int offset,
+                  int length,
+                  RecordAttributes attributes,
+                  boolean isKey) {
+                if (!isKey && isFailing.get()) {
+                  throw new IllegalStateException("no registry");
+                }
+                var decoder =
+                    (WholeRecordDecoder<TopicRecord<byte[], byte[]>>)
+                        Formats.sourceRecords(Formats.bytes(), Formats.bytes()).createDecoder();
+                return decoder
+                    .decodeRecord(null, 0, 0, 0, attributes)
+                    .findHeader(isKey ? "key" : "value")
+                    .orElseThrow();
+              }
+            };
+    var rows = new TableRows<>(new TableNode<>("table", headerFormat, headerFormat));
+    rows.setDefersFailures(true);
+    List<RecordHeader> headers =
+        List.of(RecordHeader.of("key", "k"), RecordHeader.of("value", "v"));
+    rows.applyRecord("0", 0, 0, new byte[1], RecordAttributes.of(new byte[1], headers), null);
+    isFailing.set(false);
+
+    assertThat(rows.decodeDeferredRows()).isEmpty();
     assertThat(rows.get("k")).isEqualTo("v");
   }
 }

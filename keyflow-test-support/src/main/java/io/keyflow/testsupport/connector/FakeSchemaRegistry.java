@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Stream;
@@ -51,6 +52,16 @@ public final class FakeSchemaRegistry implements AutoCloseable {
     return ByteBuffer.allocate(5 + payload.length).put((byte) 0).putInt(id).put(payload).array();
   }
 
+  /** Returns the value of a header that names schema {@code id} by its GUID. */
+  public static byte[] encodeGuidHeader(int id, byte... messageIndexes) {
+    return ByteBuffer.allocate(17 + messageIndexes.length)
+        .put((byte) 1)
+        .putLong(1)
+        .putLong(id)
+        .put(messageIndexes)
+        .array();
+  }
+
   /**
    * Adds a version that imports the first version of each referenced subject, and returns its ID.
    * {@code subject@2} refers to the second version.
@@ -58,7 +69,8 @@ public final class FakeSchemaRegistry implements AutoCloseable {
   public synchronized int addSchema(
       String subject, String type, String text, String... referencedSubjects) {
     int id = FIRST_ID + versions.size();
-    Map<String, Object> body = new HashMap<>(Map.of("id", id, "schema", text));
+    Map<String, Object> body =
+        new HashMap<>(Map.of("id", id, "guid", new UUID(1, id).toString(), "schema", text));
     if (!type.equals("AVRO")) {
       body.put("schemaType", type);
     }
@@ -139,7 +151,10 @@ public final class FakeSchemaRegistry implements AutoCloseable {
   private Optional<Version> findVersion(String[] path, byte[] requestBody) {
     if (path[1].equals("schemas")) {
       return versions.stream()
-          .filter(version -> String.valueOf(version.body().get("id")).equals(path[3]))
+          .filter(
+              version ->
+                  String.valueOf(version.body().get(path[2].equals("guids") ? "guid" : "id"))
+                      .equals(path[3]))
           .findFirst();
     }
     List<Version> ofSubject =

@@ -1,11 +1,17 @@
 package io.keyflow.testsupport.connector;
 
 import io.keyflow.api.codec.ByteWriter;
+import io.keyflow.api.connector.RecordAttributes;
+import io.keyflow.api.format.Formats;
+import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.SourceFormat;
+import io.keyflow.api.format.TopicRecord;
 import io.keyflow.api.format.ValueEncoder;
+import io.keyflow.api.format.WholeRecordDecoder;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
@@ -20,6 +26,22 @@ public final class FormatCalls {
     byte[] padded =
         ByteBuffer.allocate(record.length + 2).put((byte) 1).put(record).put((byte) 1).array();
     return retryCall(() -> format.createDecoder().decode(padded, 1, record.length));
+  }
+
+  /** Decodes the key and the value of a record with {@code headers}. */
+  public static <K, V> TopicRecord<K, V> decodeRecord(
+      SourceFormat<K> keyFormat,
+      SourceFormat<V> valueFormat,
+      byte[] key,
+      byte[] value,
+      RecordHeader... headers) {
+    var decoder =
+        (WholeRecordDecoder<TopicRecord<K, V>>)
+            Formats.sourceRecords(keyFormat, valueFormat).createDecoder();
+    return retryCall(
+        () ->
+            decoder.decodeRecord(
+                value, 0, value.length, 0, RecordAttributes.of(key, List.of(headers))));
   }
 
   public static <T> byte[] encodeValue(ValueEncoder<T> encoder, T value) {

@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.codec.DecodeException;
+import io.keyflow.api.format.Formats;
+import io.keyflow.api.format.RecordHeader;
 import io.keyflow.api.format.SourceFormat;
 import io.keyflow.avro.AvroFormats;
 import io.keyflow.cli.Installation;
 import io.keyflow.cli.local.FreePorts;
 import io.keyflow.registry.SchemaRegistry;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -81,6 +86,14 @@ class ApicurioRegistryIT {
           .hasMessageContaining("has the type JSON");
       assertThatThrownBy(() -> registry.fetchSchema(999, "AVRO"))
           .hasMessageContaining("does not have");
+      byte[] payload = Arrays.copyOfRange(secondRecord, 5, secondRecord.length);
+      for (String idName : List.of("globalId", "contentId")) {
+        var header =
+            new RecordHeader(
+                "apicurio.value." + idName, ByteBuffer.allocate(Long.BYTES).putLong(2).array());
+        assertThat(decodeRecord(Formats.bytes(), format, new byte[0], payload, header).value())
+            .isEqualTo(noted);
+      }
     } finally {
       server.destroyForcibly().onExit().join();
     }

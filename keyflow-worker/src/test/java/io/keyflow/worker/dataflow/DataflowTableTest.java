@@ -2,6 +2,7 @@ package io.keyflow.worker.dataflow;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.JobBuilder;
 import io.keyflow.api.ReferenceTable;
@@ -213,6 +214,25 @@ class DataflowTableTest {
     cluster.table.appendKeyedRecord(0, "other", "2");
     assertSumAfterEvent(2);
     assertThat(describeWaitConditions()).doesNotContain("no registry");
+  }
+
+  @Test
+  void viewIsRetryableOnlyWhileItsRowMayStillBeDecoded() {
+    cluster.table.appendKeyedRecord(0, "row", "1");
+    startJob(Map.of());
+    assertSumAfterEvent(1);
+    TestWorker owner = cluster.workers.getLast();
+    isDecoderFailing = true;
+    updateRow(0, "10");
+    cluster.advanceMillis(10_000);
+    assertThat(readWeightView(owner, KEY)).isEqualTo("BUSY");
+
+    isDecoderFailing = false;
+    cluster.advanceMillis(10_000);
+    assertThat(readWeightView(owner, KEY)).isEqualTo("10");
+
+    updateRow(0, "invalid");
+    assertThatThrownBy(() -> readWeightView(owner, KEY)).hasMessageContaining("invalid record");
   }
 
   @Test
