@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.Objects;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Converts the exceptions of Kafka clients to errors that are safe to log and to show. */
 public final class KafkaFailures {
@@ -32,5 +33,10 @@ public final class KafkaFailures {
               + "kafka.sasl.jaas.config is not valid JAAS syntax, expected MODULE required NAME=\"VALUE\" ...;");
     }
     return new IOException(prefix + cause, failure);
+  }
+
+  /** Returns whether a broker gives {@code error} to a fetch that its tiered storage fails. */
+  static boolean mayBeRemoteReadError(Errors error) {
+    return error == Errors.UNKNOWN_SERVER_ERROR || error == Errors.REPLICA_NOT_AVAILABLE;
   }
 }

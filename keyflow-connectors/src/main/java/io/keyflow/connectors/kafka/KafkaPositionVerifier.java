@@ -17,7 +17,9 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.TopicConfig;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.message.OffsetForLeaderEpochResponseData.EpochEndOffset;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -226,8 +228,7 @@ final class KafkaPositionVerifier implements PositionVerifier {
         sample ->
             sample.offset() >= startOffset
                 && sample.offset() < highWatermark
-                && inspector.inspectBatch(
-                    leader, sample.offset(), batches -> sampler.isRecordReplaced(sample, batches));
+                && isRecordReplaced(inspector, leader, sample);
     long commonEnd = findCommonEnd(inspector, leader, fingerprint, offset, isReplaced);
     long recordOffset = fingerprint.lastRecord().offset();
     if (commonEnd > recordOffset && isReplaced.test(fingerprint.lastRecord())) {
@@ -252,6 +253,21 @@ final class KafkaPositionVerifier implements PositionVerifier {
                         && batches.getFirst().header() instanceof DefaultRecordBatch next
                         && next.baseOffset() >= offset);
     return isCompacted ? offset : Math.min(commonEnd, highWatermark);
+  }
+
+  /** A record that tiered storage cannot supply is no evidence, like one that was deleted. */
+  private boolean isRecordReplaced(
+      PartitionInspector inspector, Leader leader, RecordSample sample) {
+    try {
+      return inspector.inspectBatch(
+          leader, sample.offset(), batches -> sampler.isRecordReplaced(sample, batches));
+    } catch (ApiException e) {
+      if (KafkaFailures.mayBeRemoteReadError(Errors.forException(e))
+          && inspector.isOffsetRemote(leader, sample.offset())) {
+        return false;
+      }
+      throw e;
+    }
   }
 
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.keyflow.api.connector.PositionVerifier;
+import io.keyflow.api.connector.PositionVerifier.Repair;
 import io.keyflow.api.connector.ResumePosition;
 import io.keyflow.api.connector.SplitUnavailableException;
 import io.keyflow.connectors.kafka.KafkaPositionVerifier.Verdict;
@@ -27,6 +28,8 @@ import java.util.function.Supplier;
 final class LossDiagnosis implements AutoCloseable {
   private static final long RETRY_NANOS = MILLISECONDS.toNanos(200);
   private static final long LOSS_RECHECK_NANOS = SECONDS.toNanos(10);
+  private static final String POSITION_ADVICE =
+      ". If it is a copy, give its offsets with `keyflow restore --positions FILE`. If it has only new records, run `keyflow restore --source NAME --positions-at earliest`.";
 
   private final Supplier<KafkaPositionVerifier> verifierFactory;
   private final ExecutorService executor;
@@ -84,13 +87,15 @@ final class LossDiagnosis implements AutoCloseable {
     if (check.state() != Future.State.SUCCESS) {
       health.recordDelay(String.valueOf(check.exceptionNow().getMessage()));
     } else if (check.resultNow().repair().isPresent()) {
+      Repair repair = check.resultNow().repair().get();
       health.recordLostInput(
           new SplitUnavailableException(
-              "Cannot read Kafka partition %s from offset %d: %s"
+              "Cannot read Kafka partition %s from offset %d: %s%s"
                   .formatted(
                       partition.getPartition(),
                       partition.getPosition(),
-                      check.resultNow().repair().get().description())));
+                      repair.description(),
+                      repair.requiresPosition() ? POSITION_ADVICE : "")));
     } else if (!health.hasLostInput()
         || partition.getPosition() == 0
         || !partition.getFingerprint().isEmpty()) {

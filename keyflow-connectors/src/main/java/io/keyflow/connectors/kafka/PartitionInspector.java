@@ -114,6 +114,15 @@ final class PartitionInspector implements AutoCloseable {
     return listOffset(leader, ListOffsetsRequest.EARLIEST_TIMESTAMP);
   }
 
+  /** Returns whether only tiered storage has {@code offset}, which must not be deleted. */
+  boolean isOffsetRemote(Leader leader, long offset) {
+    try {
+      return offset < listOffset(leader, ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP);
+    } catch (UnsupportedVersionException _) {
+      return false; // The broker predates tiered storage.
+    }
+  }
+
   /** A new leader refuses this request until its high watermark has reached the previous one. */
   long fetchHighWatermark(Leader leader) {
     return listOffset(leader, ListOffsetsRequest.LATEST_TIMESTAMP);
@@ -249,7 +258,13 @@ final class PartitionInspector implements AutoCloseable {
         sendRequest(
             leader,
             ListOffsetsRequest.Builder.forConsumer(
-                    /* requireTimestamp= */ timestamp >= 0, IsolationLevel.READ_UNCOMMITTED)
+                    /* requireTimestamp= */ timestamp >= 0,
+                    IsolationLevel.READ_UNCOMMITTED,
+                    /* requireMaxTimestamp= */ false,
+                    /* requireEarliestLocalTimestamp= */ timestamp
+                        == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP,
+                    /* requireTieredStorageTimestamp= */ false,
+                    /* requireEarliestPendingUploadTimestamp= */ false)
                 .setTargetTimes(
                     ListOffsetsRequest.toListOffsetsTopics(Map.of(leader.partition(), target))),
             response ->

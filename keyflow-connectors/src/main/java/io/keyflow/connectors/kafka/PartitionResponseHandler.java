@@ -71,6 +71,13 @@ final class PartitionResponseHandler {
       partition.setValidation(Validation.EPOCH);
       return;
     }
+    if (KafkaFailures.mayBeRemoteReadError(error)
+        && partition.getValidation() == Validation.RECORD) {
+      // The diagnosis tells whether only the record before the position is unreadable.
+      partition.getReplicas().returnToLeader();
+      partition.startDiagnosis(describeError(partition, error, broker));
+      return;
+    }
     // A follower also returns this error for an epoch that it does not know.
     if (isOutOfRange
         && (!partition.getReplicas().isReadingFromFollower()
@@ -79,9 +86,7 @@ final class PartitionResponseHandler {
       return;
     }
     retryFetch(partition);
-    String cause =
-        "%s returned %s for partition %s: %s"
-            .formatted(describeBroker(broker), error, partition.getPartition(), error.message());
+    String cause = describeError(partition, error, broker);
     if (isOutOfRange
         || (error.exception() instanceof RetriableException && error != Errors.CORRUPT_MESSAGE)) {
       connections.getMetadata().requestUpdate(false);
@@ -101,6 +106,11 @@ final class PartitionResponseHandler {
 
   static String describeBroker(Node broker) {
     return "broker " + broker.id() + " at " + broker.host() + ":" + broker.port();
+  }
+
+  private static String describeError(PartitionState partition, Errors error, Node broker) {
+    return "%s returned %s for partition %s: %s"
+        .formatted(describeBroker(broker), error, partition.getPartition(), error.message());
   }
 
   private void handleBatches(

@@ -28,6 +28,8 @@ final class FakePartition {
   private int preferredReplicaId = -1;
   private long startOffset;
   private long endOffset;
+  private long localStartOffset;
+  private long unreadableEndOffset;
 
   FakePartition(int leaderId) {
     this.leaderId = leaderId;
@@ -117,6 +119,16 @@ final class FakePartition {
     batchesByOffset.headMap(offset).clear();
   }
 
+  synchronized long getLocalStartOffset() {
+    return Math.max(startOffset, localStartOffset);
+  }
+
+  /** Fails each fetch before {@code offset}, as an outage of tiered storage or of a disk does. */
+  synchronized void failReadsBefore(long offset, boolean isRemote) {
+    unreadableEndOffset = offset;
+    localStartOffset = isRemote ? offset : 0;
+  }
+
   synchronized void compactRecord(long offset) {
     batchesByOffset.remove(offset);
   }
@@ -193,6 +205,9 @@ final class FakePartition {
     }
     if (offset < startOffset || offset > endOffset) {
       return response.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+    }
+    if (offset < unreadableEndOffset) {
+      return response.setErrorCode(Errors.UNKNOWN_SERVER_ERROR.code());
     }
     List<MemoryRecords> batches = List.copyOf(batchesByOffset.tailMap(offset).values());
     var buffer = ByteBuffer.allocate(batches.stream().mapToInt(MemoryRecords::sizeInBytes).sum());
