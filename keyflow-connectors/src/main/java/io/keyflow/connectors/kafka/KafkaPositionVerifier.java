@@ -213,7 +213,7 @@ final class KafkaPositionVerifier implements PositionVerifier {
         new SplitPosition(position.splitId(), topicId.toString(), startOffset),
         "it was recreated, or belongs to another Kafka cluster: the topic ID is %s, expected %s, which was read up to offset %d"
             .formatted(topicId, position.identity(), position.offset()),
-        /* requiresPosition= */ position.offset() > 0);
+        /* requiresPosition= */ true);
   }
 
   /** Returns the first offset at which the log lacks what was read, or else {@code offset}. */

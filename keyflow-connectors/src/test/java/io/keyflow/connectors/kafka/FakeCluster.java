@@ -183,7 +183,9 @@ final class FakeCluster implements AutoCloseable {
             .setOffset(
                 target.timestamp() == ListOffsetsRequest.EARLIEST_TIMESTAMP
                     ? partition.getStartOffset()
-                    : partition.getEndOffset());
+                    : target.timestamp() == ListOffsetsRequest.EARLIEST_LOCAL_TIMESTAMP
+                        ? partition.getLocalStartOffset()
+                        : partition.getEndOffset());
     return new ListOffsetsResponseData()
         .setTopics(
             List.of(

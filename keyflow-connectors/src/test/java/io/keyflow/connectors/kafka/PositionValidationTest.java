@@ -1,6 +1,7 @@
 package io.keyflow.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.keyflow.api.connector.PositionVerifier;
 import io.keyflow.api.connector.PositionVerifier.Repair;
@@ -322,6 +323,52 @@ class PositionValidationTest {
     recoverOnNewReader(checkpoint);
 
     assertLossAndRepair(expectedLoss, "x", "y", "z");
+  }
+
+  @Test
+  void continuesWhileTieredStorageCannotSupplyTheLastRecord() throws IOException {
+    readFromStart("a", "b");
+    ResumePosition checkpoint = reader.getResumePosition(0);
+
+    partition.failReadsBefore(2, /* isRemote= */ true);
+    partition.appendValues("c");
+    recoverOnNewReader(checkpoint);
+
+    assertThat(verifyPosition(checkpoint)).isEmpty();
+    assertThat(readToEnd()).containsExactly("c");
+  }
+
+  @Test
+  void waitsForALastRecordThatIsLocalAndUnreadable() throws IOException {
+    readFromStart("a", "b");
+    ResumePosition checkpoint = reader.getResumePosition(0);
+    partition.electLeader(0, 0, 1);
+    partition.appendValues("x", "y");
+
+    partition.failReadsBefore(2, /* isRemote= */ false);
+    recoverOnNewReader(checkpoint);
+    handler.pollUntil(reader, 1, () -> reader.getSplitFailure(0) != null);
+    partition.failReadsBefore(0, /* isRemote= */ false);
+
+    handler.pollUntil(
+        reader, 1, () -> reader.getSplitFailure(0) instanceof SplitUnavailableException);
+    assertThat(handler.getValues()).isEmpty();
+  }
+
+  @Test
+  void acceptsAGivenOffsetOnlyWithinTheLog() throws IOException {
+    partition.appendValues("a", "b", "c");
+    partition.deleteRecordsBefore(1);
+
+    try (var verifier = cluster.createSource().createPositionVerifier()) {
+      assertThat(verifier.resolveOffset(createPosition(1), 3).position())
+          .isEqualTo(createPosition(3));
+      for (long offset : List.of(0L, 4L)) {
+        assertThatThrownBy(() -> verifier.resolveOffset(createPosition(1), offset))
+            .isInstanceOf(SplitUnavailableException.class)
+            .hasMessage("the offset is %d, expected 1 to 3", offset);
+      }
+    }
   }
 
   private SplitPosition createPosition(long offset) {

@@ -26,6 +26,7 @@ import io.keyflow.protocol.metadata.RetainedWorker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -462,13 +463,17 @@ public final class Membership implements LeaderComponent {
   private void updateSuspects() {
     Set<WorkerSession> previous = suspects;
     suspects = new LinkedHashSet<>();
-    Set<String> standbyAddresses =
-        standbys.stream().map(WorkerSession::getAddress).collect(Collectors.toSet());
+    Map<String, String> standbyNamesByAddress = new HashMap<>();
+    standbys.forEach(standby -> standbyNamesByAddress.put(standby.getAddress(), standby.getName()));
     for (WorkerSession member : members) {
       if (!member.isConnected()
           && member.getTerminationEvidence().isEmpty()
-          && standbyAddresses.contains(member.getAddress())) {
-        member.recordTermination("another process has its address");
+          && standbyNamesByAddress.containsKey(member.getAddress())) {
+        String successor = standbyNamesByAddress.get(member.getAddress());
+        member.recordTermination(
+            member.getName().equals(successor)
+                ? "it has restarted"
+                : successor + " has taken its address");
       }
       if (member.isSuspected()) {
         suspects.add(member);

@@ -33,6 +33,10 @@ public final class SplitMatch {
 
   private final Set<SplitId> endedIds = new HashSet<>();
   private final Set<String> continuedSources = new HashSet<>();
+
+  /** By the present identity of a recreated topic, the one that its stored positions have. */
+  private final Map<String, String> formerIdentities = new HashMap<>();
+
   private final List<SplitMove> moves = new ArrayList<>();
   private final List<SplitPosition> added = new ArrayList<>();
   private final List<String> conflicts = new ArrayList<>();
@@ -63,6 +67,9 @@ public final class SplitMatch {
           && identifyData(split, own).equals(identifyData(split, split))) {
         orphans.remove(split.getId());
         continuedSources.add(split.getId().getSource());
+        if (own.getNextOffset() > 0 && !own.getIdentity().equals(split.getIdentity())) {
+          formerIdentities.put(split.getIdentity(), own.getIdentity());
+        }
       } else {
         unmatched.add(split);
         for (ComparedSplits comparison : comparisons) {
@@ -79,6 +86,7 @@ public final class SplitMatch {
       }
     }
     matchOrphans(unmatched);
+    added.replaceAll(this::inheritIdentity);
   }
 
   /** Returns the moves, and the splits that start at their first offset. */
@@ -157,6 +165,17 @@ public final class SplitMatch {
       }
     }
     return List.copyOf(descriptions.values());
+  }
+
+  /**
+   * A further partition of a recreated topic can have records that were read from the others. With
+   * their identity, its reader waits like theirs.
+   */
+  private SplitPosition inheritIdentity(SplitPosition split) {
+    String identity = formerIdentities.get(split.getIdentity());
+    return identity != null && isContinued(split.getId().getSource())
+        ? split.toBuilder().setIdentity(identity).build()
+        : split;
   }
 
   private void matchOrphans(List<SplitPosition> unmatched) {

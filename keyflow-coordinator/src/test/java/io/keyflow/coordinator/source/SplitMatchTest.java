@@ -93,6 +93,12 @@ class SplitMatchTest {
   }
 
   @Test
+  void givesAFurtherPartitionOfARecreatedTopicTheFormerIdentity() {
+    assertThat(applyMatch("a/t-0/old/70", Map.of("a", TOPIC), "a/t-0/new/0 a/t-1/new/0"))
+        .isEqualTo(parsePositions("a/t-0/old/70 a/t-1/old/0"));
+  }
+
+  @Test
   void followsRotatedFiles() {
     assertThat(
             applyMatch(

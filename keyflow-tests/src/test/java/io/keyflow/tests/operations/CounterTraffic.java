@@ -73,6 +73,17 @@ final class CounterTraffic implements AutoCloseable {
     return Json.MAPPER.readTree(counter).path("count").asLong(0);
   }
 
+  /** Appends events that were produced elsewhere, as a mirror does. */
+  void copyEvents(int partition, List<Long> ids) throws Exception {
+    inputTopic.appendValues(partition, ids.stream().map(CounterTraffic::formatEvent).toList());
+    expectedIds.addAll(ids);
+  }
+
+  /** Expects the effects of events that were produced elsewhere, and that this topic lacks. */
+  void includeEvents(List<Long> ids) {
+    expectedIds.addAll(ids);
+  }
+
   /** Declares events as deliberately lost. */
   void excludeEvents(List<Long> ids) {
     expectedIds.removeAll(ids);

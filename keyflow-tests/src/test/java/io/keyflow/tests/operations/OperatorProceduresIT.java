@@ -148,10 +148,15 @@ class OperatorProceduresIT {
 
       traffic.getInputTopic().recreateTopic(1);
       traffic.produceEvents(0);
-      cluster.awaitWaitReason("SOURCE_DATA_LOST");
+      assertThat(cluster.awaitWaitReason("SOURCE_DATA_LOST")).contains("--positions-at earliest");
+      assertThat(cluster.runCommand("restore", "--skip-missing-input").assertFailure())
+          .contains("events-0: it was recreated");
 
-      assertThat(cluster.runCommand("restore", "--skip-missing-input").assertSuccess())
-          .contains("events-0: it was recreated", "events-1: it no longer exists");
+      assertThat(
+              cluster
+                  .runCommand("restore", "--positions-at", "earliest", "--skip-missing-input")
+                  .assertSuccess())
+          .contains("events-0: offset 0, instead of 300", "events-1: it no longer exists");
 
       traffic.awaitExactState(cluster);
       traffic.awaitExactOutput();

@@ -215,7 +215,8 @@ record DataflowCheckpointTest(String exchange) {
           .anyMatch(
               condition ->
                   condition.getKind() == WaitCondition.Kind.KIND_SOURCE_LAG
-                      && condition.getMessage().contains("Partition '0'"));
+                      && condition.getMessage().contains("Partition '0'"))
+          .noneMatch(condition -> condition.getMessage().contains("--skip-missing-input"));
 
       // These are beyond the first sample of the end offsets, which is now too old to count.
       appendEvents(cluster, EVENT_COUNT);

@@ -34,6 +34,11 @@ final class CatchUpTracker {
       this.catchUpOffset = catchUpOffset;
     }
 
+    BlockingSplit describeBlock(long targetOffset) {
+      return new BlockingSplit(
+          state.getName(), state.getNextOffset(), targetOffset, endOffset < targetOffset);
+    }
+
     /** A lower end does not count: a new partition leader's high watermark can be behind. */
     boolean hasReachedCatchUpOffset() {
       return state.getNextOffset() >= catchUpOffset;
@@ -170,10 +175,10 @@ final class CatchUpTracker {
       long targetOffset = split.hasReachedCatchUpOffset() ? split.endOffset : split.catchUpOffset;
       if (offset < targetOffset
           && (blockingSplit == null || split.lag.getReadUpToNanos() < readUpToNanos)) {
-        blockingSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
+        blockingSplit = split.describeBlock(targetOffset);
       }
       if (catchUpSplit == null && !split.hasReachedCatchUpOffset()) {
-        catchUpSplit = new BlockingSplit(split.state.getName(), offset, targetOffset);
+        catchUpSplit = split.describeBlock(targetOffset);
       }
       readUpToNanos = Math.min(readUpToNanos, split.lag.getReadUpToNanos());
     }

@@ -20,6 +20,10 @@ public record SourceLag(
   /** The lag of a task without splits. */
   static final SourceLag NONE = new SourceLag(0, Progress.NO_INPUT, Progress.NO_INPUT, null);
 
-  /** A split that has been read up to {@code offset} and must reach {@code targetOffset}. */
-  public record BlockingSplit(String name, long offset, long targetOffset) {}
+  /**
+   * A split that has been read up to {@code offset} and must reach {@code targetOffset}.
+   *
+   * @param mayLackTarget whether its source has reported no end that reaches {@code targetOffset}
+   */
+  public record BlockingSplit(String name, long offset, long targetOffset, boolean mayLackTarget) {}
 }

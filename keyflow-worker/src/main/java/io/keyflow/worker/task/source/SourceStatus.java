@@ -82,9 +82,15 @@ public final class SourceStatus {
                 WaitCondition.newBuilder()
                     .setKind(WaitCondition.Kind.KIND_SOURCE_LAG)
                     .setMessage(
-                        "Partition '%s' of source '%s' is at offset %d and must reach %d. If the source has lost those records, `keyflow restore --skip-missing-input` gives them up"
+                        "Partition '%s' of source '%s' is at offset %d and must reach %d%s"
                             .formatted(
-                                split.name(), sourceName, split.offset(), split.targetOffset()))
+                                split.name(),
+                                sourceName,
+                                split.offset(),
+                                split.targetOffset(),
+                                split.mayLackTarget()
+                                    ? ". If the source has lost those records, `keyflow restore --skip-missing-input` gives them up"
+                                    : ""))
                     .build());
   }
 
