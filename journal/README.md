@@ -50,6 +50,7 @@ Each bug of 0.2.0 has a file of its own, which the table omits: `bug-NNN-*.md` b
 | | [large-keys](large-keys.md) | Moving a key that is larger than the heap |
 | | [checkpoint-format](checkpoint-format.md) | The layout and compression of checkpoint objects, and S3 timeouts |
 | | [savepoints](savepoints.md) | Savepoints and operator restores |
+| | [restore-positions](restore-positions.md) | A changed or mirrored topic, given positions, and the restore's plan |
 | | [data-identity](data-identity.md) | Positions that follow their data, store ownership and attempt numbers |
 | | [owner-record-versions](owner-record-versions.md) | The owner record on a versioned bucket |
 | | [fallback-wait](fallback-wait.md) | How long a fallback waits for input |
