@@ -3,6 +3,7 @@ package io.keyflow.cli;
 import static java.util.Objects.requireNonNull;
 
 import io.keyflow.cli.admin.CheckpointsCommand;
+import io.keyflow.cli.admin.CoordinatorsCommand;
 import io.keyflow.cli.admin.DrainCommand;
 import io.keyflow.cli.admin.FeatureLevelCommand;
 import io.keyflow.cli.admin.StatusCommand;
@@ -54,6 +55,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       CheckpointsCommand.class,
       DrainCommand.class,
+      CoordinatorsCommand.class,
       WaitCommand.class,
       FeatureLevelCommand.class,
       RejectedCommand.class,

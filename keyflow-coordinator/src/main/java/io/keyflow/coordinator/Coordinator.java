@@ -266,7 +266,8 @@ public final class Coordinator implements CoordinatorOperations, LeadershipListe
     }
     endSession();
     LeaderContext context =
-        new LeaderContext(term, config, deployment, environment, log, scheduler);
+        new LeaderContext(
+            term, config.withName(group.getMemberName()), deployment, environment, log, scheduler);
     context.setMetadata(getMetadata());
     LeaderSession started =
         new LeaderSession(

@@ -8,6 +8,7 @@ import io.keyflow.coordinator.admin.BackgroundOperations;
 import io.keyflow.coordinator.admin.ClusterMetrics;
 import io.keyflow.coordinator.admin.LeaderLocator;
 import io.keyflow.coordinator.admin.LeaderRoutes;
+import io.keyflow.coordinator.admin.MembershipApi;
 import io.keyflow.coordinator.admin.RejectedRecordApi;
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.config.JobDeployment;
@@ -144,9 +145,10 @@ public final class CoordinatorNode implements Closeable {
               new LatestRecordReader(deployment.store(), environment),
               operations,
               environment.getBlockingExecutor());
-      var locator = new LeaderLocator(node.log, config.cluster(), config.getMemberIndex());
+      var locator = new LeaderLocator(node.log);
       var leaderRoutes = new LeaderRoutes(locator, environment.getBlockingExecutor());
       node.adminRoutes.addAll(adminApi.createRoutes(leaderRoutes));
+      node.adminRoutes.addAll(new MembershipApi(coordinator).createRoutes(leaderRoutes));
       node.adminRoutes.addAll(rejectedApi.createRoutes(leaderRoutes));
       return node;
     } catch (RuntimeException e) {

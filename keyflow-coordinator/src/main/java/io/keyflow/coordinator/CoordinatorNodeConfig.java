@@ -2,7 +2,7 @@ package io.keyflow.coordinator;
 
 import io.keyflow.coordinator.config.CoordinatorConfig;
 import io.keyflow.coordinator.raft.RaftMemberConfig;
-import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.health.CoordinatorLabels;
 import io.keyflow.routing.KeyGroups;
 import io.keyflow.runtime.config.CheckpointConfig;
@@ -14,22 +14,23 @@ import io.keyflow.runtime.security.NodeSecurity;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The configuration sections of a coordinator process. */
+/**
+ * The configuration sections of a coordinator process.
+ *
+ * @param acceptsDisk {@code keyflow coordinator --accept-disk}
+ */
 public record CoordinatorNodeConfig(
     NodeConfig node,
     ClusterConfig cluster,
     NodeSecurity security,
     LeaseConfig lease,
     CheckpointConfig checkpoint,
-    RecoveryConfig recovery) {
-
-  int getMemberIndex() {
-    return cluster.findCoordinatorIndex(node);
-  }
+    RecoveryConfig recovery,
+    boolean acceptsDisk) {
 
   CoordinatorConfig createCoordinatorConfig() {
     return new CoordinatorConfig(
-        ClusterConfig.getCoordinatorName(getMemberIndex()),
+        node.getAdvertisedAddress().toString(),
         node.getListenAddress().getInternalEndpoint().port(),
         lease,
         checkpoint,
@@ -40,17 +41,18 @@ public record CoordinatorNodeConfig(
             .boxed()
             .collect(
                 Collectors.toMap(
-                    ClusterConfig::getCoordinatorName,
+                    CoordinatorConfigurations::getMemberName,
                     index -> cluster.coordinators().get(index).toString())));
   }
 
   RaftMemberConfig createRaftConfig() {
     return new RaftMemberConfig(
-        cluster.coordinators().stream().map(NodeAddress::getRaftEndpoint).toList(),
-        getMemberIndex(),
+        cluster.coordinators(),
+        node.getAdvertisedAddress(),
         node.listenHost(),
         node.dataDirectory().resolve("raft"),
         security,
+        acceptsDisk,
         RaftMemberConfig.DEFAULT_SNAPSHOT_ENTRY_COUNT);
   }
 }

@@ -2,6 +2,7 @@ package io.keyflow.protocol;
 
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
 import io.keyflow.protocol.coordinators.CoordinatorMember;
+import io.keyflow.protocol.coordinators.MemberChange;
 import java.util.List;
 import java.util.Optional;
 
@@ -27,6 +28,18 @@ public final class CoordinatorConfigurations {
   /** Returns the name of the member that joins after {@code earlierMemberCount} others. */
   public static String getMemberName(int earlierMemberCount) {
     return "coordinator-" + earlierMemberCount;
+  }
+
+  /** Returns whether an addition or a removal has ever started. */
+  public static boolean hasChangedMembers(CoordinatorConfiguration configuration) {
+    return configuration.hasChange()
+        || configuration.getAssignedNameCount() != configuration.getMembersCount()
+        || configuration.getId() > 0;
+  }
+
+  /** Returns the phase as the admin API and the event log name it, such as {@code ADDING}. */
+  public static String getPhaseName(MemberChange change) {
+    return change.getPhase().name().substring("PHASE_".length());
   }
 
   public static int getMajorityCount(int memberCount) {

@@ -25,7 +25,7 @@ public final class CoordinatorServer {
   private CoordinatorServer() {}
 
   /** Binds the node's four ports and returns, without waiting for the other coordinators. */
-  public static void start(NodeContext context) throws IOException {
+  public static void start(NodeContext context, boolean acceptsDisk) throws IOException {
     KeyflowConfig config = context.config();
     context.startCredentialMonitor(/* isCoordinator= */ true);
     CheckpointStore store = context.createStore(config.checkpoint().uri());
@@ -45,7 +45,8 @@ public final class CoordinatorServer {
                 context.security(),
                 config.lease(),
                 config.checkpoint(),
-                config.recovery()),
+                config.recovery(),
+                acceptsDisk),
             context.environment(),
             new JobDeployment(
                 context.job().graph(),

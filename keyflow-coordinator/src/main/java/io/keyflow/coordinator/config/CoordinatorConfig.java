@@ -10,6 +10,7 @@ import java.util.Map;
 /**
  * The settings of one coordinator.
  *
+ * @param name the member name within a leader session. Elsewhere it may be only the address
  * @param controlPort the port on which workers connect
  * @param keyGroupCount key groups from 0 up to this bound are assigned
  * @param addressesByName the advertised address of each coordinator
@@ -40,6 +41,11 @@ public record CoordinatorConfig(
         keyGroupCount,
         CoordinatorLabels.getDefaultInstance(),
         Map.of());
+  }
+
+  public CoordinatorConfig withName(String memberName) {
+    return new CoordinatorConfig(
+        memberName, controlPort, lease, checkpoint, recovery, keyGroupCount, node, addressesByName);
   }
 
   public CoordinatorConfig {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -25,11 +26,11 @@ final class DiskLatency {
 
   private record Sample(long latencyMillis, long timeNanos, long lastFastNanos) {}
 
-  private final int memberCount;
+  private final IntSupplier memberCount;
   private final LongSupplier nanoClock;
   private final Map<String, Sample> samplesByMember = new TreeMap<>();
 
-  DiskLatency(int memberCount, LongSupplier nanoClock) {
+  DiskLatency(IntSupplier memberCount, LongSupplier nanoClock) {
     this.memberCount = memberCount;
     this.nanoClock = nanoClock;
   }
@@ -50,7 +51,7 @@ final class DiskLatency {
     return samplesByMember.values().stream()
         .mapToLong(sample -> Math.min(sample.latencyMillis(), MAX_LATENCY_MILLIS))
         .sorted()
-        .skip(memberCount / 2)
+        .skip(memberCount.getAsInt() / 2)
         .findFirst()
         .orElse(0);
   }

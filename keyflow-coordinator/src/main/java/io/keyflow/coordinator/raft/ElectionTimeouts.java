@@ -1,8 +1,5 @@
 package io.keyflow.coordinator.raft;
 
-import static java.util.Objects.requireNonNull;
-
-import java.lang.reflect.Field;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.DivisionProperties;
 import org.apache.ratis.server.RaftServer;
@@ -24,23 +21,10 @@ record ElectionTimeouts(DivisionProperties defaults, DiskLatency disks)
 
   /** Ratis reads its timeouts at every use, but has no method to change them. */
   static void installTimeouts(RaftServer.Division division, DiskLatency disks) {
-    try {
-      findField(division, "divisionProperties")
-          .set(division, new ElectionTimeouts(division.properties(), disks));
-      // Until its first election ends, Ratis uses a separate pair of constant timeouts.
-      ((AtomicBoolean)
-              requireNonNull(findField(division, "firstElectionSinceStartup").get(division)))
-          .set(false);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("This Ratis version lacks a field that Keyflow sets", e);
-    }
-  }
-
-  private static Field findField(RaftServer.Division division, String name)
-      throws NoSuchFieldException {
-    Field field = division.getClass().getDeclaredField(name);
-    field.setAccessible(true);
-    return field;
+    RatisInternals.setField(
+        division, "divisionProperties", new ElectionTimeouts(division.properties(), disks));
+    // Until its first election ends, Ratis uses a separate pair of constant timeouts.
+    ((AtomicBoolean) RatisInternals.getField(division, "firstElectionSinceStartup")).set(false);
   }
 
   @Override

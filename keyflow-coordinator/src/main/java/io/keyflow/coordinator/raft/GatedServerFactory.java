@@ -33,6 +33,11 @@ final class GatedServerFactory implements ServerFactory {
     this.filter = filter;
   }
 
+  /** Returns the transport without the filter. */
+  GrpcServicesImpl getServices() {
+    return requireNonNull(grpcServices);
+  }
+
   @Override
   public RpcType getRpcType() {
     return grpcFactory.getRpcType();
@@ -52,7 +57,7 @@ final class GatedServerFactory implements ServerFactory {
     return new GrpcLogAppender(division, leaderState, follower) {
       @Override
       public GrpcServicesImpl getServerRpc() {
-        return requireNonNull(grpcServices);
+        return getServices();
       }
 
       @Override

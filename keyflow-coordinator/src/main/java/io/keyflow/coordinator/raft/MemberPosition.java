@@ -1,10 +1,16 @@
 package io.keyflow.coordinator.raft;
 
+import io.keyflow.protocol.coordinators.CoordinatorReport;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 
 /** A member's current term and the last entry of its log, or of its snapshot if that is later. */
 record MemberPosition(long term, TermIndex lastEntry) {
+  static MemberPosition getPosition(CoordinatorReport report) {
+    return new MemberPosition(
+        report.getTerm(), TermIndex.valueOf(report.getLastEntryTerm(), report.getLastEntryIndex()));
+  }
+
   static MemberPosition readPosition(RaftServer.Division division) {
     TermIndex lastLogEntry = division.getRaftLog().getLastEntryTermIndex();
     var snapshot = division.getStateMachine().getLatestSnapshot();

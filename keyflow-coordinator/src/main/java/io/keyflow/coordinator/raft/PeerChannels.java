@@ -1,6 +1,8 @@
 package io.keyflow.coordinator.raft;
 
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.routing.Endpoint;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,27 +32,24 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
  * another thread shuts down.
  */
 final class PeerChannels implements AutoCloseable {
-  private final RaftMemberConfig config;
 
   private final Optional<SslContext> tlsContext;
 
-  private final Map<Integer, ManagedChannel> idleChannels = new ConcurrentHashMap<>();
+  private final Map<NodeAddress, ManagedChannel> idleChannels = new ConcurrentHashMap<>();
   private volatile boolean isClosed;
 
   PeerChannels(RaftMemberConfig config) {
-    this.config = config;
     this.tlsContext = config.createTlsConfig().map(GrpcUtil::buildSslContextForClient);
   }
 
   /** Runs a blocking call, and passes on its {@link StatusRuntimeException}. */
-  <T> T callPeer(int memberIndex, Function<Channel, T> call) {
+  <T> T callPeer(NodeAddress address, Function<Channel, T> call) {
     ManagedChannel channel =
-        Objects.requireNonNullElseGet(
-            idleChannels.remove(memberIndex), () -> createChannel(memberIndex));
+        Objects.requireNonNullElseGet(idleChannels.remove(address), () -> createChannel(address));
     boolean isRetained = false;
     try {
       T result = call.apply(channel);
-      isRetained = idleChannels.putIfAbsent(memberIndex, channel) == null;
+      isRetained = idleChannels.putIfAbsent(address, channel) == null;
       return result;
     } finally {
       if (!isRetained || isClosed) {
@@ -81,14 +80,25 @@ final class PeerChannels implements AutoCloseable {
     }
   }
 
+  void closeChannel(NodeAddress address) {
+    Optional.ofNullable(idleChannels.remove(address)).ifPresent(ManagedChannel::shutdownNow);
+  }
+
+  /** Closes the idle channels to all other addresses. */
+  void retainChannels(List<NodeAddress> addresses) {
+    idleChannels.keySet().stream()
+        .filter(address -> !addresses.contains(address))
+        .forEach(this::closeChannel);
+  }
+
   @Override
   public void close() {
     isClosed = true;
     idleChannels.values().forEach(ManagedChannel::shutdownNow);
   }
 
-  private ManagedChannel createChannel(int memberIndex) {
-    Endpoint endpoint = config.members().get(memberIndex);
+  private ManagedChannel createChannel(NodeAddress address) {
+    Endpoint endpoint = address.getRaftEndpoint();
     var builder =
         NettyChannelBuilder.forAddress(endpoint.host(), endpoint.port()).proxyDetector(_ -> null);
     tlsContext.ifPresentOrElse(builder::sslContext, builder::usePlaintext);

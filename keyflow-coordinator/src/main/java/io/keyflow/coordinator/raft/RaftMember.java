@@ -1,6 +1,16 @@
 package io.keyflow.coordinator.raft;
 
-import io.keyflow.routing.Endpoint;
+import static io.keyflow.protocol.CoordinatorConfigurations.findMember;
+import static io.keyflow.protocol.CoordinatorConfigurations.listMemberNames;
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.coordinators.CoordinatorReport;
+import io.keyflow.protocol.coordinators.ReportRequest;
+import io.keyflow.protocol.coordinators.StoredMember;
+import io.keyflow.runtime.config.ConfigException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -8,115 +18,185 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.logging.Level;
-import java.util.stream.IntStream;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachine;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 
-/** Starts and stops a Ratis server together with its start-up gate and its storage directory. */
+/**
+ * Starts and stops a Ratis server together with its start-up gate and its storage directory, and
+ * keeps it in step with the configuration. A node with an empty disk gets a new server whenever it
+ * learns that it is another member than it assumed.
+ *
+ * <p>Thread ownership: thread-safe. One thread follows the configuration and opens the gate.
+ */
 final class RaftMember implements Closeable {
   /** Referenced here because java.util.logging forgets the level of an unreferenced logger. */
   private static final java.util.logging.Logger GRPC_LOG =
       java.util.logging.Logger.getLogger("org.apache.ratis.thirdparty.io.grpc");
 
-  private static final Duration REPLAY_POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration STARTUP_STEP_INTERVAL = Duration.ofMillis(10);
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(100);
+  private static final BinaryOperator<CoordinatorConfiguration> SELECT_NEWER =
+      BinaryOperator.maxBy(Comparator.comparingLong(CoordinatorConfiguration::getVersion));
 
   private final RaftMemberConfig config;
-  private final Consumer<Throwable> fatalErrorHandler;
+  private final ReplicatedStateMachine state;
+  private final Function<LogDirectory, StateMachine> stateMachineFactory;
+  private final ThreadFactory threadFactory;
   private final StartupGate gate = new StartupGate();
   private final ViewService viewService = new ViewService();
   private final StorageDirectory storage;
-  private final RaftServer.Division division;
-  private final PeerPoller poller;
   private final ClusterIdentity identity;
-  private final LogDirectory logDirectory;
+  private final ElectionGuard elections;
   private final DiskLatency disks;
   private final DiskProbe diskProbe;
+  private final PeerMonitor peers;
+  private final MemberAdmission admission;
   private final List<Thread> threads = new ArrayList<>();
+
+  /** The newest configuration in a peer's request, which finds a member that knows no peer. */
+  private final AtomicReference<CoordinatorConfiguration> announced =
+      new AtomicReference<>(CoordinatorConfiguration.getDefaultInstance());
+
+  /** Replaced only in the constructor, if the log is corrupt. */
+  private volatile KnownMembers members;
+
+  private volatile RatisServer server;
+  private volatile boolean isClosed;
 
   /** Whether the replay of the log has yielded the cluster ID, or has ended without one. */
   private volatile boolean isIdentityLoaded;
 
   RaftMember(
       RaftMemberConfig config,
-      Supplier<String> loggedClusterId,
+      ReplicatedStateMachine state,
       Function<LogDirectory, StateMachine> stateMachineFactory,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     this.config = config;
-    this.fatalErrorHandler = fatalErrorHandler;
-    this.identity = new ClusterIdentity(loggedClusterId);
-    this.logDirectory = new LogDirectory(config.storageDirectory());
+    this.state = state;
+    this.stateMachineFactory = stateMachineFactory;
+    this.threadFactory =
+        Thread.ofPlatform()
+            .daemon()
+            .uncaughtExceptionHandler((_, cause) -> fatalErrorHandler.accept(cause))
+            .factory();
+    this.identity = new ClusterIdentity(state::getClusterId);
+    this.members =
+        new KnownMembers(config, StoredMember.getDefaultInstance(), state::getConfiguration);
+    this.elections = new ElectionGuard(gate, this::isMember, state::getConfiguration);
+    this.disks = new DiskLatency(this::getMemberCount, System::nanoTime);
     GRPC_LOG.setLevel(Level.SEVERE);
     checkPortIsFree();
     this.storage = new StorageDirectory(config.storageDirectory());
     this.diskProbe = new DiskProbe(storage.resolveSibling(".probe"));
-    this.disks = new DiskLatency(config.members().size(), System::nanoTime);
     try {
-      this.division = recoverServer(() -> stateMachineFactory.apply(logDirectory));
+      this.server = recoverServer();
     } catch (IOException | RuntimeException e) {
       storage.close();
       throw e;
     }
-    this.poller =
-        new PeerPoller(config, gate, identity, disks, () -> MemberPosition.readPosition(division));
-    ElectionTimeouts.installTimeouts(division, disks);
-    startThread("raft-peer-poller", this::contactPeers);
+    this.peers = new PeerMonitor(config, members, gate, identity, disks, threadFactory);
+    this.admission = new MemberAdmission(config, members, gate, identity);
+    startThread("raft-member", this::followConfiguration);
     startThread("raft-disk-probe", diskProbe);
-    config
-        .listPeerIndexes()
-        .forEach(
-            index -> startThread("raft-peer-monitor-" + index, () -> poller.monitorPeer(index)));
+    startThread("raft-election-prober", this::probeElections);
   }
 
   RaftServer.Division getDivision() {
-    return division;
+    return server.getDivision();
+  }
+
+  KnownMembers getMembers() {
+    return members;
+  }
+
+  PeerMonitor getPeers() {
+    return peers;
   }
 
   DiskLatency getDisks() {
     return disks;
   }
 
-  /** Call it at least once per {@link DiskLatency#SAMPLE_INTERVAL}. Does not block. */
-  void sampleLocalDisk() {
-    disks.recordLatency(division.getId().toString(), diskProbe.getLatencyMillis());
-  }
-
   ViewService getViewService() {
     return viewService;
   }
 
+  /** Call it at least once per {@link DiskLatency#SAMPLE_INTERVAL}. Does not block. */
+  void sampleLocalDisk() {
+    disks.recordLatency(getDivision().getId().toString(), diskProbe.getLatencyMillis());
+  }
+
+  /** Returns whether Ratis has stopped after an error. */
+  boolean hasFailed() {
+    // Only an unbound node replaces its server.
+    return members.isBound() && !getDivision().getInfo().isAlive();
+  }
+
+  boolean isMember() {
+    return members.findExclusion().isEmpty();
+  }
+
   boolean hasAppliedStartupPosition() {
-    return gate.allowsAnswers(division.getStateMachine().getLastAppliedTermIndex());
+    return gate.allowsAnswers(getDivision().getStateMachine().getLastAppliedTermIndex());
   }
 
   /** Returns the index of the last entry that the leader has reported to this follower, or -1. */
   long getLeaderLastIndex() {
-    RaftPeerId leaderId = division.getInfo().getLeaderId();
-    return leaderId == null ? -1 : poller.getLastIndex(leaderId);
+    RaftPeerId leaderId = getDivision().getInfo().getLeaderId();
+    return Optional.ofNullable(leaderId)
+        .flatMap(id -> findMember(members.getConfiguration(), id.toString()))
+        .flatMap(peers::findReport)
+        .map(CoordinatorReport::getLastEntryIndex)
+        .orElse(-1L);
   }
 
-  Optional<String> getPollFailure() {
-    return poller.getFailure();
+  /** Explains why this member, or else one of its peers, takes no part in Raft. */
+  Optional<String> describeWait() {
+    return admission
+        .getWaitReason()
+        .or(
+            () ->
+                members.getConfiguration().getMembersList().stream()
+                    .flatMap(member -> peers.findReport(member).stream())
+                    .filter(report -> !report.getWaitReason().isEmpty())
+                    .findFirst()
+                    .map(
+                        report ->
+                            "No coordinator is the leader. %s reports: %s"
+                                .formatted(report.getRaftName(), report.getWaitReason())));
   }
 
   @Override
   public void close() throws IOException {
-    threads.forEach(Thread::interrupt);
-    try (storage;
-        poller;
-        var _ = division.getRaftServer()) {
+    isClosed = true;
+    // An interrupt would close a file that the first thread is writing.
+    threads.subList(1, threads.size()).forEach(Thread::interrupt);
+    LockSupport.unpark(threads.getFirst());
+    try (storage) {
+      try {
+        threads.getFirst().join();
+        peers.close();
+      } finally {
+        server.closeServer();
+      }
       for (Thread thread : threads) {
         thread.join();
       }
@@ -125,109 +205,176 @@ final class RaftMember implements Closeable {
     }
   }
 
-  private void startThread(String name, Runnable task) {
-    threads.add(
-        Thread.ofPlatform()
-            .daemon()
-            .name(name)
-            .uncaughtExceptionHandler((_, cause) -> fatalErrorHandler.accept(cause))
-            .start(task));
+  private int getMemberCount() {
+    return members.getConfiguration().getMembersCount();
   }
 
-  private void contactPeers() {
+  private void startThread(String name, Runnable task) {
+    Thread thread = requireNonNull(threadFactory.newThread(task));
+    thread.setName(name);
+    threads.add(thread);
+    thread.start();
+  }
+
+  private void followConfiguration() {
     // Before its log is replayed, a member could mistake itself for one without a cluster.
     // Polls and votes need no other applied state, so they overlap the rest of the replay.
-    long commitIndex = division.getRaftLog().getLastCommittedIndex();
-    try {
-      while (identity.getClusterId().isEmpty()
-          && division.getInfo().getLastAppliedIndex() < commitIndex) {
-        Thread.sleep(REPLAY_POLL_INTERVAL);
+    long commitIndex = getDivision().getRaftLog().getLastCommittedIndex();
+    while (!isClosed) {
+      isIdentityLoaded |=
+          !state.getClusterId().isEmpty()
+              || getDivision().getInfo().getLastAppliedIndex() >= commitIndex;
+      if (isIdentityLoaded) {
+        try {
+          runStep();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e.getMessage(), e);
+        }
       }
-    } catch (InterruptedException _) {
-      return;
+      LockSupport.parkNanos((gate.isOpen() ? STEP_INTERVAL : STARTUP_STEP_INTERVAL).toNanos());
     }
-    isIdentityLoaded = true;
-    poller.run();
-    new ElectionProber(division).run();
   }
 
-  private RaftServer.Division recoverServer(Supplier<StateMachine> stateMachineFactory)
-      throws IOException {
-    RaftServer.Division started;
-    RaftServer server = buildServer(stateMachineFactory.get());
-    try {
-      started = startServer(server);
-    } catch (IOException | RuntimeException e) {
-      storage.replaceIfCorrupt(e, config.isReplicated());
-      started = startServer(buildServer(stateMachineFactory.get()));
+  private void runStep() throws IOException {
+    Optional<String> replacement = peers.findReplacement();
+    if (replacement.isPresent()) {
+      throw new IOException("Another process has replaced this coordinator. " + replacement.get());
     }
-    int storedMemberCount = started.getRaftConf().getAllPeers().size();
-    if (storedMemberCount != config.members().size()) {
-      started.getRaftServer().close();
+    // The positions in a report count only together with its configuration.
+    var replies = peers.getReplies();
+    members.learnConfiguration(
+        replies.values().stream()
+            .flatMap(reply -> reply.report().stream())
+            .map(CoordinatorReport::getConfiguration)
+            .reduce(announced.get(), SELECT_NEWER));
+    members.storeConfiguration();
+    if (!members.getName().equals(server.getName())) {
+      server.closeServer();
+      server = startServer();
+    }
+    CoordinatorConfiguration configuration = members.getConfiguration();
+    server.setAddresses(configuration);
+    identity.setPeerNames(isMember() ? listMemberNames(configuration) : List.of());
+    Set<NodeAddress> addresses = new HashSet<>(members.listAddresses());
+    if (gate.isClosed()) {
+      addresses.addAll(config.seeds());
+    }
+    addresses.remove(config.address());
+    peers.setAddresses(addresses);
+    admission.advance(replies, this::createReport);
+    elections.updateElections();
+  }
+
+  private void probeElections() {
+    while (gate.isClosed() && !isClosed) {
+      LockSupport.parkNanos(STEP_INTERVAL.toNanos());
+    }
+    if (!isClosed) {
+      new ElectionProber(getDivision()).run();
+    }
+  }
+
+  private RatisServer recoverServer() throws IOException {
+    RatisServer started;
+    try {
+      if (storage.hasLog()) {
+        StoredMember stored = KnownMembers.readMember(config);
+        if (stored.getDiverged()) {
+          storage.discardLog("The Raft log is from a time when this was the only coordinator");
+        } else {
+          members = new KnownMembers(config, stored, state::getConfiguration);
+        }
+      }
+      started = startServer();
+    } catch (ConfigException e) {
+      throw e;
+    } catch (IOException | RuntimeException e) {
+      storage.replaceIfCorrupt(e, getMemberCount() != 1);
+      members =
+          new KnownMembers(config, StoredMember.getDefaultInstance(), state::getConfiguration);
+      started = startServer();
+    }
+    int storedMemberCount = started.getDivision().getRaftConf().getAllPeers().size();
+    if (members.getConfiguration().getVersion() == 0 && storedMemberCount != getMemberCount()) {
+      started.closeServer();
       throw new IOException(
-          "cluster.coordinators has %d addresses, but the log in %s has %d members. To change the count, restore a savepoint into a new cluster."
-              .formatted(config.members().size(), config.storageDirectory(), storedMemberCount));
+          "cluster.coordinators has %d addresses, but the log in %s has %d members. Start with the previous list, and change the members with `keyflow coordinators`."
+              .formatted(config.seeds().size(), config.storageDirectory(), storedMemberCount));
     }
     return started;
   }
 
-  private RaftServer buildServer(StateMachine stateMachine) throws IOException {
-    var builtServer = new CompletableFuture<RaftServer>();
-    var positionService =
-        PositionService.createService(config.memberIndex(), () -> createReport(builtServer.join()));
+  private RatisServer startServer() throws IOException {
+    if (!members.isBound()) {
+      storage.clearDirectory();
+    }
+    var logDirectory = new LogDirectory(config.storageDirectory());
     var parameters = new Parameters();
-    GatedRpcType.setFilter(parameters, new RequestFilter(gate, identity, logDirectory));
     GrpcConfigKeys.Server.setServicesCustomizer(
         parameters,
         (builder, _) ->
-            new RaftPortGuard(config.members().stream().map(Endpoint::host).toList())
+            new RaftPortGuard(members::listHosts)
                 .configureServer(builder)
-                .addService(positionService)
+                .addService(ReportService.createService(this::handleReportRequest))
                 .addService(viewService.createDefinition()));
     config.createTlsConfig().ifPresent(tls -> GrpcConfigKeys.TLS.setConf(parameters, tls));
-    builtServer.complete(
-        RaftServer.newBuilder()
-            .setServerId(RaftMemberConfig.getPeerId(config.memberIndex()))
-            .setGroup(config.createGroup())
-            .setOption(RaftStorage.StartupOption.RECOVER)
-            .setProperties(config.createProperties())
-            .setParameters(parameters)
-            .setStateMachine(stateMachine)
-            .build());
-    return builtServer.join();
+    var created =
+        new RatisServer(
+            members.getName(),
+            members.getConfiguration(),
+            config.createProperties(getMemberCount() != 1),
+            parameters,
+            new RequestFilter(gate, identity, elections, logDirectory),
+            stateMachineFactory.apply(logDirectory));
+    created.startServer(disks);
+    return created;
   }
 
-  private static RaftServer.Division startServer(RaftServer server) throws IOException {
-    try {
-      server.start();
-      return server.getDivision(RaftMemberConfig.GROUP_ID);
-    } catch (IOException | RuntimeException e) {
-      server.close();
-      throw e;
+  private CoordinatorReport handleReportRequest(ReportRequest request) {
+    if (!isIdentityLoaded || !getDivision().getInfo().isAlive()) {
+      throw Status.UNAVAILABLE.withDescription("it is loading its log").asRuntimeException();
     }
+    if (members.isBound() && request.getClusterId().equals(identity.getClusterId())) {
+      announced.accumulateAndGet(request.getConfiguration(), SELECT_NEWER);
+    }
+    return createReport();
   }
 
-  private MemberReport createReport(RaftServer server) {
-    if (!isIdentityLoaded) {
-      throw Status.UNAVAILABLE.withDescription("it is replaying its log").asRuntimeException();
-    }
-    try {
-      return new MemberReport(
-          MemberPosition.readPosition(server.getDivision(RaftMemberConfig.GROUP_ID)),
-          identity.getProcessId(),
-          diskProbe.getLatencyMillis(),
-          identity.getClusterId(),
-          !gate.isClosed(),
-          IntStream.range(0, config.members().size()).mapToObj(this::getProcessId).toList());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  private long getProcessId(int memberIndex) {
-    return memberIndex == config.memberIndex()
-        ? identity.getProcessId()
-        : identity.getPeerProcessId(RaftMemberConfig.getPeerId(memberIndex).toString());
+  /** The order of the reads matters: each value is at least as new as those before it. */
+  private CoordinatorReport createReport() {
+    RatisServer current = server;
+    RaftServer.Division division = current.getDivision();
+    var report =
+        CoordinatorReport.newBuilder()
+            .setRaftName(current.getName())
+            .setAddress(config.address().toString())
+            .setDiskId(members.getDiskId())
+            .setProcessId(identity.getProcessId())
+            .putAllProcesses(identity.listPeerProcesses())
+            .setAdmitted(!gate.isClosed())
+            .setCaughtUp(gate.isOpen())
+            .setName(members.isBound() ? members.getName() : "")
+            .setClusterId(identity.getClusterId())
+            .setFsyncMillis(diskProbe.getLatencyMillis())
+            .setWaitReason(admission.getWaitReason().orElse(""));
+    long term = division.getInfo().getCurrentTerm();
+    boolean isLeader = division.getInfo().isLeader();
+    MemberPosition position = MemberPosition.readPosition(division);
+    RaftConfiguration voters = division.getRaftConf();
+    ElectionGuard.listVoterSets(voters)
+        .forEach(names -> report.addVoterSetsBuilder().addAllNames(names));
+    long appliedIndex = division.getInfo().getLastAppliedIndex();
+    CoordinatorConfiguration applied = state.getConfiguration();
+    CoordinatorConfiguration stored = members.getStoredConfiguration();
+    return report
+        .setLeader(isLeader && term == position.term())
+        .setTerm(position.term())
+        .setLastEntryTerm(position.lastEntry().getTerm())
+        .setLastEntryIndex(position.lastEntry().getIndex())
+        .setVoterSetIndex(voters.getLogEntryIndex())
+        .setAppliedIndex(stored.getVersion() >= applied.getVersion() ? appliedIndex : -1)
+        .setConfiguration(stored)
+        .build();
   }
 
   /** Ratis exits the JVM if it cannot bind its port. */

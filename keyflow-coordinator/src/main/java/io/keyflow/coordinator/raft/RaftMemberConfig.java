@@ -3,23 +3,20 @@ package io.keyflow.coordinator.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.keyflow.coordinator.log.ReplicatedLog;
-import io.keyflow.routing.Endpoint;
-import io.keyflow.runtime.config.ClusterConfig;
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.runtime.config.ConfigException;
 import io.keyflow.runtime.security.NodeSecurity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.grpc.GrpcTlsConfig;
-import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
-import org.apache.ratis.protocol.RaftPeer;
-import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
@@ -28,15 +25,18 @@ import org.apache.ratis.util.TimeDuration;
  * One member's configuration, and its translation to Ratis settings. The reason for each setting
  * that differs from the Ratis default is in journal/consensus.md.
  *
- * @param members the advertised Raft endpoints, in the order of {@code cluster.coordinators}
+ * @param seeds {@code cluster.coordinators}
+ * @param address this node's advertised host and {@code node.port}
+ * @param acceptsDisk whether an operator vouches that the directory is current (C6)
  * @param snapshotEntryCount the maximum number of log entries between two snapshots
  */
 public record RaftMemberConfig(
-    List<Endpoint> members,
-    int memberIndex,
+    List<NodeAddress> seeds,
+    NodeAddress address,
     String listenHost,
     Path storageDirectory,
     NodeSecurity security,
+    boolean acceptsDisk,
     int snapshotEntryCount) {
   /** A few minutes of log writes. */
   public static final int DEFAULT_SNAPSHOT_ENTRY_COUNT = 4096;
@@ -46,36 +46,18 @@ public record RaftMemberConfig(
 
   private static final int SEGMENT_BYTES_PER_SNAPSHOT_ENTRY = 256;
 
-  boolean isReplicated() {
-    return members.size() > 1;
-  }
-
-  List<Integer> listPeerIndexes() {
-    return IntStream.range(0, members.size())
-        .filter(index -> index != memberIndex)
-        .boxed()
-        .toList();
-  }
-
   int getPort() {
-    return members.get(memberIndex).port();
+    return address.getRaftEndpoint().port();
   }
 
-  static RaftPeerId getPeerId(int index) {
-    return RaftPeerId.valueOf(ClusterConfig.getCoordinatorName(index));
-  }
-
-  RaftGroup createGroup() {
-    return RaftGroup.valueOf(
-        GROUP_ID,
-        IntStream.range(0, members.size())
-            .mapToObj(
-                index ->
-                    RaftPeer.newBuilder()
-                        .setId(getPeerId(index))
-                        .setAddress(members.get(index).toString())
-                        .build())
-            .toList());
+  /** Returns the name that releases before 0.3.0 gave this node. */
+  String findConfiguredName() {
+    ConfigException.checkSetting(
+        seeds.contains(address),
+        "cluster.coordinators",
+        seeds,
+        "a list that contains this coordinator's node.advertised-host and node.port, " + address);
+    return CoordinatorConfigurations.getMemberName(seeds.indexOf(address));
   }
 
   Optional<GrpcTlsConfig> createTlsConfig() {
@@ -89,7 +71,7 @@ public record RaftMemberConfig(
         : Optional.empty();
   }
 
-  RaftProperties createProperties() {
+  RaftProperties createProperties(boolean isReplicated) {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
     GrpcConfigKeys.Server.setHost(properties, listenHost);
@@ -99,6 +81,7 @@ public record RaftMemberConfig(
     RaftServerConfigKeys.Rpc.setTimeoutMax(
         properties, convertMillis(2 * ElectionTimeouts.BASE_MILLIS));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, convertMillis(500));
+    RaftServerConfigKeys.setStagingTimeout(properties, convertMillis(3_000));
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
     RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "10ms,10, 100ms,2000000000");
 
@@ -115,7 +98,7 @@ public record RaftMemberConfig(
     // Otherwise a follower queues entries outside its log, and votes without them.
     RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, true);
-    if (isReplicated()) {
+    if (isReplicated) {
       // Keeps the entries before a torn write, which a power loss can leave on every member. To the
       // start-up gate, a shortened log is an old disk.
       RaftServerConfigKeys.Log.setCorruptionPolicy(

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLSession;
 import org.apache.ratis.thirdparty.io.grpc.Attributes;
 import org.apache.ratis.thirdparty.io.grpc.Grpc;
@@ -43,9 +44,9 @@ final class RaftPortGuard extends ServerTransportFilter implements ServerInterce
   private static final EventLoopGroup CONNECTION_LOOPS = createEventLoops("raft-server", 2);
 
   private final PendingConnections pending = new PendingConnections();
-  private final List<String> coordinatorHosts;
+  private final Supplier<List<String>> coordinatorHosts;
 
-  RaftPortGuard(List<String> coordinatorHosts) {
+  RaftPortGuard(Supplier<List<String>> coordinatorHosts) {
     this.coordinatorHosts = coordinatorHosts;
   }
 
@@ -87,11 +88,11 @@ final class RaftPortGuard extends ServerTransportFilter implements ServerInterce
     if (!CertificateRoles.isCoordinator(session)) {
       return Optional.of("The caller has a worker's certificate, expected a coordinator's");
     }
-    return CertificateRoles.coversAnyHost(session, coordinatorHosts)
+    return CertificateRoles.coversAnyHost(session, coordinatorHosts.get())
         ? Optional.empty()
         : Optional.of(
-            "The caller's certificate names no host of cluster.coordinators, expected one of "
-                + coordinatorHosts);
+            "The caller's certificate names no host of cluster.coordinators or of a member, expected one of "
+                + coordinatorHosts.get());
   }
 
   private static EventLoopGroup createEventLoops(String name, int threadCount) {

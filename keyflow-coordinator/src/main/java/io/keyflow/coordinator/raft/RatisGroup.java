@@ -1,77 +1,117 @@
 package io.keyflow.coordinator.raft;
 
+import static io.keyflow.protocol.CoordinatorConfigurations.findMember;
+import static io.keyflow.protocol.CoordinatorConfigurations.listMemberNames;
+import static io.keyflow.protocol.CoordinatorConfigurations.listRaftVoterSets;
+
 import io.keyflow.coordinator.log.CoordinatorGroup;
-import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.NodeAddress;
 import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
-import java.util.LinkedHashMap;
+import io.keyflow.protocol.coordinators.CoordinatorMember;
+import io.keyflow.protocol.coordinators.CoordinatorReport;
+import io.keyflow.protocol.coordinators.ReportRequest;
+import java.io.IOException;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import org.apache.ratis.thirdparty.com.google.common.util.concurrent.MoreExecutors;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
 
 /** The {@link CoordinatorGroup} of a {@link RatisLog}. Thread-safe. */
 final class RatisGroup implements CoordinatorGroup, AutoCloseable {
   private final Executor callThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("raft-call-", 0).factory());
-  private final Map<String, Integer> peerIndexesByName = new LinkedHashMap<>();
+  private final Executor voterChanges = MoreExecutors.newSequentialExecutor(callThreads);
+  private final RaftMember member;
+  private final KnownMembers members;
   private final PeerChannels channels;
-  private final ViewService viewService;
-  private final RaftMemberConfig config;
-
   private final Consumer<RaftPeerId> transferAction;
 
-  RatisGroup(
-      RaftMemberConfig config, ViewService viewService, Consumer<RaftPeerId> transferAction) {
-    this.config = config;
+  RatisGroup(RaftMemberConfig config, RaftMember member, Consumer<RaftPeerId> transferAction) {
+    this.member = member;
+    this.members = member.getMembers();
     this.channels = new PeerChannels(config);
-    this.viewService = viewService;
     this.transferAction = transferAction;
-    for (int index = 0; index < config.members().size(); index++) {
-      if (index != config.memberIndex()) {
-        peerIndexesByName.put(RaftMemberConfig.getPeerId(index).toString(), index);
-      }
-    }
   }
 
   @Override
   public String getMemberName() {
-    return CoordinatorConfigurations.getMemberName(config.memberIndex());
+    return members.isBound() ? members.getName() : "";
   }
 
   @Override
   public CoordinatorConfiguration getConfiguration() {
-    return CoordinatorConfigurations.createInitial(
-        config.members().stream()
-            .map(raft -> new NodeAddress(raft.host(), raft.port() - 3))
-            .toList());
+    CoordinatorConfiguration configuration = members.getConfiguration();
+    for (int index = 0; index < configuration.getMembersCount(); index++) {
+      CoordinatorMember known = configuration.getMembers(index);
+      long diskId = findDiskId(known).orElse(known.getDiskId());
+      if (diskId != known.getDiskId()) {
+        configuration =
+            configuration.toBuilder()
+                .setMembers(index, known.toBuilder().setDiskId(diskId))
+                .build();
+      }
+    }
+    return configuration;
   }
 
   @Override
   public List<String> getPeerNames() {
-    return List.copyOf(peerIndexesByName.keySet());
+    String name = members.getName();
+    return listMemberNames(members.getConfiguration()).stream()
+        .filter(other -> !other.equals(name))
+        .toList();
   }
 
   @Override
   public void setViewSupplier(Supplier<CompletableFuture<byte[]>> supplier) {
-    viewService.setViewSupplier(supplier);
+    member.getViewService().setViewSupplier(supplier);
   }
 
   @Override
-  public CompletableFuture<byte[]> fetchView(String peerName) {
-    int memberIndex = Objects.requireNonNull(peerIndexesByName.get(peerName));
+  public CompletableFuture<byte[]> fetchView(String name) {
+    if (name.equals(getMemberName())) {
+      return member.getViewService().createView();
+    }
     return CompletableFuture.supplyAsync(
-        () -> channels.callPeer(memberIndex, ViewService::fetchView), callThreads);
+        () ->
+            channels.callPeer(
+                NodeAddress.parse(getMember(name).getAddress()), ViewService::fetchView),
+        callThreads);
+  }
+
+  @Override
+  public CompletableFuture<CoordinatorReport> fetchReport(NodeAddress address) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return channels.callPeer(
+                address,
+                channel -> ReportService.fetchReport(channel, ReportRequest.getDefaultInstance()));
+          } catch (StatusRuntimeException e) {
+            throw new CompletionException(Throwables.getRootCause(e));
+          } finally {
+            channels.closeChannel(address);
+          }
+        },
+        callThreads);
   }
 
   /** Connects to the peers, so that a new leader's first poll needs no connection or handshake. */
   void openChannels() {
-    for (String peerName : peerIndexesByName.keySet()) {
+    channels.retainChannels(members.listAddresses());
+    for (String peerName : getPeerNames()) {
       var _ = fetchView(peerName);
     }
   }
@@ -82,7 +122,58 @@ final class RatisGroup implements CoordinatorGroup, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<?> setVoters(List<String> names) {
+    return CompletableFuture.completedFuture(names)
+        .thenComposeAsync(this::requestVoters, voterChanges)
+        .thenAccept(
+            reply -> {
+              if (!reply.isSuccess()) {
+                throw new CompletionException(reply.getException());
+              }
+            });
+  }
+
+  @Override
   public void close() {
     channels.close();
+  }
+
+  /** Takes the lock of Ratis, which refuses the request while another change is in progress. */
+  private CompletableFuture<RaftClientReply> requestVoters(List<String> names) {
+    RaftServer.Division division = member.getDivision();
+    // The request can be from an earlier term.
+    if (!division.getInfo().isLeaderReady()
+        || !listRaftVoterSets(members.getConfiguration()).contains(names)) {
+      return CompletableFuture.failedFuture(
+          new IOException("The leader or the configuration has changed"));
+    }
+    try {
+      return division
+          .getRaftServer()
+          .setConfigurationAsync(
+              new SetConfigurationRequest(
+                  ClientId.randomId(),
+                  division.getId(),
+                  RaftMemberConfig.GROUP_ID,
+                  /* callId= */ 1,
+                  names.stream().map(this::getMember).map(RatisServer::createPeer).toList()));
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private Optional<Long> findDiskId(CoordinatorMember known) {
+    return known.getName().equals(getMemberName())
+        ? Optional.of(members.getDiskId())
+        : member
+            .getPeers()
+            .findReport(known)
+            .filter(CoordinatorReport::getCaughtUp)
+            .map(CoordinatorReport::getDiskId);
+  }
+
+  private CoordinatorMember getMember(String name) {
+    return findMember(members.getConfiguration(), name)
+        .orElseThrow(() -> new IllegalStateException(name + " is no member"));
   }
 }

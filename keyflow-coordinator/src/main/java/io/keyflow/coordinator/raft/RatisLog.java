@@ -1,13 +1,15 @@
 package io.keyflow.coordinator.raft;
 
+import static io.keyflow.protocol.CoordinatorConfigurations.findMember;
+
 import io.keyflow.coordinator.log.CoordinatorGroup;
 import io.keyflow.coordinator.log.LeadershipListener;
 import io.keyflow.coordinator.log.ReplicatedLog;
 import io.keyflow.coordinator.log.ReplicatedStateMachine;
+import io.keyflow.protocol.coordinators.CoordinatorMember;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,7 +18,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
@@ -68,7 +69,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   private static final long CHANNEL_CHECK_INTERVAL_MILLIS = 3_000;
 
-  private final RaftMemberConfig config;
   private final Consumer<Throwable> fatalErrorHandler;
   private final ScheduledExecutorService monitor =
       new ScheduledThreadPoolExecutor(
@@ -81,8 +81,6 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   private final ProgressTimer followerProgress = new ProgressTimer();
   private final ProgressTimer transferProgress = new ProgressTimer();
   private final RaftMember member;
-  private final RaftServer.Division division;
-  private final CommandSizes commandSizes;
   private final RatisGroup group;
   private volatile @Nullable LeadershipListener listener;
 
@@ -109,13 +107,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
       ReplicatedStateMachine stateMachine,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
-    this.config = config;
     this.fatalErrorHandler = fatalErrorHandler;
     byte[] initialState = stateMachine.createSnapshot();
     this.member =
         new RaftMember(
             config,
-            stateMachine::getClusterId,
+            stateMachine,
             logDirectory ->
                 new RatisStateMachine(
                     stateMachine,
@@ -124,14 +121,10 @@ public final class RatisLog implements ReplicatedLog, Closeable {
                     () -> monitor.execute(this::reportRole),
                     this::reportFatalError),
             this::reportFatalError);
-    this.division = member.getDivision();
-    this.commandSizes = ((RatisStateMachine) division.getStateMachine()).getCommandSizes();
     // Ratis refuses writes during a transfer, so a longer timeout would delay a recovery.
     this.group =
         new RatisGroup(
-            config,
-            member.getViewService(),
-            peerId -> requestTransfer(peerId, getStepDownTimeoutMillis()));
+            config, member, peerId -> requestTransfer(peerId, getStepDownTimeoutMillis()));
   }
 
   public CoordinatorGroup getGroup() {
@@ -146,21 +139,17 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     scheduleCheck(
         group::openChannels, CHANNEL_CHECK_INTERVAL_MILLIS, CHANNEL_CHECK_INTERVAL_MILLIS);
     scheduleCheck(this::requestSnapshotIfDue, 0, SNAPSHOT_CHECK_INTERVAL_MILLIS);
-    if (config.isReplicated()) {
-      scheduleCheck(this::stepDownIfNeverReady, 0, ROLE_CHECK_INTERVAL_MILLIS);
-      scheduleCheck(this::stepDownIfTransferStalls, 0, ROLE_CHECK_INTERVAL_MILLIS);
-      scheduleCheck(this::checkFollowerProgress, 0, ROLE_CHECK_INTERVAL_MILLIS);
-    }
+    scheduleCheck(this::checkReplication, 0, ROLE_CHECK_INTERVAL_MILLIS);
   }
 
   @Override
   @SuppressWarnings("NullAway") // A Void future can only complete with null.
   public CompletableFuture<Void> appendCommand(byte[] command) {
-    commandSizes.recordCommand(command.length);
+    getCommandSizes().recordCommand(command.length);
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(clientId)
-            .setServerId(division.getId())
+            .setServerId(getDivision().getId())
             .setGroupId(RaftMemberConfig.GROUP_ID)
             .setCallId(lastCallId.incrementAndGet())
             .setMessage(Message.valueOf(ByteString.copyFrom(command)))
@@ -169,29 +158,33 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     CompletableFuture<Void> commit;
     try {
       commit =
-          division.getRaftServer().submitClientRequestAsync(request).thenAccept(this::checkReply);
+          getDivision()
+              .getRaftServer()
+              .submitClientRequestAsync(request)
+              .thenAccept(this::checkReply);
     } catch (IOException | RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
-    if (config.isReplicated()) {
+    if (isReplicated()) {
       stepDownIfPending(commit, leaderTerm, 0);
     }
     return commit.orTimeout(getAppendTimeoutMillis(), TimeUnit.MILLISECONDS);
   }
 
-  /** Returns the index of the member that this member takes for the leader. */
-  public OptionalInt findLeaderIndex() {
-    RaftPeerId leaderId = division.getInfo().getLeaderId();
-    return IntStream.range(0, config.members().size())
-        .filter(index -> RaftMemberConfig.getPeerId(index).equals(leaderId))
-        .findFirst();
+  /** Returns the member that this one takes for the leader. */
+  public Optional<CoordinatorMember> findLeader() {
+    DivisionInfo info = getDivision().getInfo();
+    // A member that may not start an election keeps the name of a leader that has fallen silent.
+    return Optional.ofNullable(info.getLeaderId())
+        .filter(_ -> !info.isCandidate())
+        .flatMap(id -> findMember(member.getMembers().getConfiguration(), id.toString()));
   }
 
   @Override
   public boolean isCaughtUp() {
     // A sole member has no peer's position to compare with. It is ready once its log is applied.
-    DivisionInfo info = division.getInfo();
-    return (config.isReplicated() ? info.getLeaderId() != null : info.isLeaderReady())
+    return (isReplicated() ? findLeader().isPresent() : getDivision().getInfo().isLeaderReady())
+        && member.isMember()
         && member.hasAppliedStartupPosition()
         && !isFollowerStalled;
   }
@@ -204,7 +197,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
   /** Explains to an operator why this member has no leader. */
   public String describeMissingLeader() {
     return member
-        .getPollFailure()
+        .describeWait()
         .or(() -> describeSlowDisks().map("No coordinator is the leader. "::concat))
         .orElse(
             "No coordinator is the leader. An election needs a majority that has the log. If it is lost for good, see docs/operations.md");
@@ -215,6 +208,26 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     monitor.shutdownNow();
     group.close();
     member.close();
+  }
+
+  private RaftServer.Division getDivision() {
+    return member.getDivision();
+  }
+
+  private CommandSizes getCommandSizes() {
+    return ((RatisStateMachine) getDivision().getStateMachine()).getCommandSizes();
+  }
+
+  private boolean isReplicated() {
+    return getDivision().getRaftConf().getAllPeers().size() != 1;
+  }
+
+  private void checkReplication() {
+    if (isReplicated()) {
+      stepDownIfNeverReady();
+      stepDownIfTransferStalls();
+    }
+    checkFollowerProgress();
   }
 
   private void checkReply(RaftClientReply reply) {
@@ -244,7 +257,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** A leader accepts no write that could time out before it has applied its term's first entry. */
   private void stepDownIfNeverReady() {
-    DivisionInfo info = division.getInfo();
+    DivisionInfo info = getDivision().getInfo();
     long stallMillis =
         newLeaderProgress.measureStallMillis(
             info.isLeader() && !info.isLeaderReady(), info.getLastAppliedIndex());
@@ -255,7 +268,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** A transfer that fails at once stays pending until the next election (RATIS-2834). */
   private void stepDownIfTransferStalls() {
-    DivisionInfo info = division.getInfo();
+    DivisionInfo info = getDivision().getInfo();
     long stallMillis =
         transferProgress.measureStallMillis(
             isTransferPending && info.isLeaderReady(), info.getLastAppliedIndex());
@@ -266,14 +279,14 @@ public final class RatisLog implements ReplicatedLog, Closeable {
 
   /** If the request fails, the next check repeats it. */
   private void requestSnapshotIfDue() {
-    if (commandSizes.getBytesSinceSnapshot() < SNAPSHOT_INTERVAL_BYTES
+    if (getCommandSizes().getBytesSinceSnapshot() < SNAPSHOT_INTERVAL_BYTES
         || !snapshotRequest.isDone()) {
       return;
     }
     var request =
         SnapshotManagementRequest.newCreate(
             clientId,
-            division.getId(),
+            getDivision().getId(),
             RaftMemberConfig.GROUP_ID,
             lastCallId.incrementAndGet(),
             getAppendTimeoutMillis(),
@@ -282,12 +295,12 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     snapshotRequest =
         CompletableFuture.completedFuture(request)
             .thenComposeAsync(
-                division.getRaftServer()::snapshotManagementAsync,
+                getDivision().getRaftServer()::snapshotManagementAsync,
                 Thread.ofPlatform().daemon().name("raft-snapshot-request")::start);
   }
 
   private void checkFollowerProgress() {
-    long appliedIndex = division.getInfo().getLastAppliedIndex();
+    long appliedIndex = getDivision().getInfo().getLastAppliedIndex();
     long leaderIndex = member.getLeaderLastIndex();
     long stallMillis =
         followerProgress.measureStallMillis(appliedIndex < leaderIndex, appliedIndex);
@@ -295,7 +308,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         stallMillis >= STEP_DOWN_TIMEOUTS_PER_FOLLOWER_STALL * getStepDownTimeoutMillis();
     if (isStalled && !isFollowerStalled) {
       LOG.warn(
-          "This coordinator is not ready: it has applied no log entry after index {} for {} ms, and the leader is at index {}. If its disk works and this lasts, start it with an empty node.data-directory while the other two run.",
+          "This coordinator is not ready: it has applied no log entry after index {} for {} ms, and the leader is at index {}. If its disk works and this lasts, start it with an empty node.data-directory while the others run.",
           appliedIndex,
           stallMillis,
           leaderIndex);
@@ -308,7 +321,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     if (currentListener == null) {
       return;
     }
-    DivisionInfo info = division.getInfo();
+    DivisionInfo info = getDivision().getInfo();
     // Ratis ends a leadership before it raises the term, so an unchanged term is the leader's.
     long term = info.getCurrentTerm();
     long currentLeaderTerm =
@@ -322,7 +335,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
         currentListener.onLeadershipAcquired(currentLeaderTerm);
       }
     }
-    if (!info.isAlive() && !monitor.isShutdown()) {
+    if (member.hasFailed() && !monitor.isShutdown()) {
       fatalErrorHandler.accept(new IOException("The Raft server has stopped after an error"));
     }
   }
@@ -331,7 +344,7 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     return Math.max(
             MIN_STEP_DOWN_TIMEOUT_MILLIS,
             FSYNCS_PER_STEP_DOWN_TIMEOUT * member.getDisks().getMajorityLatencyMillis())
-        + STEP_DOWN_MILLIS_PER_COMMAND_MIB * (commandSizes.getMaxRecentBytes() >> 20);
+        + STEP_DOWN_MILLIS_PER_COMMAND_MIB * (getCommandSizes().getMaxRecentBytes() >> 20);
   }
 
   private long getAppendTimeoutMillis() {
@@ -368,13 +381,13 @@ public final class RatisLog implements ReplicatedLog, Closeable {
     var request =
         new TransferLeadershipRequest(
             clientId,
-            division.getId(),
+            getDivision().getId(),
             RaftMemberConfig.GROUP_ID,
             lastCallId.incrementAndGet(),
             successor,
             timeoutMillis);
     try {
-      var _ = division.getRaftServer().transferLeadershipAsync(request);
+      var _ = getDivision().getRaftServer().transferLeadershipAsync(request);
     } catch (IOException e) {
       LOG.warn("Cannot give up the leadership in term {}", leaderTerm, e);
     }

@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.RaftClientRequest;
@@ -22,7 +23,11 @@ import org.jspecify.annotations.Nullable;
  * Applies the cluster's identity and the start-up gate to Raft's requests, and lets no vote count
  * before it is durable. Thread-safe.
  */
-record RequestFilter(StartupGate gate, ClusterIdentity identity, LogDirectory logDirectory) {
+record RequestFilter(
+    StartupGate gate,
+    ClusterIdentity identity,
+    ElectionGuard elections,
+    LogDirectory logDirectory) {
   @FunctionalInterface
   private interface RequestMapper {
     Object mapRequest(Object request) throws IOException;
@@ -35,13 +40,62 @@ record RequestFilter(StartupGate gate, ClusterIdentity identity, LogDirectory lo
   }
 
   RaftServer filterInbound(RaftServer server) {
+    var sequencer = new RequestSequencer(server);
     return createProxy(
-        RaftServer.class, server, this::checkSender, new RequestSequencer(server)::deliverRequest);
+        RaftServer.class,
+        server,
+        this::checkSender,
+        (@Nullable Object request, Callable<@Nullable Object> delivery) ->
+            sequencer.deliverRequest(request, () -> deliverInbound(request, delivery)));
   }
 
   RaftServerRpc filterOutbound(RaftServerRpc transport) {
-    return createProxy(
-        RaftServerRpc.class, transport, this::addSender, (_, delivery) -> delivery.call());
+    return createProxy(RaftServerRpc.class, transport, this::addSender, this::deliverOutbound);
+  }
+
+  private @Nullable Object deliverInbound(
+      @Nullable Object request, Callable<@Nullable Object> delivery) throws Exception {
+    checkGate(request);
+    if (request instanceof RequestVoteRequestProto vote && !vote.getPreVote()) {
+      checkCandidate(vote);
+      Object reply = delivery.call();
+      // A new process that was found meanwhile may have polled this member before the vote.
+      checkCandidate(vote);
+      return reply;
+    }
+    return request instanceof InstallSnapshotRequestProto
+            || (request instanceof AppendEntriesRequestProto append && append.getEntriesCount() > 0)
+        ? elections.deliverWrite(delivery)
+        : delivery.call();
+  }
+
+  /** Every admitted member may send a pre-vote, from whose replies it learns the latest term. */
+  private @Nullable Object deliverOutbound(
+      @Nullable Object request, Callable<@Nullable Object> delivery) throws Exception {
+    if (gate.isClosed()
+        || !(request instanceof RequestVoteRequestProto vote && vote.getPreVote())) {
+      checkGate(request);
+    }
+    // A leader of Ratis tells a member that it does not know yet to shut down.
+    Object result = delivery.call();
+    return result instanceof RequestVoteReplyProto reply
+        ? reply.toBuilder().setShouldShutdown(false).build()
+        : result;
+  }
+
+  private void checkGate(@Nullable Object request) throws IOException {
+    if (request != null && !isAllowed(request)) {
+      throw new IOException("The start-up gate rejected " + request.getClass().getSimpleName());
+    }
+  }
+
+  private void checkCandidate(RequestVoteRequestProto vote) throws IOException {
+    if (!identity.allowsCandidate(
+        vote.getServerRequest().getRequestorId().toStringUtf8(), vote.getCandidateTerm())) {
+      throw new IOException(
+          "A coordinator may have restarted during the election of term "
+              + vote.getCandidateTerm());
+    }
   }
 
   private <T> T createProxy(
@@ -51,9 +105,6 @@ record RequestFilter(StartupGate gate, ClusterIdentity identity, LogDirectory lo
           Object request = arguments == null ? null : arguments[0];
           if (arguments != null && request != null) {
             arguments[0] = mapper.mapRequest(request);
-          }
-          if (!isAllowed(request)) {
-            throw new IOException("The start-up gate rejected " + method.getName());
           }
           try {
             Object result =
@@ -106,7 +157,7 @@ record RequestFilter(StartupGate gate, ClusterIdentity identity, LogDirectory lo
     return argument;
   }
 
-  private boolean isAllowed(@Nullable Object argument) {
+  private boolean isAllowed(Object argument) {
     return switch (argument) {
       case AppendEntriesRequestProto request -> gate.allowsReplication(request.getLeaderTerm());
       case InstallSnapshotRequestProto request -> gate.allowsReplication(request.getLeaderTerm());
@@ -115,9 +166,9 @@ record RequestFilter(StartupGate gate, ClusterIdentity identity, LogDirectory lo
               request.getCandidateTerm(),
               TermIndex.valueOf(request.getCandidateLastEntry()),
               request.getPreVote());
-      // Only the local coordinator writes, and the group's membership never changes.
+      // Only the local coordinator writes and changes the members.
       case RaftClientRequest _ -> false;
-      case null, default -> true;
+      default -> true;
     };
   }
 }

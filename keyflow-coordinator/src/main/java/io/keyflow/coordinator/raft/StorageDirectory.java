@@ -5,10 +5,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.stream.Stream;
 import org.apache.ratis.thirdparty.com.google.common.base.Throwables;
+import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,9 +59,27 @@ final class StorageDirectory implements Closeable {
               + " coordinator and run `keyflow restore`.",
           loadFailure);
     }
+    discardLog(message);
+  }
+
+  /** Renames the directory, and creates an empty one. */
+  void discardLog(String cause) throws IOException {
     Path renamed = Files.move(directory, resolveSibling(".corrupt-" + System.currentTimeMillis()));
     DurableFiles.forceParent(renamed);
-    LOG.warn("{}. It is now {}, and this coordinator rejoins with an empty log.", message, renamed);
+    DurableFiles.createDirectories(directory);
+    LOG.warn("{}. It is now {}, and this coordinator rejoins with an empty log.", cause, renamed);
+  }
+
+  /** Returns whether the directory has a log segment or a snapshot. */
+  boolean hasLog() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory, FileVisitOption.FOLLOW_LINKS)) {
+      return paths.anyMatch(path -> path.toFile().getName().matches("log_.*|snapshot\\.\\d.*"));
+    }
+  }
+
+  /** Deletes what a start without a log has left, such as the voters that it assumed. */
+  void clearDirectory() throws IOException {
+    FileUtils.deleteFully(directory.resolve(RaftMemberConfig.GROUP_ID.getUuid().toString()));
   }
 
   /**

@@ -32,6 +32,10 @@ final class ViewService {
     viewSupplier = supplier;
   }
 
+  CompletableFuture<byte[]> createView() {
+    return viewSupplier.get();
+  }
+
   ServerServiceDefinition createDefinition() {
     return ServerServiceDefinition.builder(SERVICE_NAME)
         .addMethod(GET_VIEW, ServerCalls.asyncUnaryCall((_, reply) -> sendView(reply)))
@@ -47,8 +51,7 @@ final class ViewService {
 
   private void sendView(StreamObserver<BytesValue> reply) {
     var _ =
-        viewSupplier
-            .get()
+        createView()
             .whenComplete(
                 (view, failure) -> {
                   if (failure == null) {

@@ -1,5 +1,6 @@
 package io.keyflow.coordinator.reconfiguration;
 
+import static io.keyflow.protocol.CoordinatorConfigurations.getPhaseName;
 import static io.keyflow.protocol.CoordinatorConfigurations.listMemberNames;
 
 import io.keyflow.coordinator.leader.CommandWriter;
@@ -206,9 +207,7 @@ public final class Reconfiguration implements LeaderComponent {
             "address",
             member.getAddress(),
             "phase",
-            current.hasChange()
-                ? current.getChange().getPhase().name().substring("PHASE_".length())
-                : endState,
+            current.hasChange() ? getPhaseName(current.getChange()) : endState,
             "configuration_id",
             current.getId()));
   }

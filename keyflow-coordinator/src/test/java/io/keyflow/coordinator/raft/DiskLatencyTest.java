@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class DiskLatencyTest {
   private long nowNanos;
-  private final DiskLatency disks = new DiskLatency(3, () -> nowNanos);
+  private final DiskLatency disks = new DiskLatency(() -> 3, () -> nowNanos);
 
   @Test
   void ignoresOneStalledDisk() {

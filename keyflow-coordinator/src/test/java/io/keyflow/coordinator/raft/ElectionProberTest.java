@@ -27,9 +27,9 @@ class ElectionProberTest {
             (_, method, _) ->
                 switch (method.getName()) {
                   case "isAlive" -> probeCount < 2;
-                  case "getId" -> RaftMemberConfig.getPeerId(0);
+                  case "getId" -> RaftGroupFixture.getPeerId(0);
                   case "getAllPeers" ->
-                      List.of(RaftPeer.newBuilder().setId(RaftMemberConfig.getPeerId(1)).build());
+                      List.of(RaftPeer.newBuilder().setId(RaftGroupFixture.getPeerId(1)).build());
                   case "getRoleInfoProto" ->
                       throw new IllegalStateException(
                           "currentTerm: expected == 3 but computed == 4");

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.coordinators.CoordinatorReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -11,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -58,15 +61,22 @@ class FollowerAppendTest extends RaftGroupFixture {
             return stateMachine.flush(logIndex);
           }
         };
-    member = new RaftMember(config, () -> "", _ -> stallingStateMachine, _ -> {});
-    var report = new MemberReport(EMPTY_LOG, identity.getProcessId(), 0, "", true, List.of());
-    for (int index = 0; index < 3; index++) {
-      identity.recordPeer(RaftMemberConfig.getPeerId(index).toString(), 0, report);
+    member = new RaftMember(config, new TestMember(config), _ -> stallingStateMachine, _ -> {});
+    var report = CoordinatorReport.newBuilder().setProcessId(identity.getProcessId()).build();
+    List<String> names =
+        IntStream.range(0, 3).mapToObj(index -> getPeerId(index).toString()).toList();
+    identity.setPeerNames(names);
+    for (int round = 0; round < 2; round++) {
+      names.forEach(name -> identity.recordPeer(identity.startPoll(name), report));
     }
     var gate = new StartupGate();
     gate.applyPoll(EMPTY_LOG, List.of());
     follower =
-        new RequestFilter(gate, identity, logDirectory)
+        new RequestFilter(
+                gate,
+                identity,
+                new ElectionGuard(gate, () -> true, CoordinatorConfiguration::getDefaultInstance),
+                logDirectory)
             .filterInbound(member.getDivision().getRaftServer());
   }
 
@@ -235,8 +245,8 @@ class FollowerAppendTest extends RaftGroupFixture {
   private RaftRpcRequestProto createHeader(int senderIndex) {
     return identity.addSender(
         RaftRpcRequestProto.newBuilder()
-            .setRequestorId(RaftMemberConfig.getPeerId(senderIndex).toByteString())
-            .setReplyId(RaftMemberConfig.getPeerId(0).toByteString())
+            .setRequestorId(getPeerId(senderIndex).toByteString())
+            .setReplyId(getPeerId(0).toByteString())
             .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(RaftMemberConfig.GROUP_ID))
             .build());
   }

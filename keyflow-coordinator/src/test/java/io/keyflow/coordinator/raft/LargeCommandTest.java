@@ -17,11 +17,12 @@ class LargeCommandTest extends RaftGroupFixture {
   RaftMemberConfig createConfig(List<Endpoint> endpoints, int index) {
     RaftMemberConfig config = super.createConfig(endpoints, index);
     return new RaftMemberConfig(
-        endpoints,
-        index,
+        config.seeds(),
+        config.address(),
         config.listenHost(),
         config.storageDirectory(),
         config.security(),
+        false,
         RaftMemberConfig.DEFAULT_SNAPSHOT_ENTRY_COUNT);
   }
 

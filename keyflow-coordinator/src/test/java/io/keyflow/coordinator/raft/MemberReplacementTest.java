@@ -89,6 +89,8 @@ class MemberReplacementTest extends RaftGroupFixture {
         .untilAsserted(
             () ->
                 assertThat(member.getLog().describeMissingLeader())
-                    .contains(endpoints.get(peerIndex) + " does not take", "for coordinator-2"));
+                    .contains(
+                        getNodeAddress(endpoints.get(peerIndex)) + " does not take",
+                        "for coordinator-2"));
   }
 }

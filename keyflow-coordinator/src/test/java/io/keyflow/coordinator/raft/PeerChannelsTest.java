@@ -3,9 +3,10 @@ package io.keyflow.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.keyflow.runtime.security.NodeSecurity;
-import java.io.IOException;
+import io.keyflow.protocol.NodeAddress;
+import io.keyflow.routing.Endpoint;
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
 import org.apache.ratis.thirdparty.io.grpc.Status;
 import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
@@ -13,35 +14,30 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class PeerChannelsTest {
+  private static final Endpoint RAFT_ENDPOINT = RaftGroupFixture.findFreeEndpoints(1).getFirst();
+  private static final NodeAddress PEER = RaftGroupFixture.getNodeAddress(RAFT_ENDPOINT);
+
   @AutoClose
   private final PeerChannels channels =
       new PeerChannels(
-          new RaftMemberConfig(
-              RaftGroupFixture.findFreeEndpoints(3),
-              0,
-              "127.0.0.1",
-              Path.of("unused"),
-              NodeSecurity.DISABLED,
-              RaftMemberConfig.DEFAULT_SNAPSHOT_ENTRY_COUNT));
-
-  PeerChannelsTest() throws IOException {}
+          RaftGroupFixture.createConfig(List.of(RAFT_ENDPOINT), RAFT_ENDPOINT, Path.of("unused")));
 
   @Test
   void reusesAChannelUntilACallFails() {
-    ManagedChannel channel = channels.callPeer(1, ManagedChannel.class::cast);
-    assertThat(channels.callPeer(1, ManagedChannel.class::cast)).isSameAs(channel);
+    ManagedChannel channel = channels.callPeer(PEER, ManagedChannel.class::cast);
+    assertThat(channels.callPeer(PEER, ManagedChannel.class::cast)).isSameAs(channel);
 
     failCall();
 
     assertThat(channel.isShutdown()).isTrue();
-    assertThat(channels.callPeer(1, ManagedChannel.class::cast).isShutdown()).isFalse();
+    assertThat(channels.callPeer(PEER, ManagedChannel.class::cast).isShutdown()).isFalse();
   }
 
   @Test
   void failedCallDoesNotShutDownTheChannelOfACallInProgress() {
     boolean isShutDown =
         channels.callPeer(
-            1,
+            PEER,
             channel -> {
               failCall();
               return ((ManagedChannel) channel).isShutdown();
@@ -54,7 +50,7 @@ class PeerChannelsTest {
   void shutsDownTheChannelOfACallThatEndsAfterClose() {
     ManagedChannel lastChannel =
         channels.callPeer(
-            1,
+            PEER,
             channel -> {
               channels.close();
               return (ManagedChannel) channel;
@@ -67,7 +63,7 @@ class PeerChannelsTest {
     assertThatThrownBy(
             () ->
                 channels.callPeer(
-                    1,
+                    PEER,
                     _ -> {
                       throw Status.UNAVAILABLE.asRuntimeException();
                     }))

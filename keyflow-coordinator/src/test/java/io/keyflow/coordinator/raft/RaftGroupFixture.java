@@ -3,6 +3,8 @@ package io.keyflow.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.keyflow.protocol.CoordinatorConfigurations;
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.security.NodeSecurity;
 import java.io.IOException;
@@ -19,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,13 +75,29 @@ abstract class RaftGroupFixture {
   }
 
   RaftMemberConfig createConfig(List<Endpoint> endpoints, int index, String directoryPrefix) {
+    return createConfig(
+        endpoints, endpoints.get(index), directory.resolve(directoryPrefix + index));
+  }
+
+  /** Each endpoint is that of a Raft port. */
+  static RaftMemberConfig createConfig(
+      List<Endpoint> seeds, Endpoint endpoint, Path storageDirectory) {
     return new RaftMemberConfig(
-        endpoints,
-        index,
+        seeds.stream().map(RaftGroupFixture::getNodeAddress).toList(),
+        getNodeAddress(endpoint),
         "127.0.0.1",
-        directory.resolve(directoryPrefix + index),
+        storageDirectory,
         NodeSecurity.DISABLED,
+        false,
         SNAPSHOT_ENTRY_COUNT);
+  }
+
+  static NodeAddress getNodeAddress(Endpoint raftEndpoint) {
+    return new NodeAddress(raftEndpoint.host(), raftEndpoint.port() - 3);
+  }
+
+  static RaftPeerId getPeerId(int index) {
+    return RaftPeerId.valueOf(CoordinatorConfigurations.getMemberName(index));
   }
 
   /** The values are long, so that log segments fill and are purged. */

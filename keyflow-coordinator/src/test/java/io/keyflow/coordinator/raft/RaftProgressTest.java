@@ -21,7 +21,7 @@ class RaftProgressTest extends RaftGroupFixture {
   void replacesALeaderThatNeverBecomesReady() {
     TestMember stalled = awaitFollower();
     int stalledIndex = members.indexOf(stalled);
-    String stalledName = RaftMemberConfig.getPeerId(stalledIndex).toString();
+    String stalledName = getPeerId(stalledIndex).toString();
     var _ = stalled.stallCommands();
     appendValues(1);
 
@@ -30,7 +30,11 @@ class RaftProgressTest extends RaftGroupFixture {
         .until(
             () -> {
               members.forEach(member -> member.getLog().getGroup().transferLeadership(stalledName));
-              return stalled.getLog().findLeaderIndex().orElse(-1) == stalledIndex;
+              return stalled
+                  .getLog()
+                  .findLeader()
+                  .filter(leader -> leader.getName().equals(stalledName))
+                  .isPresent();
             });
 
     await().atMost(TIMEOUT).until(() -> tryAppendOnLeader(""));

@@ -80,14 +80,14 @@ class RatisLogTest extends RaftGroupFixture {
   /** C6. */
   @Test
   void singleMemberHasNotCaughtUpBeforeItHasAppliedItsLog() throws IOException {
-    startGroup(1);
+    startNamedCluster("cluster-a", findFreeEndpoints(1));
     appendValues(5);
     stopMembers();
     TestMember member = members.getFirst();
     CompletableFuture<Boolean> applyPermit = member.stallCommands();
 
     member.startMember();
-    await().atMost(TIMEOUT).until(() -> member.getLog().findLeaderIndex().isPresent());
+    await().atMost(TIMEOUT).until(() -> member.getLog().findLeader().isPresent());
     await()
         .during(Duration.ofMillis(500))
         .atMost(TIMEOUT)
@@ -111,7 +111,7 @@ class RatisLogTest extends RaftGroupFixture {
     }
 
     for (TestMember member : members) {
-      await().atMost(TIMEOUT).until(() -> member.getLog().findLeaderIndex().isPresent());
+      await().atMost(TIMEOUT).until(() -> member.getLog().findLeader().isPresent());
       // A snapshot can include every value.
       if (!member.getValues().equals(committedValues)) {
         assertThat(member.getLog().isCaughtUp()).isFalse();
@@ -140,7 +140,7 @@ class RatisLogTest extends RaftGroupFixture {
     TestMember leader = awaitLeader();
     int successorIndex = (members.indexOf(leader) + 1) % members.size();
     TestMember successor = members.get(successorIndex);
-    String successorName = RaftMemberConfig.getPeerId(successorIndex).toString();
+    String successorName = getPeerId(successorIndex).toString();
     successor
         .getLog()
         .getGroup()
@@ -174,8 +174,7 @@ class RatisLogTest extends RaftGroupFixture {
     leader
         .getLog()
         .requestTransfer(
-            RaftMemberConfig.getPeerId(members.indexOf(successor)),
-            TIMEOUT.multipliedBy(10).toMillis());
+            getPeerId(members.indexOf(successor)), TIMEOUT.multipliedBy(10).toMillis());
 
     assertThat(leader.tryAppend("")).as("a write during the transfer commits").isFalse();
     appendValues(5);
@@ -355,7 +354,7 @@ class RatisLogTest extends RaftGroupFixture {
     try (var member =
         new RaftMember(
             config,
-            () -> "",
+            new TestMember(config),
             logDirectory ->
                 new RatisStateMachine(
                     new TestMember(config), new byte[0], logDirectory, () -> {}, _ -> {}),

@@ -3,6 +3,8 @@ package io.keyflow.coordinator.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.keyflow.protocol.coordinators.CoordinatorConfiguration;
+import io.keyflow.protocol.coordinators.CoordinatorReport;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 class RequestFilterTest {
   private static final MemberPosition EMPTY_LOG = new MemberPosition(0, TermIndex.INITIAL_VALUE);
   private static final String SENDER = "coordinator-1";
+  private static final String THIRD = "coordinator-2";
   private static final String RECEIVER = "coordinator-0";
   private static final RaftRpcRequestProto HEADER =
       RaftRpcRequestProto.newBuilder()
@@ -133,17 +136,25 @@ class RequestFilterTest {
               deliveredCalls.add(method.getName());
               return null;
             });
-    return new RequestFilter(gate, identity, new LogDirectory(Path.of("unused")))
+    return new RequestFilter(
+            gate,
+            identity,
+            new ElectionGuard(gate, () -> true, CoordinatorConfiguration::getDefaultInstance),
+            new LogDirectory(Path.of("unused")))
         .filterInbound((RaftServer) server);
   }
 
   private static void exchangeReports(ClusterIdentity sender, ClusterIdentity receiver) {
-    sender.recordPeer(RECEIVER, sender.getPeerProcessId(RECEIVER), createReport(receiver));
-    receiver.recordPeer(SENDER, receiver.getPeerProcessId(SENDER), createReport(sender));
+    sender.setPeerNames(List.of(RECEIVER));
+    receiver.setPeerNames(List.of(SENDER, THIRD));
+    sender.recordPeer(sender.startPoll(RECEIVER), createReport(receiver));
+    receiver.recordPeer(receiver.startPoll(SENDER), createReport(sender));
   }
 
-  private static MemberReport createReport(ClusterIdentity identity) {
-    return new MemberReport(
-        EMPTY_LOG, identity.getProcessId(), 0, identity.getClusterId(), true, List.of());
+  private static CoordinatorReport createReport(ClusterIdentity identity) {
+    return CoordinatorReport.newBuilder()
+        .setProcessId(identity.getProcessId())
+        .setClusterId(identity.getClusterId())
+        .build();
   }
 }

@@ -9,11 +9,12 @@ import io.keyflow.api.evolution.StageSchema;
 import io.keyflow.coordinator.metadata.MetadataQueries;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.protocol.metadata.ClusterMetadata;
-import io.keyflow.runtime.security.NodeSecurity;
+import io.keyflow.routing.Endpoint;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -71,14 +72,9 @@ class StoredLogCompatibilityTest {
   }
 
   private RatisLog openLog(MetadataStateMachine stateMachine) throws IOException {
-    var config =
-        new RaftMemberConfig(
-            RaftGroupFixture.findFreeEndpoints(1),
-            0,
-            "127.0.0.1",
-            directory.resolve("raft"),
-            NodeSecurity.DISABLED,
-            RaftMemberConfig.DEFAULT_SNAPSHOT_ENTRY_COUNT);
+    List<Endpoint> endpoints = RaftGroupFixture.findFreeEndpoints(1);
+    RaftMemberConfig config =
+        RaftGroupFixture.createConfig(endpoints, endpoints.getFirst(), directory.resolve("raft"));
     return new RatisLog(config, stateMachine, Throwable::printStackTrace);
   }
 

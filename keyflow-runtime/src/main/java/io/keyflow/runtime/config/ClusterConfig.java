@@ -2,40 +2,26 @@ package io.keyflow.runtime.config;
 
 import static io.keyflow.runtime.config.ConfigException.checkSetting;
 
+import io.keyflow.protocol.CoordinatorConfigurations;
 import io.keyflow.protocol.NodeAddress;
 import java.util.List;
 import java.util.Set;
 
-/** The {@code cluster} section. The coordinator at index N is named {@code coordinator-N}. */
+/** The {@code cluster} section. */
 public record ClusterConfig(
     @Setting(
             defaultValue = "127.0.0.1:7000",
             description =
-                "Advertised host and `node.port` of each coordinator, in the same order on every node. Three, or one for development.")
+                "Advertised host and `node.port` of each coordinator. A new cluster needs the same five or three on every coordinator, in the same order, or one for development. Later, any present members suffice.")
         List<NodeAddress> coordinators) {
   public ClusterConfig {
     coordinators = List.copyOf(coordinators);
     checkSetting(
-        coordinators.size() == 1
-            || (coordinators.size() == 3 && Set.copyOf(coordinators).size() == 3),
+        !coordinators.isEmpty()
+            && coordinators.size() <= CoordinatorConfigurations.MAX_MEMBER_COUNT
+            && Set.copyOf(coordinators).size() == coordinators.size(),
         "cluster.coordinators",
         coordinators,
-        "one address or three distinct addresses");
-  }
-
-  public static String getCoordinatorName(int coordinatorIndex) {
-    return "coordinator-" + coordinatorIndex;
-  }
-
-  /** Returns the index of the coordinator that {@code node} configures. */
-  public int findCoordinatorIndex(NodeConfig node) {
-    int index = coordinators.indexOf(node.getAdvertisedAddress());
-    checkSetting(
-        index >= 0,
-        "cluster.coordinators",
-        coordinators,
-        "a list that contains this coordinator's node.advertised-host and node.port, "
-            + node.getAdvertisedAddress());
-    return index;
+        "one to five distinct addresses");
   }
 }

@@ -54,7 +54,7 @@ class SettingsTest {
       node.port            | seven        | node.port is 'seven': expected a number
       node.port            | 70000        | node.port is '70000', expected a port
       node.listen-host     | 0.0.0.0      | node.advertised-host is '0.0.0.0'
-      cluster.coordinators | a:1,b:2      | one address or three distinct addresses
+      cluster.coordinators | a:1,a:1      | one to five distinct addresses
       cluster.coordinators | a            | expected HOST:PORT
       security.ca-file     | ca.pem       | security section is incomplete
       """)

@@ -10,6 +10,7 @@ import io.keyflow.cli.local.PortAllocator;
 import io.keyflow.coordinator.metadata.MetadataStateMachine;
 import io.keyflow.coordinator.raft.RaftMemberConfig;
 import io.keyflow.coordinator.raft.RatisLog;
+import io.keyflow.protocol.NodeAddress;
 import io.keyflow.routing.Endpoint;
 import io.keyflow.runtime.NodeEnvironment;
 import io.keyflow.runtime.config.SecurityConfig;
@@ -196,17 +197,19 @@ class NodeIdentityTest {
 
   private RatisLog startRaftMember(List<String> hosts, int index, SecurityConfig security)
       throws IOException {
-    List<Endpoint> members =
+    List<NodeAddress> members =
         IntStream.range(0, hosts.size())
-            .mapToObj(memberIndex -> new Endpoint(hosts.get(memberIndex), port + memberIndex))
+            .mapToObj(
+                memberIndex -> new NodeAddress(hosts.get(memberIndex), port + memberIndex - 3))
             .toList();
     return new RatisLog(
         new RaftMemberConfig(
             members,
-            index,
+            members.get(index),
             hosts.get(index),
             directory.resolve("raft-" + index),
             NodeSecurity.load(security),
+            false,
             RaftMemberConfig.DEFAULT_SNAPSHOT_ENTRY_COUNT),
         new MetadataStateMachine(),
         _ -> {});
