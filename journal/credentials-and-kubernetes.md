@@ -51,3 +51,4 @@ A `preStop` hook can only delay the end of a pod that is already deleted. The po
 A coordinator exits at once on SIGTERM, so draining workers waited `worker.drain-timeout` for a leader. A shorter timeout would also end drains during a slow election.
 A worker now gives up if it has heard no leader for the contact timeout, and too many coordinators for a majority have closed or refused their connections.
 Silence alone does not count, because a paused coordinator can return.
+With three coordinators and three workers on four shared cores, all six processes had exited 2.5 s after the signal, in one run.
