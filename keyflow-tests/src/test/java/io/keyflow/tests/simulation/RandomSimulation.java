@@ -1,6 +1,7 @@
 package io.keyflow.tests.simulation;
 
 import io.keyflow.tests.simulation.check.ReplicationCase;
+import io.keyflow.tests.simulation.check.TimeChecker;
 import io.keyflow.tests.simulation.cluster.ClusterDriver;
 import io.keyflow.tests.simulation.cluster.ClusterSpec;
 import io.keyflow.tests.simulation.cluster.SimulatedCluster;
@@ -38,12 +39,11 @@ public record RandomSimulation(long seed, int workerCount) {
       long answerCount,
       long eventCount,
       long simulatedSeconds,
-      Map<ReplicationCase, Long> replicationCounts) {
-    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of());
+      Map<ReplicationCase, Long> replicationCounts,
+      Map<TimeChecker.Case, Long> timeCounts) {
+    static final Coverage NONE = new Coverage(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of(), Map.of());
 
     Coverage add(Coverage other) {
-      Map<ReplicationCase, Long> sums = new TreeMap<>(replicationCounts);
-      other.replicationCounts.forEach((key, count) -> sums.merge(key, count, Long::sum));
       return new Coverage(
           runCount + other.runCount,
           faultCount + other.faultCount,
@@ -55,7 +55,14 @@ public record RandomSimulation(long seed, int workerCount) {
           answerCount + other.answerCount,
           eventCount + other.eventCount,
           simulatedSeconds + other.simulatedSeconds,
-          sums);
+          addCounts(replicationCounts, other.replicationCounts),
+          addCounts(timeCounts, other.timeCounts));
+    }
+
+    private static <K> Map<K, Long> addCounts(Map<K, Long> left, Map<K, Long> right) {
+      Map<K, Long> sums = new TreeMap<>(left);
+      right.forEach((key, count) -> sums.merge(key, count, Long::sum));
+      return sums;
     }
   }
 
@@ -84,7 +91,8 @@ public record RandomSimulation(long seed, int workerCount) {
           cluster.getAnswerChecker().getAnswerCount(),
           events.getEventCount(),
           TimeUnit.NANOSECONDS.toSeconds(events.getNowNanos()),
-          cluster.getReplicationChecker().getCaseCounts());
+          cluster.getReplicationChecker().getCaseCounts(),
+          cluster.getTimeChecker().getCaseCounts());
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "Seed %d (worker count argument %d) failed: %s"
@@ -128,12 +136,14 @@ public record RandomSimulation(long seed, int workerCount) {
         workerCount == 0 ? List.of("50ms", "250ms", "250ms") : List.of("250ms"));
     settings.put("checkpoint.backups", Boolean.toString(seed % 5 != 4));
     settings.put("source.serve-while-behind", Boolean.toString(seed % 2 == 1));
+    settings.put("source.max-timer-delay", seed % 17 < 2 ? "3s" : "30s");
     RandomGenerator random = events.getRandom();
     return new ClusterSpec(
         workerCount == 0 ? events.drawElement(List.of(1, 2, 3, 3, 4, 4, 5, 7)) : workerCount,
         random.nextInt(1, 4),
         random.nextInt(1, Math.max(5, workerCount)),
-        new JobShape(random.nextBoolean(), random.nextBoolean(), random.nextBoolean()),
+        new JobShape(
+            random.nextBoolean(), random.nextBoolean(), random.nextBoolean(), seed % 17 < 9),
         settings,
         seed % 7 < 3);
   }

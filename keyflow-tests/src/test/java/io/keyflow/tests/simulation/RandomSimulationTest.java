@@ -3,6 +3,7 @@ package io.keyflow.tests.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.keyflow.tests.simulation.check.ReplicationCase;
+import io.keyflow.tests.simulation.check.TimeChecker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,11 @@ class RandomSimulationTest {
         .isGreaterThan(SEED_COUNT / 5);
     assertThat(coverage.savepointCount()).isGreaterThan(SEED_COUNT / 10);
     assertReplicationCoverage(coverage.replicationCounts());
+    for (TimeChecker.Case timeCase : TimeChecker.Case.values()) {
+      assertThat(coverage.timeCounts().getOrDefault(timeCase, 0L))
+          .as(timeCase.name())
+          .isGreaterThan(SEED_COUNT / 2);
+    }
   }
 
   @Test

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 public final class CheckpointChecker {
   private final EventQueue events;
   private final CheckpointContentChecker contentChecker;
+  private final TimeChecker timeChecker;
   private final Set<Long> triggeredIds = new HashSet<>();
   private final Map<Long, Set<Object>> acknowledgedWorkers = new HashMap<>();
   private final Map<Long, Set<String>> participants = new HashMap<>();
@@ -42,8 +43,10 @@ public final class CheckpointChecker {
   private int savepointCount;
   private ClusterMetadata committed = ClusterMetadata.getDefaultInstance();
 
-  public CheckpointChecker(EventQueue events, CheckpointStore store, InputProducer producer) {
+  public CheckpointChecker(
+      EventQueue events, CheckpointStore store, InputProducer producer, TimeChecker timeChecker) {
     this.events = events;
+    this.timeChecker = timeChecker;
     this.contentChecker = new CheckpointContentChecker(events, store, producer);
   }
 
@@ -130,6 +133,7 @@ public final class CheckpointChecker {
               "C3: an attempt starts from durable checkpoint %d, expected %d"
                   .formatted(restoredId, previousId));
       long limit = Math.max(restoredId, next.getAttempt().getReplicatedCheckpointId());
+      timeChecker.recordAttemptStart();
       survivingIdLimits.put(committed.getAttempt().getNumber(), limit);
       survivingIdLimits.replaceAll((_, earlierLimit) -> Math.min(earlierLimit, limit));
     }
@@ -254,6 +258,7 @@ public final class CheckpointChecker {
         contentChecker.checkContent(checkpoint.getManifestName(), id);
     contentChecker.checkOutputBarriers(result.manifest(), previousId);
     latestContent = result.content();
+    timeChecker.checkCheckpoint(result.manifest(), result.timeoutEntries());
     result.manifest().getObjectsList().forEach(object -> names.add(object.getName()));
     objectNamesByCompletedId.put(id, names);
   }

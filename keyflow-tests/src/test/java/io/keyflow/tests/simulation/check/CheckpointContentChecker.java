@@ -18,6 +18,7 @@ import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.tests.simulation.workload.CountingJob;
 import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.InputProducer;
+import io.keyflow.tests.simulation.workload.TimeoutStages;
 import io.keyflow.tests.simulation.workload.Totals;
 import io.keyflow.testsupport.runtime.EventQueue;
 import java.io.IOException;
@@ -37,7 +38,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 record CheckpointContentChecker(EventQueue events, CheckpointStore store, InputProducer producer) {
   /** A checkpoint that has passed the comparison. */
-  record Result(Manifest manifest, CheckpointContent content) {}
+  record Result(Manifest manifest, CheckpointContent content, List<JsonNode> timeoutEntries) {}
 
   Result checkContent(String manifestName, long checkpointId) {
     try {
@@ -64,8 +65,14 @@ record CheckpointContentChecker(EventQueue events, CheckpointStore store, InputP
       }
       Set<InputEvent> heldRecords = Set.copyOf(heldEvents);
       Map<String, Set<InputEvent>> heldEventsByStage = new HashMap<>();
+      List<JsonNode> timeoutEntries = new ArrayList<>();
       for (StageSchema stage :
           JobSchema.fromBytes(manifest.getJob().getSchema().toByteArray()).stages()) {
+        if (stage.name().equals(TimeoutStages.TIMEOUT_STAGE)
+            || stage.name().equals(TimeoutStages.LOG_STAGE)) {
+          timeoutEntries.addAll(readEntries(reader, stage));
+          continue;
+        }
         int upstreamCount = heldEvents.size();
         Map<String, Totals> stored = readTotals(reader, stage, heldEvents);
         heldEventsByStage.put(
@@ -91,7 +98,9 @@ record CheckpointContentChecker(EventQueue events, CheckpointStore store, InputP
       IntStream.range(0, offsets.length)
           .forEach(split -> offsetsBySplit.put(split, offsets[split]));
       return new Result(
-          manifest, new CheckpointContent(offsetsBySplit, heldRecords, heldEventsByStage));
+          manifest,
+          new CheckpointContent(offsetsBySplit, heldRecords, heldEventsByStage),
+          timeoutEntries);
     } catch (IOException e) {
       throw new AssertionError(
           "C2: completed checkpoint %d is unreadable".formatted(checkpointId), e);
@@ -124,9 +133,30 @@ record CheckpointContentChecker(EventQueue events, CheckpointStore store, InputP
    */
   private static Map<String, Totals> readTotals(
       CheckpointReader reader, StageSchema stage, List<InputEvent> heldEvents) throws IOException {
+    Map<String, Totals> totalsByKey = new HashMap<>();
+    for (JsonNode entry : readEntries(reader, stage)) {
+      if (entry.has("held_event")) {
+        heldEvents.add(parseEvent(entry.get("held_event").get("value")));
+      } else {
+        totalsByKey.merge(
+            entry.get("key").asString(),
+            entry.has("timer") ? new Totals(0, 0, 1) : parseTotals(entry),
+            Totals::add);
+      }
+    }
+    for (InputEvent event : heldEvents) {
+      String key = stage.name().equals(CountingJob.KEY_STAGE) ? event.key() : event.group();
+      totalsByKey.merge(key, Totals.sumEvents(List.of(event)), Totals::add);
+    }
+    return totalsByKey;
+  }
+
+  /** Returns the keys, timers and held events of a stage, as {@link StateExporter} renders them. */
+  private static List<JsonNode> readEntries(CheckpointReader reader, StageSchema stage)
+      throws IOException {
     StateExporter exporter = new StateExporter(stage, 0);
     Map<Integer, DetachedKeyGroup> keyGroups = new TreeMap<>();
-    Map<String, Totals> totalsByKey = new HashMap<>();
+    List<JsonNode> entries = new ArrayList<>();
     try {
       reader.readState(
           stage.name(),
@@ -136,28 +166,12 @@ record CheckpointContentChecker(EventQueue events, CheckpointStore store, InputP
                   .computeIfAbsent(entry.keyGroup(), exporter::createDetachedKeyGroup)
                   .applyBlock(checkpointId, content, entry.rawSizeBytes()));
       for (DetachedKeyGroup keyGroup : keyGroups.values()) {
-        exporter.exportKeyGroup(
-            keyGroup,
-            line -> {
-              JsonNode entry = JsonMapper.shared().readTree(line);
-              if (entry.has("held_event")) {
-                heldEvents.add(parseEvent(entry.get("held_event").get("value")));
-                return;
-              }
-              totalsByKey.merge(
-                  entry.get("key").asString(),
-                  entry.has("timer") ? new Totals(0, 0, 1) : parseTotals(entry),
-                  Totals::add);
-            });
+        exporter.exportKeyGroup(keyGroup, line -> entries.add(JsonMapper.shared().readTree(line)));
       }
     } finally {
       keyGroups.values().forEach(DetachedKeyGroup::close);
     }
-    for (InputEvent event : heldEvents) {
-      String key = stage.name().equals(CountingJob.KEY_STAGE) ? event.key() : event.group();
-      totalsByKey.merge(key, Totals.sumEvents(List.of(event)), Totals::add);
-    }
-    return totalsByKey;
+    return entries;
   }
 
   private static Totals parseTotals(JsonNode entry) {

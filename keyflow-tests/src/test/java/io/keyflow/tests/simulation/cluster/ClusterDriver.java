@@ -83,6 +83,8 @@ public record ClusterDriver(SimulatedCluster cluster) {
           return cluster.isServing() && client.queryDifferingKeys().isEmpty();
         });
     waitForCheckpoint();
+    waitUntil(
+        () -> "a checkpoint without timeouts", () -> !cluster.getTimeChecker().hasPendingTimers());
     Set<InputEvent> expectedOutput = producer.computeExpectedOutput();
     long expectedRejectedCount = producer.countMalformedRecords(producer.getEndOffsets());
     Set<InputEvent> output = cluster.getOutputChecker().getPublishedEvents();

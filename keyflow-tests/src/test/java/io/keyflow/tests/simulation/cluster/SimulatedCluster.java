@@ -7,6 +7,8 @@ import io.keyflow.tests.simulation.check.AnswerChecker;
 import io.keyflow.tests.simulation.check.CheckpointChecker;
 import io.keyflow.tests.simulation.check.OutputChecker;
 import io.keyflow.tests.simulation.check.ReplicationChecker;
+import io.keyflow.tests.simulation.check.TimeChecker;
+import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.testsupport.connector.SimulatedSink;
 import io.keyflow.testsupport.connector.SimulatedSource;
@@ -43,6 +45,7 @@ public final class SimulatedCluster implements AutoCloseable {
   private final SimulatedSink deadLetterSink;
   private final InputProducer producer;
   private final CheckpointChecker checkpointChecker;
+  private final TimeChecker timeChecker;
   private final AnswerChecker answerChecker;
   private final OutputChecker outputChecker;
   private final ReplicationChecker replicationChecker;
@@ -76,7 +79,9 @@ public final class SimulatedCluster implements AutoCloseable {
     producer =
         new InputProducer(
             events, source, spec.job(), spec.getKeyGroupCount(), 2 * spec.getKeyGroupCount());
-    checkpointChecker = new CheckpointChecker(events, store.createFaultFreeView(), producer);
+    timeChecker = new TimeChecker(events, producer, sections.source().maxTimerDelay());
+    checkpointChecker =
+        new CheckpointChecker(events, store.createFaultFreeView(), producer, timeChecker);
     answerChecker = new AnswerChecker(events, producer, sections.source());
     outputChecker = new OutputChecker(events, sink, checkpointChecker::isDurable);
     replicationChecker = new ReplicationChecker(events);
@@ -148,6 +153,15 @@ public final class SimulatedCluster implements AutoCloseable {
 
   public AnswerChecker getAnswerChecker() {
     return answerChecker;
+  }
+
+  public TimeChecker getTimeChecker() {
+    return timeChecker;
+  }
+
+  void recordFailedCall(String stage, InputEvent event) {
+    answerChecker.recordFailedCall(stage, event);
+    timeChecker.recordFailedCall(event);
   }
 
   public CheckpointChecker getCheckpointChecker() {

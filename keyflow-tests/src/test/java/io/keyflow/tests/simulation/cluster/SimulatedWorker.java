@@ -98,7 +98,8 @@ public final class SimulatedWorker {
                 cluster.getSpec().job(),
                 event -> cluster.getProducer().getSourceFaults().injectFaults(event),
                 this::injectEventFaults,
-                this::injectViewFaults));
+                this::injectViewFaults,
+                cluster.getEvents()::getWallMillis));
     controller =
         Worker.start(
             process,
@@ -336,11 +337,11 @@ public final class SimulatedWorker {
     }
     if (taskHang.isActive()) {
 
-      cluster.getAnswerChecker().recordFailedCall(stage, event);
+      cluster.recordFailedCall(stage, event);
     }
     taskHang.suspendCaller();
     if (userCodeFailure.isActive() || cluster.getProducer().isPoisoned(event)) {
-      cluster.getAnswerChecker().recordFailedCall(stage, event);
+      cluster.recordFailedCall(stage, event);
       throw new IllegalStateException("Injected fault: the keyed function failed");
     }
   }

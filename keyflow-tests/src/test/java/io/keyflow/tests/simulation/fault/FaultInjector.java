@@ -166,6 +166,7 @@ public record FaultInjector(SimulatedCluster cluster) {
       case WALL_CLOCK_JUMP -> {
         if (node.getHost().startsWith("coordinator")) {
           cluster.getAnswerChecker().recordWallClockJump();
+          cluster.getTimeChecker().recordCoordinatorClockJump(node.getHost());
         }
         node.getClock().setWallOffset(Duration.ofHours(events.getRandom().nextInt(-48, 49)));
         events.schedule(duration, () -> node.getClock().setWallOffset(Duration.ZERO));

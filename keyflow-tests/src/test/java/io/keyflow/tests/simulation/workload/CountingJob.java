@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,8 @@ public record CountingJob(
     JobShape shape,
     Consumer<InputEvent> sourceHook,
     BiConsumer<String, InputEvent> eventHook,
-    Runnable viewHook)
+    Runnable viewHook,
+    LongSupplier trueClock)
     implements Job {
   public static final String SOURCE = "input";
   public static final String SINK = "output";
@@ -54,7 +56,7 @@ public record CountingJob(
       new MapStateDescriptor<>("recent", Codecs.LONG, Codecs.LONG);
 
   public CountingJob(JobShape shape, Runnable eventHook, Runnable viewHook) {
-    this(shape, _ -> {}, (_, _) -> eventHook.run(), viewHook);
+    this(shape, _ -> {}, (_, _) -> eventHook.run(), viewHook, () -> 0);
   }
 
   @Override
@@ -83,6 +85,13 @@ public record CountingJob(
                   .filter(event -> !event.isTimerOutput())
                   .keyBy(InputEvent.class, InputEvent::group),
               GROUP_STAGE);
+    }
+    if (shape.hasTimeouts()) {
+      TimeoutStages.addStages(
+          shape.hasSecondStage()
+              ? keys.map(OutputEvent::event).filter(event -> !event.isTimerOutput())
+              : events,
+          trueClock);
     }
   }
 

@@ -126,6 +126,11 @@ public final class InputProducer {
             .toList());
   }
 
+  /** Returns the key's events in the order of their times. */
+  public List<InputEvent> listEvents(String key) {
+    return eventsByKey.getOrDefault(new StageKey(CountingJob.KEY_STAGE, key), List.of());
+  }
+
   /** Makes the job's function fail for the events of {@code key}, on every worker, for a time. */
   public void poisonKey(String key, Duration duration) {
     poisonedKeys.add(key);

@@ -3,10 +3,16 @@ package io.keyflow.tests.simulation.workload;
 import java.util.List;
 
 /** The features that the simulated job uses. */
-public record JobShape(boolean hasSecondStage, boolean hasTimers, boolean hasSink) {
+public record JobShape(
+    boolean hasSecondStage, boolean hasTimers, boolean hasSink, boolean hasTimeouts) {
   public static final JobShape ALL_FEATURES = new JobShape(true, true, true);
 
-  /** Returns the stage names, which are also the view names. */
+  /** Creates a job without the {@link TimeoutStages}. */
+  public JobShape(boolean hasSecondStage, boolean hasTimers, boolean hasSink) {
+    this(hasSecondStage, hasTimers, hasSink, false);
+  }
+
+  /** Returns the names of the counting stages, which are also the view names. */
   public List<String> getStageNames() {
     return hasSecondStage
         ? List.of(CountingJob.KEY_STAGE, CountingJob.GROUP_STAGE)
