@@ -7,12 +7,12 @@ package io.keyflow.api.connector;
  * @param fingerprint short text that only the connector interprets, such as Kafka's leader epochs;
  *     empty if there is none. It may have been taken at another offset of the same split, so it
  *     should contain its own offset.
- * @param catchUpFingerprint a fingerprint from a later offset, up to which the records are being
+ * @param regainFingerprint a fingerprint from a later offset, up to which the records are being
  *     read again; empty if there is none. A reader can use it to refuse other records.
  */
 public record ResumePosition(
-    SplitPosition position, String fingerprint, String catchUpFingerprint) {
-  /** Creates a position without a {@code catchUpFingerprint}. */
+    SplitPosition position, String fingerprint, String regainFingerprint) {
+  /** Creates a position without a {@code regainFingerprint}. */
   public ResumePosition(SplitPosition position, String fingerprint) {
     this(position, fingerprint, "");
   }

@@ -140,7 +140,7 @@ final class FileComparison {
     SplitPosition split = stored.position();
     FileProgress progress = FileProgress.parseProgress(split.splitId(), stored.fingerprint());
     FileFingerprint later =
-        FileProgress.parseProgress(split.splitId(), stored.catchUpFingerprint()).fingerprint();
+        FileProgress.parseProgress(split.splitId(), stored.regainFingerprint()).fingerprint();
     boolean mustCatchUp = later.endOffset() > split.offset();
     if (later.endOffset() > progress.fingerprint().endOffset()) {
       for (ListedFile file : listedFiles.findExtending(split.identity(), later)) {

@@ -86,7 +86,7 @@ final class FileCursor {
     this.fingerprint = isAhead ? FileFingerprint.EMPTY : stored;
     this.deliveredFingerprint = isAhead ? stored : FileFingerprint.EMPTY;
     this.catchUpFingerprint =
-        FileProgress.parseProgress(split.splitId(), start.catchUpFingerprint()).fingerprint();
+        FileProgress.parseProgress(split.splitId(), start.regainFingerprint()).fingerprint();
     this.editDetector = new EditDetector(context.editDetectionBudget());
     this.splitIndex = splitIndex;
     this.position = split.offset();
