@@ -10,8 +10,7 @@ package io.keyflow.api.connector;
  * @param regainFingerprint a fingerprint from a later offset, up to which the records are being
  *     read again; empty if there is none. A reader can use it to refuse other records.
  */
-public record ResumePosition(
-    SplitPosition position, String fingerprint, String regainFingerprint) {
+public record ResumePosition(SplitPosition position, String fingerprint, String regainFingerprint) {
   /** Creates a position without a {@code regainFingerprint}. */
   public ResumePosition(SplitPosition position, String fingerprint) {
     this(position, fingerprint, "");

@@ -42,7 +42,7 @@ final class HeldInputTimes {
   }
 
   void removeKey(long wallMillis) {
-    HeldKeys.decrementCount(keyCountsByMillis, wallMillis);
+    HeldKeyStorage.decrementCount(keyCountsByMillis, wallMillis);
     removeTimeIfUnused(wallMillis);
   }
 
@@ -67,7 +67,7 @@ final class HeldInputTimes {
     Long timeNanos =
         keyCountsByMillis.containsKey(wallMillis) ? null : localNanosByMillis.remove(wallMillis);
     if (timeNanos != null) {
-      HeldKeys.decrementCount(timeCountsByLocalNanos, timeNanos);
+      HeldKeyStorage.decrementCount(timeCountsByLocalNanos, timeNanos);
     }
   }
 }

@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An event or a timer that waits for its key. See docs/formats/state.md for the stored forms. */
 public sealed interface HeldItem {
+  long timestamp();
+
   /** Appends what distinguishes the item from others of its key, equally in every attempt. */
   void writeIdentity(ByteWriter output);
 

@@ -2,36 +2,26 @@ package io.keyflow.operators.held;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.keyflow.api.codec.ByteWriter;
-import io.keyflow.api.evolution.JobSchema;
 import io.keyflow.api.graph.StageNode;
 import io.keyflow.api.time.TimeDomain;
 import io.keyflow.operators.StageOperator;
 import io.keyflow.operators.call.FunctionCaller;
 import io.keyflow.operators.call.FunctionContext;
-import io.keyflow.operators.record.InputMatcher;
 import io.keyflow.operators.record.KeyedFunctionException;
 import io.keyflow.operators.record.OperatorOutput;
-import io.keyflow.operators.record.RecordLayout;
 import io.keyflow.operators.record.RecordMetadata;
 import io.keyflow.operators.record.RecordOrigin;
 import io.keyflow.operators.record.RejectedEvent;
 import io.keyflow.operators.record.ResubmittedOffsets;
 import io.keyflow.state.store.GroupedKey;
-import io.keyflow.state.store.HeldEntries;
 import io.keyflow.state.store.KeyedStore;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +32,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each event is applied with the watermark and the source time of its arrival, after the key's
  * timers that were due by then. So lateness, windows and TTL are decided as without the failure.
  *
- * <p>Invariant: the store has all that must survive. The fields here are indexes of it, rebuilt
- * after a rollback or a change of key groups.
+ * <p>Invariant: the store has all that must survive. The fields here and in {@link HeldKeyStorage}
+ * are indexes of it, rebuilt after a rollback or a change of key groups.
  *
  * <p>Thread ownership: the keyed task.
  */
@@ -57,18 +47,14 @@ public final class HeldKeys<O> implements HeldEvents {
   private final StageOperator<O> operator;
   private final KeyedStore store;
   private final String jobFingerprint;
-  private final List<byte[]> inputSchemas;
-  private final InputMatcher inputMatcher;
+  private final HeldEventConverter<O> converter;
+  private final HeldKeyStorage storage;
   private final RetrySchedule schedule = new RetrySchedule();
   private final NavigableMap<String, GroupedKey> keysByFailedItemId = new TreeMap<>();
-  private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
 
   private final FailureBurst burst = new FailureBurst();
-  private final HeldInputTimes inputTimes = new HeldInputTimes();
   private final List<String> abandonedItemIds = new ArrayList<>();
   private List<String> returnedItemIds = List.of();
-  private int keyCount;
-  private int deferredKeyCount;
   private boolean areIndexesValid;
   private long nowNanos;
   private @Nullable Call call;
@@ -80,8 +66,8 @@ public final class HeldKeys<O> implements HeldEvents {
     this.store = store;
     this.jobFingerprint = jobFingerprint;
 
-    inputMatcher = new InputMatcher(stage, jobFingerprint);
-    inputSchemas = inputMatcher.encodeSchemas();
+    converter = new HeldEventConverter<>(stage, operator, jobFingerprint);
+    storage = new HeldKeyStorage(store, converter.getInputSchemas());
   }
 
   public void invalidateIndexes() {
@@ -90,42 +76,31 @@ public final class HeldKeys<O> implements HeldEvents {
 
   /** Copies the record at {@code batch[start]}, with the stage's present times. */
   public HeldItem.Event copyEvent(byte[] batch, int start) {
-    var metadata = new RecordMetadata();
-    operator.readMetadata(batch, start, metadata);
-    int inputIndex = RecordLayout.getInputIndex(batch, start);
-    return new HeldItem.Event(
-        operator.getClocks(),
-        inputIndex,
-        inputMatcher.getInputNames(),
-        metadata.getTimestamp(),
-        metadata.getSourceTimestamp(),
-        getOutput().findOrigin(metadata.getSplit()),
-        metadata.getSourceOffset(),
-        inputSchemas.get(inputIndex),
-        Arrays.copyOfRange(
-            batch,
-            start + RecordLayout.HEADER_BYTES + RecordLayout.getKeyLength(batch, start),
-            start + RecordLayout.getRecordSize(batch, start)));
+    return converter.copyEvent(batch, start);
   }
 
   /** Queues an event, or a timer that has become due, behind the items of a held key. */
   public void appendItem(GroupedKey key, HeldItem item) {
-    HeldKey header = readHeader(key);
-    storeItem(key, header, item);
-    getEntries().writeHeader(key, header.toBytes());
+    HeldKey header = storage.readHeader(key);
+    storage.storeItem(key, header, item);
+    storage.writeHeader(key, header);
   }
 
   @Override
   public boolean hasDeferredKeys() {
     rebuildIndexesIfInvalid();
-    return deferredKeyCount > 0;
+    return storage.getDeferredKeyCount() > 0;
   }
 
-  private HeldKey createHeader() {
+  private HeldKey createHeader(HeldItem item) {
     var header = new HeldKey();
     HeldItem.Clocks clocks = operator.getClocks();
     header.sourceTime = clocks.sourceTime();
-    header.readUpToMillis = inputTimes.getPresentMillis();
+    header.readUpToMillis = storage.getInputTimes().getPresentMillis();
+    if (header.readUpToMillis == 0) {
+      // After a checkpoint of release 0.2.0, only the item itself tells how old it is.
+      header.readUpToMillis = Math.clamp(item.timestamp(), 0, operator.getProcessingTime());
+    }
     long firstTimer =
         store.getFirstTimerTimestamp(FunctionContext.getDomainId(TimeDomain.EVENT_TIME));
     header.watermarkLimit =
@@ -135,22 +110,23 @@ public final class HeldKeys<O> implements HeldEvents {
 
   /** Holds a key that was not held, or rejects the item if the stage's policy says so. */
   public void holdKey(GroupedKey key, HeldItem item, Throwable failure) {
-    HeldKey header = createHeader();
+    rebuildIndexesIfInvalid();
+    HeldKey header = createHeader(item);
     recordFailure(key, header, item, failure);
     if (stage.failurePolicy().rejectsAfter(header.failureCount)) {
       writeRejection(key, header, item);
       return;
     }
-    storeItem(key, header, item);
+    storage.storeItem(key, header, item);
     if (header.failureKind == HeldKey.FailureKind.EXCEPTION && burst.recordFailure(nowNanos)) {
       burst.addKey(
           new FailureBurst.FailedKey(key, header.id, nowNanos, storeRetryTime(key, header)));
-      countKey(header);
     } else {
       scheduleRetry(key, header);
-      indexKey(key, header);
+      keysByFailedItemId.put(header.id, key);
     }
-    inputTimes.retainPresentTime();
+    storage.countKey(header);
+    storage.getInputTimes().retainPresentTime();
   }
 
   /** Indexes and schedules up to {@code maxCount} keys of a {@link FailureBurst}. */
@@ -191,13 +167,15 @@ public final class HeldKeys<O> implements HeldEvents {
     GroupedKey key = requireNonNull(schedule.pollDueKey(nowNanos));
     // A timer that the previous item registered in the past must join its key's held timers first.
     operator.holdDueTimers(key);
-    HeldKey header = readHeader(key);
-    HeldItem.Event nextEvent = readFirstEvent(key, header);
+    HeldKey header = storage.readHeader(key);
+    HeldItem.Event nextEvent = storage.readFirstEvent(key, header);
     HeldItem.Clocks clocks = nextEvent == null ? operator.getClocks() : nextEvent.clocks();
-    HeldItem item = header.failureCount > 0 ? header.failedTimer : findDueTimer(key, nextEvent);
+    HeldItem item =
+        header.failureCount > 0 ? header.failedTimer : storage.findDueTimer(key, nextEvent);
     item = item == null ? nextEvent : item;
     if (item == null) {
-      return releaseKey(key, header);
+      storage.removeKey(key, header);
+      return Outcome.PROGRESS;
     }
     if (header.isFailedItemRejected) {
       writeRejection(key, header, item);
@@ -222,24 +200,24 @@ public final class HeldKeys<O> implements HeldEvents {
   @Override
   public long getWatermarkLimit() {
     rebuildIndexesIfInvalid();
-    return keyCount == 0 ? Long.MAX_VALUE : keyCountsByWatermarkLimit.firstKey();
+    return storage.getWatermarkLimit();
   }
 
   @Override
   public void setReadUpTo(long wallMillis, long timeNanos) {
-    inputTimes.setPresentTime(wallMillis, timeNanos);
+    storage.getInputTimes().setPresentTime(wallMillis, timeNanos);
   }
 
   @Override
   public long getReadUpToLimitMillis() {
     rebuildIndexesIfInvalid();
-    return inputTimes.getMinMillis();
+    return storage.getInputTimes().getMinMillis();
   }
 
   @Override
   public long getLocalReadUpToLimitNanos() {
     rebuildIndexesIfInvalid();
-    return inputTimes.getMinLocalNanos();
+    return storage.getInputTimes().getMinLocalNanos();
   }
 
   @Override
@@ -261,7 +239,7 @@ public final class HeldKeys<O> implements HeldEvents {
     if (key == null) {
       return;
     }
-    HeldKey header = readHeader(key);
+    HeldKey header = storage.readHeader(key);
     if (header.failureKind == HeldKey.FailureKind.ABANDONED_CALL
         && header.retryJobMillis != HeldKey.RETRY_NOW
         && !header.isFailedItemRejected) {
@@ -273,21 +251,24 @@ public final class HeldKeys<O> implements HeldEvents {
   @Override
   public long getSizeBytes() {
     rebuildIndexesIfInvalid();
-    return keyCount == 0 ? 0 : getEntries().getSizeBytes();
+    return storage.getSizeBytes();
   }
 
   @Override
   public Summary getSummary() {
     long sizeBytes = getSizeBytes();
+    int failedKeyCount = storage.getKeyCount() - storage.getDeferredKeyCount();
     Map.Entry<String, GroupedKey> first = keysByFailedItemId.firstEntry();
     return first == null
-        ? new Summary(keyCount - deferredKeyCount, sizeBytes, "", returnedItemIds)
+        ? new Summary(failedKeyCount, sizeBytes, "", returnedItemIds)
         : new Summary(
-            keyCount - deferredKeyCount,
+            failedKeyCount,
             sizeBytes,
             "key '%.200s' of stage '%s': %s"
                 .formatted(
-                    first.getValue().text(), stage.name(), readHeader(first.getValue()).cause),
+                    first.getValue().text(),
+                    stage.name(),
+                    storage.readHeader(first.getValue()).cause),
             returnedItemIds);
   }
 
@@ -304,17 +285,14 @@ public final class HeldKeys<O> implements HeldEvents {
   @Override
   public void visitEventOrigins(ObjLongConsumer<RecordOrigin> visitor) {
     rebuildIndexesIfInvalid();
-    for (GroupedKey key : getEntries().scanKeys()) {
-      HeldKey header = readHeader(key);
-      for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
-        HeldItem.Event event = requireNonNull(readEvent(key, sequence));
-        if (event.origin() != null || ResubmittedOffsets.hasMark(event.sourceOffset())) {
-          visitor.accept(
-              event.origin() == null ? new RecordOrigin("", "") : event.origin(),
-              ResubmittedOffsets.removeMark(event.sourceOffset()));
-        }
-      }
-    }
+    storage.visitEvents(
+        event -> {
+          if (event.origin() != null || ResubmittedOffsets.hasMark(event.sourceOffset())) {
+            visitor.accept(
+                event.origin() == null ? new RecordOrigin("", "") : event.origin(),
+                ResubmittedOffsets.removeMark(event.sourceOffset()));
+          }
+        });
   }
 
   @Override
@@ -339,7 +317,7 @@ public final class HeldKeys<O> implements HeldEvents {
     rebuildIndexesIfInvalid();
     return schedule
         .listReadyKeys()
-        .map(this::readHeader)
+        .map(storage::readHeader)
         .mapToLong(header -> Math.max(0, header.rejectionEndSequence - header.firstSequence + 1))
         .sum();
   }
@@ -350,9 +328,9 @@ public final class HeldKeys<O> implements HeldEvents {
     indexBurstKeys(Integer.MAX_VALUE);
     GroupedKey key = keysByFailedItemId.get(id);
     if (key != null) {
-      HeldKey header = readHeader(key);
+      HeldKey header = storage.readHeader(key);
       request.accept(header);
-      getEntries().writeHeader(key, header.toBytes());
+      storage.writeHeader(key, header);
       schedule.markReady(key);
     }
     return key != null;
@@ -375,12 +353,12 @@ public final class HeldKeys<O> implements HeldEvents {
       }
       case HeldItem.Event event -> {
         header.sourceTime = clocks.sourceTime();
-        setMetadata(event, caller.getMetadata());
+        converter.setMetadata(event, caller.getMetadata());
         byte[] payload;
         int inputIndex;
         try {
-          inputIndex = findInputIndex(event);
-          payload = event.convertPayload(inputSchemas.get(inputIndex));
+          inputIndex = converter.findInputIndex(event);
+          payload = event.convertPayload(converter.getInputSchemas().get(inputIndex));
         } catch (RuntimeException e) {
           yield e;
         }
@@ -400,7 +378,7 @@ public final class HeldKeys<O> implements HeldEvents {
     if (failure == null) {
       return resolveItem(key, header, item);
     }
-    deferredKeyCount -= header.isDeferred() ? 1 : 0;
+    storage.endDeferral(header);
     recordFailure(key, header, item, failure);
     long rejectionEnd = header.rejectionEndSequence + (item instanceof HeldItem.Timer ? 1 : 0);
     if (header.firstSequence < rejectionEnd
@@ -427,54 +405,30 @@ public final class HeldKeys<O> implements HeldEvents {
         delayNanos == RetrySchedule.NEVER
             ? HeldKey.UNSCHEDULED
             : operator.getJobTimeMillis() + NANOSECONDS.toMillis(delayNanos);
-    getEntries().writeHeader(key, header.toBytes());
+    storage.writeHeader(key, header);
     return delayNanos;
-  }
-
-  private long computeRemainingDelayNanos(HeldKey header) {
-    long delayNanos = RetrySchedule.getDelayNanos(header);
-    return header.retryJobMillis == HeldKey.UNSCHEDULED
-        ? delayNanos
-        : Math.clamp(
-            MILLISECONDS.toNanos(header.retryJobMillis - operator.getJobTimeMillis()),
-            0,
-            delayNanos);
   }
 
   /** Removes an item that has been applied or rejected. Its call or rejection deleted a timer. */
   private Outcome resolveItem(GroupedKey key, HeldKey header, HeldItem item) {
     if (item instanceof HeldItem.Event) {
-      getEntries().deleteEvent(key, header.firstSequence++);
+      storage.deleteFirstEvent(key, header);
     }
     keysByFailedItemId.remove(header.id);
     header.clearFailedItem();
-    getEntries().writeHeader(key, header.toBytes());
+    storage.writeHeader(key, header);
     schedule.markReady(key);
     return Outcome.PROGRESS;
   }
 
-  private Outcome releaseKey(GroupedKey key, HeldKey header) {
-    getEntries().deleteHeader(key);
-    keyCount--;
-    deferredKeyCount -= header.isDeferred() ? 1 : 0;
-    decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);
-
-    inputTimes.removeKey(header.readUpToMillis);
-    return Outcome.PROGRESS;
-  }
-
-  static void decrementCount(Map<Long, Integer> counts, long value) {
-    counts.compute(value, (_, count) -> count == null || count == 1 ? null : count - 1);
-  }
-
   private void recordFailure(GroupedKey key, HeldKey header, HeldItem item, Throwable failure) {
     if (header.failureCount == 0) {
-      header.id = computeId(key, item);
+      header.id = converter.computeId(key, item);
       header.firstFailureMillis = operator.getProcessingTime();
       header.failedTimer = item instanceof HeldItem.Timer timer ? timer : null;
       var metadata = new RecordMetadata();
       if (item instanceof HeldItem.Event event) {
-        setMetadata(event, metadata);
+        converter.setMetadata(event, metadata);
       }
       getOutput()
           .reportFailure(new KeyedFunctionException(stage.name(), key.text(), metadata, failure));
@@ -491,29 +445,17 @@ public final class HeldKeys<O> implements HeldEvents {
     }
   }
 
-  private void storeItem(GroupedKey key, HeldKey header, HeldItem item) {
-    switch (item) {
-      case HeldItem.Event event ->
-          getEntries().writeEvent(key, header.nextSequence++, event.toBytes());
-      case HeldItem.Timer timer -> {
-        deleteTimer(key, timer);
-        getEntries()
-            .writeTimer(key, FunctionContext.getDomainId(timer.domain()), timer.timestamp());
-      }
-    }
-  }
-
   private void writeRejection(GroupedKey key, HeldKey header, HeldItem item) {
     getOutput().beginOutput();
     switch (item) {
       case HeldItem.Event event -> {
         var metadata = new RecordMetadata();
-        setMetadata(event, metadata);
+        converter.setMetadata(event, metadata);
         getOutput()
             .rejectEvent(
                 key.text(),
                 new RejectedEvent(
-                    renderEvent(header, event),
+                    converter.renderEvent(header, event),
                     event.payload(),
                     event.schema(),
                     event.inputNames()),
@@ -521,7 +463,7 @@ public final class HeldKeys<O> implements HeldEvents {
                 metadata);
       }
       case HeldItem.Timer timer -> {
-        deleteTimer(key, timer);
+        storage.deleteTimer(key, timer);
         operator.getTimerLoops().removeKey(key.text());
         getOutput().rejectTimer(key.text(), timer.domain(), timer.timestamp(), header.cause);
       }
@@ -529,32 +471,10 @@ public final class HeldKeys<O> implements HeldEvents {
     getOutput().commitOutput();
   }
 
-  /** Deletes a timer, whether it is registered or held. */
-  private void deleteTimer(GroupedKey key, HeldItem.Timer timer) {
-    store.beginHeldTransaction(key, Long.MIN_VALUE);
-    store
-        .getTransaction()
-        .deleteTimer(FunctionContext.getDomainId(timer.domain()), timer.timestamp());
-    store.getTransaction().commit(Long.MIN_VALUE);
-  }
-
-  /** Returns the first held timer that was due before {@code nextEvent}, if that exists. */
-  private HeldItem.@Nullable Timer findDueTimer(
-      GroupedKey key, HeldItem.@Nullable Event nextEvent) {
-    for (TimeDomain domain : List.of(TimeDomain.EVENT_TIME, TimeDomain.PROCESSING_TIME)) {
-      NavigableSet<Long> timers = getEntries().getTimers(key, FunctionContext.getDomainId(domain));
-      if (!timers.isEmpty()
-          && (nextEvent == null || timers.first() <= nextEvent.clocks().getTime(domain))) {
-        return new HeldItem.Timer(domain, timers.first());
-      }
-    }
-    return null;
-  }
-
   private HeldEventDescription describeFailedItem(GroupedKey key) {
-    HeldKey header = readHeader(key);
+    HeldKey header = storage.readHeader(key);
     HeldItem.Timer timer = header.failedTimer;
-    HeldItem.Event event = timer == null ? readFirstEvent(key, header) : null;
+    HeldItem.Event event = timer == null ? storage.readFirstEvent(key, header) : null;
     return new HeldEventDescription(
         header.id,
         stage.name(),
@@ -563,82 +483,15 @@ public final class HeldKeys<O> implements HeldEvents {
         event == null ? 0 : ResubmittedOffsets.removeMark(event.sourceOffset()),
         header.cause,
         timer == null
-            ? new String(renderEvent(header, requireNonNull(event)), UTF_8)
+            ? new String(converter.renderEvent(header, requireNonNull(event)), UTF_8)
             : OperatorOutput.describeTimer(timer.domain(), timer.timestamp()),
         header.firstFailureMillis,
         header.failureCount,
-        header.getEventCount()
-            + getEntries().getTimers(key, 0).size()
-            + getEntries().getTimers(key, 1).size());
-  }
-
-  /** Avoids the job's codec if that may be what fails or does not return. */
-  private byte[] renderEvent(HeldKey header, HeldItem.Event event) {
-    if (header.failureKind != HeldKey.FailureKind.EXCEPTION) {
-      return event.renderStoredJson();
-    }
-    try {
-      int inputIndex = findInputIndex(event);
-      return event.renderJson(stage.inputs().get(inputIndex).codec(), inputSchemas.get(inputIndex));
-    } catch (Throwable _) {
-      return event.renderStoredJson();
-    }
-  }
-
-  private int findInputIndex(HeldItem.Event event) {
-    boolean isOriginRemoved = event.origin() != null && getOutput().isOriginRemoved(event.origin());
-    if (!isOriginRemoved
-        && event.inputNames().equals(inputMatcher.getInputNames())
-        && Arrays.equals(event.schema(), inputSchemas.get(event.inputIndex()))) {
-      return event.inputIndex();
-    }
-    return inputMatcher.findInputIndex(
-        event.inputIndex(),
-        event.inputNames(),
-        event.origin() == null ? null : event.origin().source(),
-        // An input that has replaced that of a removed source can have the same type.
-        isOriginRemoved ? null : JobSchema.decodeSchema(event.schema()));
-  }
-
-  private void setMetadata(HeldItem.Event event, RecordMetadata metadata) {
-    int split =
-        event.origin() == null ? RecordLayout.NO_SPLIT : getOutput().findSplit(event.origin());
-    long jobMillis = event.hasJobTime() ? event.sourceTimestamp() : operator.getJobTimeMillis();
-    metadata.set(event.timestamp(), jobMillis, split, event.sourceOffset());
-    metadata.setInputIndex(event.inputIndex());
-  }
-
-  private String computeId(GroupedKey key, HeldItem item) {
-    var identity = new ByteWriter();
-    identity.writeString(stage.name());
-    identity.writeString(key.text());
-    item.writeIdentity(identity);
-    UUID digest = UUID.nameUUIDFromBytes(identity.toByteArray());
-    return "held-"
-        + HexFormat.of()
-            .toHexDigits(digest.getMostSignificantBits() ^ digest.getLeastSignificantBits());
-  }
-
-  private HeldItem.@Nullable Event readFirstEvent(GroupedKey key, HeldKey header) {
-    return header.getEventCount() == 0 ? null : readEvent(key, header.firstSequence);
-  }
-
-  private HeldItem.@Nullable Event readEvent(GroupedKey key, long sequence) {
-    byte[] bytes = getEntries().readEvent(key, sequence);
-    return bytes == null ? null : HeldItem.Event.fromBytes(bytes, inputSchemas);
-  }
-
-  private HeldKey readHeader(GroupedKey key) {
-    return HeldKey.fromBytes(requireNonNull(getEntries().readHeader(key)));
+        storage.countItems(key, header));
   }
 
   private OperatorOutput<O> getOutput() {
     return operator.getCaller().getOutput();
-  }
-
-  private HeldEntries getEntries() {
-    rebuildIndexesIfInvalid();
-    return store.getHeldEntries();
   }
 
   private void rebuildIndexesIfInvalid() {
@@ -652,40 +505,16 @@ public final class HeldKeys<O> implements HeldEvents {
     areIndexesValid = true;
     schedule.clear();
     burst.clearKeys();
-    deferredKeyCount = 0;
     keysByFailedItemId.clear();
-    keyCountsByWatermarkLimit.clear();
-
-    inputTimes.clearKeys();
-    keyCount = 0;
-    for (GroupedKey key : store.getHeldEntries().scanKeys()) {
-      HeldKey header = readHeader(key);
-      indexKey(key, header);
-      if (header.failureCount == 0
-          || header.isFailedItemRejected
-          || header.retryJobMillis == HeldKey.RETRY_NOW) {
-        schedule.markReady(key);
-      } else if ((areExceptionsDue && header.failureKind == HeldKey.FailureKind.EXCEPTION)
-          || !header.jobFingerprint.equals(jobFingerprint)) {
-        schedule.scheduleRetry(key, nowNanos, 0);
-      } else {
-        schedule.scheduleRetry(key, nowNanos, computeRemainingDelayNanos(header));
-      }
-    }
-    inputTimes.removeUnusedTimes();
-  }
-
-  private void countKey(HeldKey header) {
-    keyCount++;
-    inputTimes.addKey(header.readUpToMillis);
-    keyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
-    deferredKeyCount += header.isDeferred() ? 1 : 0;
-  }
-
-  private void indexKey(GroupedKey key, HeldKey header) {
-    countKey(header);
-    if (header.failureCount > 0) {
-      keysByFailedItemId.put(header.id, key);
-    }
+    storage.scanKeys(
+        (key, header) -> {
+          if (header.failureCount > 0) {
+            keysByFailedItemId.put(header.id, key);
+          }
+          boolean isDue =
+              (areExceptionsDue && header.failureKind == HeldKey.FailureKind.EXCEPTION)
+                  || !header.jobFingerprint.equals(jobFingerprint);
+          schedule.restoreKey(key, header, isDue, nowNanos, operator.getJobTimeMillis());
+        });
   }
 }

@@ -1,5 +1,7 @@
 package io.keyflow.operators.held;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.keyflow.state.store.GroupedKey;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -66,6 +68,25 @@ final class RetrySchedule {
       var retry = new Retry(nowNanos + delayNanos, nextSequence++, key);
       retriesByKey.put(key, retry);
       retries.add(retry);
+    }
+  }
+
+  /** Continues the schedule that {@code header} has stored, or retries at once if {@code isDue}. */
+  void restoreKey(GroupedKey key, HeldKey header, boolean isDue, long nowNanos, long jobMillis) {
+    if (header.failureCount == 0
+        || header.isFailedItemRejected
+        || header.retryJobMillis == HeldKey.RETRY_NOW) {
+      markReady(key);
+    } else if (isDue) {
+      scheduleRetry(key, nowNanos, 0);
+    } else if (header.retryJobMillis == HeldKey.UNSCHEDULED) {
+      scheduleRetry(key, nowNanos, getDelayNanos(header));
+    } else {
+      scheduleRetry(
+          key,
+          nowNanos,
+          Math.clamp(
+              MILLISECONDS.toNanos(header.retryJobMillis - jobMillis), 0, getDelayNanos(header)));
     }
   }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.keyflow.api.EventStream;
 import io.keyflow.api.Job;
 import io.keyflow.api.Stage;
-import io.keyflow.testsupport.ExpectedFailure;
 import io.keyflow.worker.dataflow.CountingJob.Event;
 import io.keyflow.worker.shuffle.Progress;
 import java.util.List;
@@ -83,7 +82,6 @@ class DataflowHeldKeyLagTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "held-key-unknown-lag", message = "lag_ms of the third stage")
   void reportsTheLagOfAHeldEventThatTheNextStageHoldsAfterAnUpgrade() {
     assertLagOfEventHeldAgain(() -> cluster.saved.clearSnapshotTimes());
   }
@@ -132,6 +130,22 @@ class DataflowHeldKeyLagTest {
 
               context.emit(event);
             });
+  }
+
+  @Test
+  void reportsTheLagOfALaterStageAfterAnUpgradeWhileNoSourceReports() {
+    startJob(job -> countEvents("second", forwardEvents(readEvents(job), _ -> true), Event::key));
+    cluster.source.appendRecord(1, new Event(KEYS.getFirst(), "", 0).toJson());
+    checkpoints.replicateCheckpoints(80);
+    checkpoints.saveCheckpoint();
+    cluster.saved.clearSnapshotTimes();
+
+    cluster.members.getLast().setSourceTasksPaused(true);
+    cluster.startAttempt(cluster.members);
+    cluster.advanceMillis(1000);
+
+    assertThat(computeMaxLagMillis(1)).isBetween(20_000L, 60_000L);
+    cluster.members.getLast().setSourceTasksPaused(false);
   }
 
   private long computeMaxLagMillis(int stageIndex) {

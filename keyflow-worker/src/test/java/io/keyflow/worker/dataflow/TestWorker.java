@@ -85,8 +85,16 @@ final class TestWorker implements DataflowListener {
   }
 
   void setKeyedTasksPaused(boolean paused) {
+    setTasksPaused("stage-", paused);
+  }
+
+  void setSourceTasksPaused(boolean paused) {
+    setTasksPaused("source-", paused);
+  }
+
+  private void setTasksPaused(String namePrefix, boolean paused) {
     environment.getTasklets().stream()
-        .filter(tasklet -> tasklet.getName().startsWith("stage-"))
+        .filter(tasklet -> tasklet.getName().startsWith(namePrefix))
         .forEach(tasklet -> tasklet.setPaused(paused));
   }
 

@@ -79,6 +79,13 @@ final class HeldEventDriver {
         : Math.min(readUpToNanos, minNanos);
   }
 
+  /** Returns the time of the restored state, or {@link Progress#UNKNOWN_TIME}. */
+  long getInitialReadUpToNanos() {
+    return initialReadUpToMillis == 0
+        ? Progress.UNKNOWN_TIME
+        : clock.convertToElapsedNanos(initialReadUpToMillis);
+  }
+
   /** Applies or retries what is due, for one step or until the output is full. */
   void applyDueItems(int abandonedThreadCount) {
     if (hasAbandonedThreads && abandonedThreadCount == 0) {

@@ -99,6 +99,13 @@ final class KeyedEpoch<O> {
     if (epoch.isRecovery()) {
       heldEvents.retryExceptions();
     }
+    if (epoch.isRecovery()
+        && plan.clocks().hasJobTimeMillis()
+        && !plan.clocks().hasSnapshotTimes()) {
+      // Release 0.2.0 did not record what this stage holds, so later stages learn their lag only
+      // from it.
+      readUpToNanos = heldEventDriver.getInitialReadUpToNanos();
+    }
     timerWaits = new TimerWaits(definition.stage().name(), definition.maxTimerDelay());
     statistics.setTimerWaits(timerWaits);
     statistics.setStateStatistics(operator.getStatistics());

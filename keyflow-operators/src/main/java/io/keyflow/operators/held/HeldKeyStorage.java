@@ -1,0 +1,168 @@
+package io.keyflow.operators.held;
+
+import static java.util.Objects.requireNonNull;
+
+import io.keyflow.api.time.TimeDomain;
+import io.keyflow.operators.call.FunctionContext;
+import io.keyflow.state.store.GroupedKey;
+import io.keyflow.state.store.KeyedStore;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the headers, events and timers of a stage's held keys, and counts those keys by what later
+ * stages wait for. It decides nothing about retries.
+ *
+ * <p>Thread ownership: the keyed task.
+ */
+final class HeldKeyStorage {
+  private final KeyedStore store;
+  private final List<byte[]> inputSchemas;
+  private final NavigableMap<Long, Integer> keyCountsByWatermarkLimit = new TreeMap<>();
+  private final HeldInputTimes inputTimes = new HeldInputTimes();
+  private int keyCount;
+  private int deferredKeyCount;
+
+  HeldKeyStorage(KeyedStore store, List<byte[]> inputSchemas) {
+    this.store = store;
+    this.inputSchemas = inputSchemas;
+  }
+
+  int getKeyCount() {
+    return keyCount;
+  }
+
+  int getDeferredKeyCount() {
+    return deferredKeyCount;
+  }
+
+  long getWatermarkLimit() {
+    return keyCount == 0 ? Long.MAX_VALUE : keyCountsByWatermarkLimit.firstKey();
+  }
+
+  HeldInputTimes getInputTimes() {
+    return inputTimes;
+  }
+
+  long getSizeBytes() {
+    return keyCount == 0 ? 0 : store.getHeldEntries().getSizeBytes();
+  }
+
+  /** Counts the stored keys again, and passes each one to {@code visitor}. */
+  void scanKeys(BiConsumer<GroupedKey, HeldKey> visitor) {
+    keyCount = 0;
+    deferredKeyCount = 0;
+    keyCountsByWatermarkLimit.clear();
+    inputTimes.clearKeys();
+    for (GroupedKey key : store.getHeldEntries().scanKeys()) {
+      HeldKey header = readHeader(key);
+      countKey(header);
+      visitor.accept(key, header);
+    }
+    inputTimes.removeUnusedTimes();
+  }
+
+  /** Counts a key that has become held. */
+  void countKey(HeldKey header) {
+    keyCount++;
+    deferredKeyCount += header.isDeferred() ? 1 : 0;
+    inputTimes.addKey(header.readUpToMillis);
+    keyCountsByWatermarkLimit.merge(header.watermarkLimit, 1, Integer::sum);
+  }
+
+  /** Must precede the change of a header that fails or is released. */
+  void endDeferral(HeldKey header) {
+    deferredKeyCount -= header.isDeferred() ? 1 : 0;
+  }
+
+  /** Releases a key that has no items. */
+  void removeKey(GroupedKey key, HeldKey header) {
+    store.getHeldEntries().deleteHeader(key);
+    keyCount--;
+    endDeferral(header);
+    decrementCount(keyCountsByWatermarkLimit, header.watermarkLimit);
+    inputTimes.removeKey(header.readUpToMillis);
+  }
+
+  void writeHeader(GroupedKey key, HeldKey header) {
+    store.getHeldEntries().writeHeader(key, header.toBytes());
+  }
+
+  void deleteFirstEvent(GroupedKey key, HeldKey header) {
+    store.getHeldEntries().deleteEvent(key, header.firstSequence++);
+  }
+
+  long countItems(GroupedKey key, HeldKey header) {
+    return header.getEventCount()
+        + store.getHeldEntries().getTimers(key, 0).size()
+        + store.getHeldEntries().getTimers(key, 1).size();
+  }
+
+  /** Passes every held event to {@code visitor}. */
+  void visitEvents(Consumer<HeldItem.Event> visitor) {
+    for (GroupedKey key : store.getHeldEntries().scanKeys()) {
+      HeldKey header = readHeader(key);
+      for (long sequence = header.firstSequence; sequence < header.nextSequence; sequence++) {
+        visitor.accept(requireNonNull(readEvent(key, sequence)));
+      }
+    }
+  }
+
+  void storeItem(GroupedKey key, HeldKey header, HeldItem item) {
+    switch (item) {
+      case HeldItem.Event event ->
+          store.getHeldEntries().writeEvent(key, header.nextSequence++, event.toBytes());
+      case HeldItem.Timer timer -> {
+        deleteTimer(key, timer);
+        store
+            .getHeldEntries()
+            .writeTimer(key, FunctionContext.getDomainId(timer.domain()), timer.timestamp());
+      }
+    }
+  }
+
+  /** Deletes a timer, whether it is registered or held. */
+  void deleteTimer(GroupedKey key, HeldItem.Timer timer) {
+    store.beginHeldTransaction(key, Long.MIN_VALUE);
+    store
+        .getTransaction()
+        .deleteTimer(FunctionContext.getDomainId(timer.domain()), timer.timestamp());
+    store.getTransaction().commit(Long.MIN_VALUE);
+  }
+
+  /** Returns the first held timer that was due before {@code nextEvent}, if that exists. */
+  HeldItem.@Nullable Timer findDueTimer(GroupedKey key, HeldItem.@Nullable Event nextEvent) {
+    for (TimeDomain domain : List.of(TimeDomain.EVENT_TIME, TimeDomain.PROCESSING_TIME)) {
+      NavigableSet<Long> timers =
+          store.getHeldEntries().getTimers(key, FunctionContext.getDomainId(domain));
+      if (!timers.isEmpty()
+          && (nextEvent == null || timers.first() <= nextEvent.clocks().getTime(domain))) {
+        return new HeldItem.Timer(domain, timers.first());
+      }
+    }
+    return null;
+  }
+
+  HeldItem.@Nullable Event readFirstEvent(GroupedKey key, HeldKey header) {
+    return header.getEventCount() == 0 ? null : readEvent(key, header.firstSequence);
+  }
+
+  HeldItem.@Nullable Event readEvent(GroupedKey key, long sequence) {
+    byte[] bytes = store.getHeldEntries().readEvent(key, sequence);
+    return bytes == null ? null : HeldItem.Event.fromBytes(bytes, inputSchemas);
+  }
+
+  HeldKey readHeader(GroupedKey key) {
+    return HeldKey.fromBytes(requireNonNull(store.getHeldEntries().readHeader(key)));
+  }
+
+  static void decrementCount(Map<Long, Integer> counts, long value) {
+    counts.compute(value, (_, count) -> count == null || count == 1 ? null : count - 1);
+  }
+}
