@@ -53,6 +53,9 @@ public interface KeyedOperator extends AutoCloseable {
   /** See {@link KeyedStore#expireKeysUpTo}. */
   void expireKeysUpTo(long timestamp);
 
+  /** See {@link KeyedStore#limitExpiry}. */
+  void limitExpiry(int keyGroup, long timestamp);
+
   /** Sets the job time, from which the TTL of writes runs (K6). */
   void advanceJobTime(long jobTimeMillis);
 

@@ -149,6 +149,11 @@ public final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
+  public void limitExpiry(int keyGroup, long timestamp) {
+    store.limitExpiry(keyGroup, timestamp);
+  }
+
+  @Override
   public void advanceJobTime(long newJobTimeMillis) {
     jobTimeMillis = newJobTimeMillis;
   }
@@ -446,8 +451,8 @@ public final class StageOperator<O> implements KeyedOperator {
     return jobTimeMillis;
   }
 
-  public HeldItem.Clocks getClocks() {
-    return new HeldItem.Clocks(watermark, store.getSourceTime(), dueMillis);
+  public HeldItem.Clocks getClocks(int keyGroup) {
+    return new HeldItem.Clocks(watermark, store.getSourceTime(keyGroup), dueMillis);
   }
 
   /**

@@ -41,7 +41,7 @@ final class HeldEventConverter<O> {
     operator.readMetadata(batch, start, metadata);
     int inputIndex = RecordLayout.getInputIndex(batch, start);
     return new HeldItem.Event(
-        operator.getClocks(),
+        operator.getClocks(RecordLayout.getKeyGroup(batch, start)),
         inputIndex,
         inputMatcher.getInputNames(),
         metadata.getTimestamp(),

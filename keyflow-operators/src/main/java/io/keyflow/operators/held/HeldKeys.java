@@ -92,9 +92,9 @@ public final class HeldKeys<O> implements HeldEvents {
     return storage.getDeferredKeyCount() > 0;
   }
 
-  private HeldKey createHeader(HeldItem item) {
+  private HeldKey createHeader(GroupedKey key, HeldItem item) {
     var header = new HeldKey();
-    HeldItem.Clocks clocks = operator.getClocks();
+    HeldItem.Clocks clocks = operator.getClocks(key.keyGroup());
     header.sourceTime = clocks.sourceTime();
     header.readUpToMillis = storage.getInputTimes().getPresentMillis();
     if (header.readUpToMillis == 0) {
@@ -111,7 +111,7 @@ public final class HeldKeys<O> implements HeldEvents {
   /** Holds a key that was not held, or rejects the item if the stage's policy says so. */
   public void holdKey(GroupedKey key, HeldItem item, Throwable failure) {
     rebuildIndexesIfInvalid();
-    HeldKey header = createHeader(item);
+    HeldKey header = createHeader(key, item);
     recordFailure(key, header, item, failure);
     if (stage.failurePolicy().rejectsAfter(header.failureCount)) {
       writeRejection(key, header, item);
@@ -169,7 +169,8 @@ public final class HeldKeys<O> implements HeldEvents {
     operator.holdDueTimers(key);
     HeldKey header = storage.readHeader(key);
     HeldItem.Event nextEvent = storage.readFirstEvent(key, header);
-    HeldItem.Clocks clocks = nextEvent == null ? operator.getClocks() : nextEvent.clocks();
+    HeldItem.Clocks clocks =
+        nextEvent == null ? operator.getClocks(key.keyGroup()) : nextEvent.clocks();
     HeldItem item =
         header.failureCount > 0 ? header.failedTimer : storage.findDueTimer(key, nextEvent);
     item = item == null ? nextEvent : item;

@@ -1,9 +1,14 @@
 package io.keyflow.protocol.assignment;
 
+import io.keyflow.protocol.manifest.ExpiryLimit;
 import io.keyflow.protocol.manifest.InputPosition;
 import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.SplitPosition;
 import io.keyflow.protocol.manifest.StageWatermark;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Selects the job time, on which TTL runs (K6), at which an epoch starts. */
 public final class JobTime {
@@ -50,11 +55,35 @@ public final class JobTime {
       merged.setMaxExpiredTimeMillis(
           Math.max(left.getMaxExpiredTimeMillis(), merged.getMaxExpiredTimeMillis()));
     }
+    if (left.getExpiryLimitsCount() > 0) {
+      List<ExpiryLimit> limits = combineLimits(merged.getExpiryLimitsList());
+      merged.clearExpiryLimits().addAllExpiryLimits(limits);
+    }
     if (left.hasSnapshotTimes() && right.hasSnapshotTimes()) {
       merged.setSnapshotTimes(
           mergeSnapshotTimes(left.getSnapshotTimes(), right.getSnapshotTimes()));
     }
     return merged.build();
+  }
+
+  /** Returns one limit for each time. Most tasks have the same. */
+  private static List<ExpiryLimit> combineLimits(List<ExpiryLimit> limits) {
+    Map<Long, BitSet> keyGroupsByMillis = new TreeMap<>();
+    for (ExpiryLimit limit : limits) {
+      keyGroupsByMillis
+          .computeIfAbsent(limit.getMaxExpiredTimeMillis(), _ -> new BitSet())
+          .or(KeyGroupSets.decode(limit.getKeyGroups()));
+    }
+    return keyGroupsByMillis.entrySet().stream()
+        .map(entry -> createExpiryLimit(entry.getValue(), entry.getKey()))
+        .toList();
+  }
+
+  public static ExpiryLimit createExpiryLimit(BitSet keyGroups, long maxExpiredMillis) {
+    return ExpiryLimit.newBuilder()
+        .setKeyGroups(KeyGroupSets.encode(keyGroups))
+        .setMaxExpiredTimeMillis(maxExpiredMillis)
+        .build();
   }
 
   private static SnapshotTimes mergeSnapshotTimes(SnapshotTimes left, SnapshotTimes right) {

@@ -1,6 +1,7 @@
 package io.keyflow.state.store;
 
 import io.keyflow.state.StateLayout;
+import io.keyflow.state.table.KeyGroup;
 
 /**
  * The source time of a store, and the TTL rule that runs on it (K6).
@@ -32,6 +33,19 @@ final class ExpiryClock {
 
   void setMaxExpiredTimestamp(long timestamp) {
     maxExpiredTimestamp = timestamp;
+  }
+
+  /** Like {@link #isExpired(long)}, within the limit of the key's group. */
+  boolean isExpired(KeyGroup group, long timestamp) {
+    return isExpired(timestamp) && timestamp <= group.getMaxExpiredTimestamp();
+  }
+
+  /** Returns the source time up to which the keys of {@code group} have expired. */
+  long getSourceTime(KeyGroup group) {
+    long limit = group.getMaxExpiredTimestamp();
+    return limit == Long.MAX_VALUE || ttlMillis == StateLayout.NO_TTL || !isExpired(limit + 1)
+        ? sourceTimeMillis
+        : Math.min(sourceTimeMillis, limit + ttlMillis);
   }
 
   /** Returns true if a key whose last change has {@code timestamp} has expired. */

@@ -247,7 +247,7 @@ public final class KeyTransaction implements KeyState {
   }
 
   private void removeKeyIfExpired(ExpiryClock keyClock) {
-    if (entry != Memory.NULL && keyClock.isExpired(Entry.getTimestamp(entry))) {
+    if (entry != Memory.NULL && keyClock.isExpired(group, Entry.getTimestamp(entry))) {
       removeExpiredKey();
     }
   }

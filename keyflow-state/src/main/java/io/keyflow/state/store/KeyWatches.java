@@ -131,7 +131,10 @@ final class KeyWatches {
       KeyGroup group = groups.findGroup(watch.keyGroup);
       checkedKey.wrapBytes(Entry.ROOT, watch.key, 0, watch.key.length);
       long entry = group == null ? Memory.NULL : group.findEntry(checkedKey);
-      boolean isAbsent = entry == Memory.NULL || clock.isExpired(Entry.getTimestamp(entry));
+      boolean isAbsent =
+          group == null
+              || entry == Memory.NULL
+              || clock.isExpired(group, Entry.getTimestamp(entry));
       watch.minTimestamp = isAbsent ? clock.getSourceTime() : Entry.getTimestamp(entry);
       hasChanged |= isAbsent;
     }

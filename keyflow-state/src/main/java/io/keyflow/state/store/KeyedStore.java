@@ -217,6 +217,19 @@ public final class KeyedStore implements AutoCloseable {
     clock.setMaxExpiredTimestamp(timestamp);
   }
 
+  /**
+   * Keeps the keys of a key group that were last changed after {@code timestamp}, whatever the
+   * source time is. {@code Long.MAX_VALUE} or a rollback removes the limit.
+   */
+  public void limitExpiry(int keyGroup, long timestamp) {
+    directory.getGroup(keyGroup).setMaxExpiredTimestamp(timestamp);
+  }
+
+  /** Returns the source time up to which the keys of one key group have expired. */
+  public long getSourceTime(int keyGroup) {
+    return clock.getSourceTime(directory.getGroup(keyGroup));
+  }
+
   public long getSourceTime() {
     return clock.getSourceTime();
   }
@@ -304,6 +317,7 @@ public final class KeyedStore implements AutoCloseable {
     startInterval(checkpointId);
     clock.setSourceTime(Long.MIN_VALUE);
     clock.setMaxExpiredTimestamp(Long.MIN_VALUE);
+    directory.listGroups().forEach(group -> group.setMaxExpiredTimestamp(Long.MAX_VALUE));
     maintenance.resetAfterRollback();
     watches.recordRollback();
     pageMaintenance.delayAfterRollback();

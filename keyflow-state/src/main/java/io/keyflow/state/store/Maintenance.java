@@ -118,7 +118,7 @@ final class Maintenance {
 
   /** Does the next unit of work on a key group, or moves past it. Returns the cost in bytes. */
   private long maintainKeyGroup(KeyGroup group) {
-    if (isSweeping && clock.isExpired(group.getOldestTimestamp())) {
+    if (isSweeping && clock.isExpired(group, group.getOldestTimestamp())) {
       long costBytes = group.getEntryCount() * VISIT_COST_BYTES;
       removeExpiredKeys(group);
       return costBytes;
@@ -143,7 +143,7 @@ final class Maintenance {
             return;
           }
           long timestamp = Entry.getTimestamp(entry);
-          if (clock.isExpired(timestamp)) {
+          if (clock.isExpired(group, timestamp)) {
             // Starting a transaction on an expired key removes it, unless it is held.
             expiredKey.loadFromEntry(entry);
             transaction

@@ -32,6 +32,7 @@ public final class KeyGroup {
   private int keyCount;
   private long versionFloor;
   private long oldestTimestamp = Long.MAX_VALUE;
+  private volatile long maxExpiredTimestamp = Long.MAX_VALUE;
   private long dirtyBytes;
   private long previousDirtyBytes;
   private int intervalParity;
@@ -52,6 +53,15 @@ public final class KeyGroup {
 
   public SequenceLock getLock() {
     return lock;
+  }
+
+  /** Returns the time after which no key's last change counts as expired. Readers may call this. */
+  public long getMaxExpiredTimestamp() {
+    return maxExpiredTimestamp;
+  }
+
+  public void setMaxExpiredTimestamp(long timestamp) {
+    maxExpiredTimestamp = timestamp;
   }
 
   /** Returns the address of the entry, or the null address. */

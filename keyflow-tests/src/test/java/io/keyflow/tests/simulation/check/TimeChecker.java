@@ -4,8 +4,10 @@ import static io.keyflow.tests.simulation.workload.TimeoutStages.TIMEOUT_MILLIS;
 import static io.keyflow.tests.simulation.workload.TimeoutStages.TIMEOUT_STAGE;
 import static io.keyflow.tests.simulation.workload.TimeoutStages.TIME_TO_LIVE;
 
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.manifest.ExpiryLimit;
 import io.keyflow.protocol.manifest.Manifest;
-import io.keyflow.protocol.manifest.StageWatermark;
+import io.keyflow.routing.KeyGroups;
 import io.keyflow.tests.simulation.workload.InputEvent;
 import io.keyflow.tests.simulation.workload.InputProducer;
 import io.keyflow.tests.simulation.workload.TimeoutStages;
@@ -240,7 +242,15 @@ public final class TimeChecker {
   private static long findMaxExpiredMillis(Manifest manifest, String key) {
     return manifest.getInput().getWatermarksList().stream()
         .filter(stage -> stage.getStage().equals(TIMEOUT_STAGE))
-        .mapToLong(StageWatermark::getMaxExpiredTimeMillis)
+        .mapToLong(
+            stage ->
+                stage.getExpiryLimitsList().stream()
+                    .filter(
+                        limit ->
+                            KeyGroupSets.decode(limit.getKeyGroups())
+                                .get(KeyGroups.getKeyGroup(key)))
+                    .mapToLong(ExpiryLimit::getMaxExpiredTimeMillis)
+                    .reduce(stage.getMaxExpiredTimeMillis(), Math::min))
         .findFirst()
         .orElse(Long.MIN_VALUE);
   }

@@ -43,7 +43,7 @@ final class KeyedHandoff {
 
     missingKeyGroups = (BitSet) nextPlan.keyGroups().clone();
     missingKeyGroups.andNot(ownedKeyGroups);
-    clocks = nextPlan.clocks();
+    clocks = nextPlan.clocks().toBuilder().clearExpiryLimits().build();
   }
 
   boolean hasOutgoingKeyGroups() {

@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import com.google.protobuf.UnknownFieldSet;
 import io.keyflow.operators.KeyedOperator;
 import io.keyflow.operators.held.HeldEvents;
+import io.keyflow.protocol.assignment.JobTime;
+import io.keyflow.protocol.assignment.KeyGroupSets;
+import io.keyflow.protocol.manifest.ExpiryLimit;
 import io.keyflow.protocol.manifest.SnapshotTimes;
 import io.keyflow.protocol.manifest.StageWatermark;
 import io.keyflow.runtime.Clock;
@@ -12,6 +15,9 @@ import io.keyflow.worker.shuffle.Barrier;
 import io.keyflow.worker.shuffle.Watermark;
 import io.keyflow.worker.task.JobClock;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * checkpoint restores.
  *
  * <p>Invariants: processing time is the cluster's (T2). Source time, on which TTL runs, passes no
- * timer that was due before it (T1).
+ * timer that was due before it (T1). An epoch starts with the greatest source time of the stage's
+ * tasks, so a task with overdue timers records how far its own key groups have expired.
  *
  * <p>Thread ownership: the keyed task's thread.
  */
@@ -43,7 +50,13 @@ final class StageClocks {
   private final TimerGate timerGate;
   private final @Nullable Duration timeToLive;
   private final StageWatermark.Builder saved;
+  private final BitSet keyGroups;
+
+  /** The restored limits of this task's key groups, until it has fired their overdue timers. */
+  private final List<ExpiryLimit> expiryLimits = new ArrayList<>();
+
   private long firstJobMillis = JobClock.UNKNOWN_TIME;
+  private long forwardedSourceMillis = Long.MIN_VALUE;
   private long processingMillis;
   private long dueMillis = Long.MIN_VALUE;
   private boolean isStateFull;
@@ -66,6 +79,8 @@ final class StageClocks {
       jobClock.startOnce(saved.getJobTimeMillis(), clock.getElapsedNanos());
     }
     operator.advanceWatermark(saved.getEventTimeMillis());
+    keyGroups = plan.keyGroups();
+    saved.getExpiryLimitsList().forEach(this::restoreLimit);
     if (saved.hasMaxExpiredTimeMillis()) {
       operator.expireKeysUpTo(saved.getMaxExpiredTimeMillis());
     }
@@ -139,8 +154,16 @@ final class StageClocks {
             Math.max(barrier.sourceTimeMillis(), selectForcedSourceTime(previousJobMillis)));
     saved.setSourceTimeMillis(Math.max(saved.getSourceTimeMillis(), admittedMillis));
     recordExpiredTime();
+    if (admittedMillis != Long.MIN_VALUE) {
+      expiryLimits.forEach(limit -> applyLimit(limit, Long.MAX_VALUE));
+      expiryLimits.clear();
+    }
+    recordExpiryLimits();
     recordDelayedCalls();
-    return barrier.limitSourceTime(admittedMillis);
+    // It never decreases, so a later task that skips a barrier does not stay behind the others.
+    forwardedSourceMillis =
+        Math.max(forwardedSourceMillis, Math.min(barrier.sourceTimeMillis(), admittedMillis));
+    return barrier.limitSourceTime(forwardedSourceMillis);
   }
 
   /** Returns the clocks of the latest barrier's snapshot. */
@@ -205,6 +228,31 @@ final class StageClocks {
           Math.max(
               saved.getMaxExpiredTimeMillis(),
               saved.getSourceTimeMillis() - MILLISECONDS.convert(timeToLive)));
+    }
+  }
+
+  private void restoreLimit(ExpiryLimit limit) {
+    BitSet limited = KeyGroupSets.decode(limit.getKeyGroups());
+    limited.and(keyGroups);
+    if (!limited.isEmpty()) {
+      expiryLimits.add(JobTime.createExpiryLimit(limited, limit.getMaxExpiredTimeMillis()));
+      applyLimit(expiryLimits.getLast(), limit.getMaxExpiredTimeMillis());
+    }
+  }
+
+  private void applyLimit(ExpiryLimit limit, long timestamp) {
+    KeyGroupSets.decode(limit.getKeyGroups()).stream()
+        .forEach(keyGroup -> operator.limitExpiry(keyGroup, timestamp));
+  }
+
+  private void recordExpiryLimits() {
+    saved.clearExpiryLimits().addAllExpiryLimits(expiryLimits);
+    if (timeToLive != null && !haveTimersFired(getEventTimeMillis(), processingMillis)) {
+      BitSet others = (BitSet) keyGroups.clone();
+      expiryLimits.forEach(limit -> others.andNot(KeyGroupSets.decode(limit.getKeyGroups())));
+      saved.addExpiryLimits(
+          JobTime.createExpiryLimit(
+              others, saved.hasMaxExpiredTimeMillis() ? saved.getMaxExpiredTimeMillis() : -1));
     }
   }
 
