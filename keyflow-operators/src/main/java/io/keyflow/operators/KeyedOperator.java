@@ -124,6 +124,9 @@ public interface KeyedOperator extends AutoCloseable {
   /** See {@link KeyedStore#completeCheckpoint}. */
   void commit(long durableCheckpointId);
 
+  /** See {@link KeyedStore#completeSnapshot}. */
+  void completeSnapshot(long checkpointId);
+
   /**
    * Returns every key group to completed checkpoint {@code checkpointId} (see {@link
    * KeyedStore#rollBack}), and resets the watermark and the source time to {@code Long.MIN_VALUE}.

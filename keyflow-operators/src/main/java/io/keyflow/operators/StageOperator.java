@@ -221,6 +221,11 @@ public final class StageOperator<O> implements KeyedOperator {
   }
 
   @Override
+  public void completeSnapshot(long checkpointId) {
+    store.completeSnapshot(checkpointId);
+  }
+
+  @Override
   public boolean rollBack(long checkpointId, long durableCheckpointId) {
     watermark = Long.MIN_VALUE;
     timerLoops.clear();

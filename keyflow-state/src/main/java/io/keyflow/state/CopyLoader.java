@@ -25,4 +25,11 @@ public interface CopyLoader {
    * @return the cost as a number of copied bytes, which is 0 if the copy needs no further step
    */
   long maintainCopy(DetachedKeyGroup copy);
+
+  /**
+   * Frees the applied deltas up to {@code checkpointId}, and keeps later ones. With them, a store
+   * that adopts a copy continues its chain in the checkpoint log (D2). None are kept before the
+   * first call.
+   */
+  void releaseDeltasUpTo(long checkpointId);
 }

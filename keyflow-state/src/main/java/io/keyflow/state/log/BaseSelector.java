@@ -19,16 +19,16 @@ final class BaseSelector {
 
   private BaseSelector() {}
 
-  /** {@code earlierBytes} has, by key group, the size of the deltas of earlier barriers. */
+  /** {@code isLogged} tells whether the barrier is also an entry of the checkpoint log. */
   static Set<CheckpointChain> selectNewBases(
-      List<CheckpointChain> chains, long[] earlierBytes, DurableCheckpoints checkpoints) {
+      List<CheckpointChain> chains, DeltaInterval interval, SnapshotIds snapshots, boolean isLogged) {
     var selected = new HashSet<CheckpointChain>();
     var candidates = new ArrayList<CheckpointChain>();
     long changedBytes = 0;
     long candidateBytes = 0;
     for (CheckpointChain chain : chains) {
-      long deltaBytes = earlierBytes[chain.getGroup().getId()] + chain.estimateChangedBytes();
-      if (chain.requiresBase(checkpoints, deltaBytes)) {
+      long deltaBytes = interval.planDelta(chain).earlierBytes() + chain.estimateChangedBytes();
+      if (chain.requiresBase(snapshots, deltaBytes, isLogged)) {
         selected.add(chain);
       } else if (chain.hasDeltas(deltaBytes)) {
         candidates.add(chain);

@@ -110,6 +110,11 @@ final class BlockRun {
     return referenceCount.get() == 0;
   }
 
+  /** Adds a reference, unless the run has been freed. */
+  boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
   void retain() {
     referenceCount.incrementAndGet();
   }

@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The deltas of each barrier since the durable checkpoint, from which the next stored deltas are
- * gathered (K3). Past its size limit it discards the oldest.
+ * The deltas of each barrier since the latest snapshot, from which the next stored and logged
+ * deltas are gathered (K3). Past its size limit it discards the oldest.
  *
  * <p>Thread ownership: the store's writer.
  */
@@ -26,21 +26,9 @@ final class ChangeHistory {
         .sum();
   }
 
-  /** Returns the runs, oldest first, with a reference to each that the caller must release. */
-  List<BlockRun> retainRuns() {
-    runs.forEach(BlockRun::retain);
-    return List.copyOf(runs);
-  }
-
-  /** Returns the size of each key group's records. All IDs are below {@code keyGroupLimit}. */
-  long[] sumBytesByKeyGroup(int keyGroupLimit) {
-    var sums = new long[keyGroupLimit];
-    for (BlockRun run : runs) {
-      for (int index = 0; index < run.getSliceCount(); index++) {
-        sums[run.getKeyGroup(index)] += run.getSliceBytes(index);
-      }
-    }
-    return sums;
+  /** Returns the runs after a barrier, oldest first. */
+  List<BlockRun> listRunsAfter(long checkpointId) {
+    return runs.stream().filter(run -> run.getCheckpointId() > checkpointId).toList();
   }
 
   void addRun(BlockRun run) {

@@ -1,4 +1,5 @@
 package io.keyflow.state.log;
+import java.util.ArrayList;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,15 +13,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The checkpoint history of one key group in one store: since when the store has it, its durable
- * blocks, its block in the uploaded checkpoint that has no known outcome yet, and the changes since
+ * The checkpoint history of one key group in one store: since when the store has it, its stored
+ * blocks, its block in the snapshot that has no known outcome yet, and the changes since
  * the last barrier that its entries no longer show.
  *
  * <p>Thread ownership: the store's writer.
  */
 final class CheckpointChain {
   /**
-   * A base is replaced after 1 to 2 times this many durable checkpoints, so that old objects can
+   * A base is replaced after 1 to 2 times this many snapshots, so that old objects can
    * expire.
    */
   static final int MIN_FORCED_BASE_AGE = 32;
@@ -39,6 +40,15 @@ final class CheckpointChain {
   /** The latest barrier whose delta is missing from the {@link ChangeHistory}. */
   private long missingDeltaCheckpointId = Long.MIN_VALUE;
 
+  /** The latest barrier at which the store restored the key group, or logged all of it. */
+  private long loggedCheckpointId = Long.MIN_VALUE;
+
+  /** The durable checkpoint from whose earlier layout the key group was converted. */
+  private long conversionCheckpointId = Long.MIN_VALUE;
+
+  /** Deltas of a previous owner that no durable checkpoint has, oldest first (D2). */
+  private final List<BlockRun> inheritedRuns = new ArrayList<>(0);
+
   private @Nullable BlockBuilder builder;
   private @Nullable SegmentBuffer deletions;
 
@@ -53,6 +63,10 @@ final class CheckpointChain {
 
   KeyGroup getGroup() {
     return group;
+  }
+
+  long getAdoptionCheckpointId() {
+    return adoptionCheckpointId;
   }
 
   long getBaseCheckpointId() {
@@ -100,8 +114,8 @@ final class CheckpointChain {
    * Returns true if the chain is incomplete, too old, or too large for the key group to be
    * continued with a delta of {@code deltaBytes}.
    */
-  boolean requiresBase(DurableCheckpoints checkpoints, long deltaBytes) {
-    if (missingDeltaCheckpointId > checkpoints.getLatestId()) {
+  boolean requiresBase(SnapshotIds snapshots, long deltaBytes, boolean isLogged) {
+    if (missesDeltaAfter(snapshots.getLatestId()) && !(isLogged && isCompleteInLog())) {
       return true;
     }
     if (durable.baseCheckpointId() < 0) {
@@ -111,14 +125,62 @@ final class CheckpointChain {
       return false; // The memory limit has room for one copy of the key group, not for two (L9).
     }
     int maxAge = MIN_FORCED_BASE_AGE + group.getId() / KEY_GROUPS_PER_AGE % MIN_FORCED_BASE_AGE;
-    return checkpoints.countAfter(durable.baseCheckpointId()) + 1 >= maxAge
+    return snapshots.countAfter(durable.baseCheckpointId()) + 1 >= maxAge
         || durable.deltaBytes() + 2 * deltaBytes > group.getEntryBytes() * 3 / 2;
   }
 
-  /** Returns true if no delta could continue the last stored snapshot, which has this ID. */
-  boolean isIncompleteAfter(long storedCheckpointId) {
-    return missingDeltaCheckpointId > storedCheckpointId
+  /** Returns true if the snapshot after the one with this ID would need a base. */
+  boolean isIncompleteAfter(long snapshotId) {
+    return (missesDeltaAfter(snapshotId) && !isCompleteInLog())
         || (pending == null && durable.equals(ChainSummary.UNUSABLE));
+  }
+
+  boolean missesDeltaAfter(long checkpointId) {
+    return missingDeltaCheckpointId > checkpointId;
+  }
+
+  /** Returns whether an entry of the checkpoint log can be a delta on this durable checkpoint. */
+  boolean canContinueLog(long durableCheckpointId) {
+    return !missesDeltaAfter(durableCheckpointId) && durableCheckpointId > conversionCheckpointId;
+  }
+
+  /** Records that the checkpoint store has the key group as of a barrier, but the history not. */
+  void markStoredAt(long checkpointId) {
+    markDeltaMissing(checkpointId);
+    loggedCheckpointId = checkpointId;
+  }
+
+  void markConverted() {
+    conversionCheckpointId = adoptionCheckpointId;
+  }
+
+  /** Records that the entry of this barrier has a self-contained block. */
+  void recordLoggedBase(long checkpointId) {
+    markStoredAt(checkpointId);
+    durable = new ChainSummary(checkpointId, 0);
+    pending = null;
+  }
+
+  /** Returns whether a snapshot can leave the key group's blocks in the checkpoint log. */
+  private boolean isCompleteInLog() {
+    return missingDeltaCheckpointId == loggedCheckpointId;
+  }
+
+  List<BlockRun> getInheritedRuns() {
+    return inheritedRuns;
+  }
+
+  /** Takes over a reference to {@code run}. */
+  void inheritRun(BlockRun run) {
+    inheritedRuns.add(run);
+  }
+
+  void releaseInheritedRunsUpTo(long checkpointId) {
+    while (!inheritedRuns.isEmpty() && inheritedRuns.getFirst().getCheckpointId() <= checkpointId) {
+      BlockRun run = inheritedRuns.removeFirst();
+      markDeltaMissing(run.getCheckpointId());
+      run.release();
+    }
   }
 
   void markDeltaMissing(long checkpointId) {
@@ -188,11 +250,7 @@ final class CheckpointChain {
     }
   }
 
-  /** Makes the next stored block self-contained. */
-  void invalidateChain() {
-    durable = ChainSummary.UNUSABLE;
-    pending = null;
-  }
+  
 
   /** Continues from {@code checkpointId}, to which the key group has been rolled back. */
   void resetTo(long checkpointId) {

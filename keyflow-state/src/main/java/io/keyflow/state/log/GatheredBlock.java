@@ -10,13 +10,15 @@ import java.util.Objects;
  */
 final class GatheredBlock implements SnapshotBlock {
   private final BlockHeader header;
-  private final List<BlockRun> runs;
+  private final List<BlockRun> earlierRuns;
+  private final BlockRun lastRun;
   private final int sizeBytes;
 
-  /** {@code recordBytes} is the size of the key group's records in all {@code runs}. */
-  GatheredBlock(BlockHeader header, List<BlockRun> runs, long recordBytes) {
+  /** {@code recordBytes} is the size of the key group's records in all runs. */
+  GatheredBlock(BlockHeader header, List<BlockRun> earlierRuns, BlockRun lastRun, long recordBytes) {
     this.header = header;
-    this.runs = runs;
+    this.earlierRuns = earlierRuns;
+    this.lastRun = lastRun;
     this.sizeBytes = Math.toIntExact(header.getSizeBytes() + recordBytes);
   }
 
@@ -51,7 +53,7 @@ final class GatheredBlock implements SnapshotBlock {
           Math.min(end, sliceStart) - blockOffset);
     }
     for (int runIndex = 0; sliceStart < end; runIndex++) {
-      BlockRun run = runs.get(runIndex);
+      BlockRun run = runIndex < earlierRuns.size() ? earlierRuns.get(runIndex) : lastRun;
       int sliceIndex = run.findSlice(header.keyGroup());
       int sliceEnd = sliceStart + (sliceIndex < 0 ? 0 : (int) run.getSliceBytes(sliceIndex));
       int from = Math.max(blockOffset, sliceStart);

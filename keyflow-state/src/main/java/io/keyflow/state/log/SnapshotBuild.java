@@ -1,4 +1,7 @@
 package io.keyflow.state.log;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 import io.keyflow.state.BarrierSnapshot;
 import io.keyflow.state.SnapshotBlock;
@@ -10,7 +13,7 @@ import java.util.List;
 
 /**
  * The snapshot of one barrier while its key groups are encoded. All deltas go to one run and all
- * self-contained blocks to another, which the stored blocks and the changes share.
+ * self-contained blocks to another, which the stored blocks, the logged ones and the changes share.
  *
  * <p>Thread ownership: the store's writer.
  */
@@ -18,35 +21,56 @@ final class SnapshotBuild {
   /** The fixed cost of building a block, as a number of encoded bytes. */
   private static final int BLOCK_COST_BYTES = 512;
 
-  /**
-   * A key group that has a block.
-   *
-   * @param earlierBytes the size of its records in {@link #earlierRuns}
-   */
+  /** A key group that has a block. */
   private record Part(
-      CheckpointChain chain,
-      int entryCount,
-      long earlierBytes,
-      boolean isStoredBase,
-      boolean isSeed) {}
+      CheckpointChain chain, int entryCount, BlockPlan stored, BlockPlan logged, boolean isSeed) {}
+
+  /** The blocks for one destination, and a reference to each earlier run that they read. */
+  private static final class Destination {
+    private final List<SnapshotBlock> blocks = new ArrayList<>();
+    private final Set<BlockRun> earlierRuns = new LinkedHashSet<>();
+    private List<BlockRun> lastRetainedRuns = List.of();
+
+    @SuppressWarnings("ReferenceEquality") // Most key groups share one list.
+    void retainRuns(BlockPlan plan) {
+      if (plan.earlierBytes() > 0 && plan.earlierRuns() != lastRetainedRuns) {
+        lastRetainedRuns = plan.earlierRuns();
+        for (BlockRun run : lastRetainedRuns) {
+          if (earlierRuns.add(run)) {
+            run.retain();
+          }
+        }
+      }
+    }
+
+    RetainedSnapshot finishSnapshot(BlockRun deltaRun, BlockRun baseRun) {
+      var runs = new ArrayList<>(earlierRuns);
+      runs.add(deltaRun);
+      if (blocks.stream().anyMatch(SnapshotBlock::isSelfContained)) {
+        runs.add(baseRun);
+      }
+      var snapshot = new RetainedSnapshot(blocks, runs);
+      releaseRuns();
+      return snapshot;
+    }
+
+    void releaseRuns() {
+      earlierRuns.forEach(BlockRun::release);
+    }
+  }
 
   private final SnapshotRequest request;
-  private final List<BlockRun> earlierRuns;
+  private final Destination stored = new Destination();
+  private final Destination logged = new Destination();
   private final List<Part> parts;
   private final List<CheckpointChain> encodedChains;
   private final BlockRun.Builder deltas;
   private final BlockRun.Builder bases;
   private int nextChainIndex;
 
-  /**
-   * Creates a snapshot without key groups.
-   *
-   * @param earlierRuns the deltas that precede this barrier's in a stored delta; the build releases
-   *     them
-   */
-  SnapshotBuild(SnapshotRequest request, List<BlockRun> earlierRuns, int maxKeyGroupCount) {
+  /** Creates a snapshot without key groups. */
+  SnapshotBuild(SnapshotRequest request, int maxKeyGroupCount) {
     this.request = request;
-    this.earlierRuns = earlierRuns;
     parts = new ArrayList<>(maxKeyGroupCount);
     encodedChains = new ArrayList<>(maxKeyGroupCount);
     deltas = new BlockRun.Builder(maxKeyGroupCount);
@@ -59,24 +83,27 @@ final class SnapshotBuild {
   }
 
   /** Marks the barrier in a key group. The calls must be in ascending key group order. */
-  void addKeyGroup(CheckpointChain chain, long earlierBytes, boolean isStoredBase) {
+  void addKeyGroup(CheckpointChain chain, BlockPlan storedPlan, BlockPlan loggedPlan) {
     chain.getGroup().recordBarrier();
     boolean isChanged = chain.estimateChangedBytes() > 0;
     boolean isSeed =
         request.needsChanges() && request.seedKeyGroups().get(chain.getGroup().getId());
-    if (isChanged || isSeed || isStoredBase) {
+    boolean hasBase = storedPlan.isBase() || loggedPlan.isBase();
+    if (isChanged || isSeed || hasBase) {
       // Only an abort of this checkpoint would need that delta, and the next base replaces it then.
-      boolean omitsDelta = isStoredBase && !request.needsChanges();
+      boolean omitsDelta =
+          (request.isLogged() ? loggedPlan : storedPlan).isBase() && !request.needsChanges();
       if (isChanged && omitsDelta) {
         chain.markDeltaMissing(request.checkpointId());
       }
-      chain.startBlock(isChanged && !omitsDelta, isSeed || isStoredBase);
+      chain.startBlock(isChanged && !omitsDelta, isSeed || hasBase);
       encodedChains.add(chain);
-    } else if (earlierBytes == 0) {
+    } else if (storedPlan.earlierBytes() + loggedPlan.earlierBytes() == 0) {
       return;
     }
-    parts.add(
-        new Part(chain, chain.getGroup().getEntryCount(), earlierBytes, isStoredBase, isSeed));
+    stored.retainRuns(storedPlan);
+    logged.retainRuns(loggedPlan);
+    parts.add(new Part(chain, chain.getGroup().getEntryCount(), storedPlan, loggedPlan, isSeed));
   }
 
   /** Encodes about {@code budgetBytes}, and returns true if more remains. */
@@ -104,12 +131,7 @@ final class SnapshotBuild {
     BlockRun deltaRun = deltas.build(request.checkpointId());
     BlockRun baseRun = bases.build(request.checkpointId());
     history.addRun(deltaRun);
-    var intervalRuns = new ArrayList<>(earlierRuns);
-    intervalRuns.add(deltaRun);
-    List<BlockRun> deltaRuns = List.of(deltaRun);
-    List<BlockRun> baseRuns = List.of(baseRun);
-    var storedBlocks = new ArrayList<SnapshotBlock>();
-    var changedBlocks = new ArrayList<SnapshotBlock>(encodedChains.size());
+    var changes = new Destination();
     int deltaIndex = 0;
     for (Part part : parts) {
       int keyGroup = part.chain.getGroup().getId();
@@ -117,30 +139,30 @@ final class SnapshotBuild {
           deltaIndex < deltaRun.getSliceCount() && deltaRun.getKeyGroup(deltaIndex) == keyGroup;
       long deltaBytes = hasDelta ? deltaRun.getSliceBytes(deltaIndex++) : 0;
       if (request.needsChanges() && hasDelta) {
-        changedBlocks.add(createBlock(part, false, deltaRuns, deltaBytes));
+        changes.blocks.add(createDelta(part, List.of(), deltaRun, deltaBytes));
       }
       if (part.isSeed) {
         part.chain.recordSeed(baseRun);
-        changedBlocks.add(createBlock(part, true, baseRuns, baseRun.getKeyGroupBytes(keyGroup)));
+        changes.blocks.add(createBase(part, baseRun));
       }
-      long intervalBytes = part.earlierBytes + deltaBytes;
-      if (part.isStoredBase || (request.isUploaded() && intervalBytes > 0)) {
-        SnapshotBlock block =
-            part.isStoredBase
-                ? createBlock(part, true, baseRuns, baseRun.getKeyGroupBytes(keyGroup))
-                : createBlock(part, false, intervalRuns, intervalBytes);
-        part.chain.setPendingBlock(request.checkpointId(), part.isStoredBase, block.getSizeBytes());
-        storedBlocks.add(block);
+      SnapshotBlock loggedBlock = createBlock(part, part.logged, deltaRun, deltaBytes, baseRun);
+      if (loggedBlock != null) {
+        logged.blocks.add(loggedBlock);
+      }
+      SnapshotBlock block = createBlock(part, part.stored, deltaRun, deltaBytes, baseRun);
+      if (block != null) {
+        part.chain.setPendingBlock(
+            request.checkpointId(), block.isSelfContained(), block.getSizeBytes());
+        stored.blocks.add(block);
       }
     }
-    var allRuns = new ArrayList<>(intervalRuns);
-    allRuns.add(baseRun);
-    boolean hasSeeds = changedBlocks.stream().anyMatch(SnapshotBlock::isSelfContained);
     var snapshot =
         new BarrierSnapshot(
-            new RetainedSnapshot(storedBlocks, allRuns),
-            new RetainedSnapshot(changedBlocks, hasSeeds ? List.of(deltaRun, baseRun) : deltaRuns));
-    allRuns.forEach(BlockRun::release);
+            stored.finishSnapshot(deltaRun, baseRun),
+            logged.finishSnapshot(deltaRun, baseRun),
+            changes.finishSnapshot(deltaRun, baseRun));
+    deltaRun.release();
+    baseRun.release();
     return snapshot;
   }
 
@@ -149,7 +171,8 @@ final class SnapshotBuild {
     encodedChains.forEach(CheckpointChain::discardBlock);
     deltas.discardRecords();
     bases.discardRecords();
-    earlierRuns.forEach(BlockRun::release);
+    stored.releaseRuns();
+    logged.releaseRuns();
   }
 
   /** Returns false if the next key group has more than a small delta. */
@@ -173,9 +196,35 @@ final class SnapshotBuild {
         + (long) nextChainIndex * BLOCK_COST_BYTES;
   }
 
-  private static SnapshotBlock createBlock(
-      Part part, boolean isSelfContained, List<BlockRun> runs, long recordBytes) {
-    var header = new BlockHeader(part.chain.getGroup().getId(), isSelfContained, part.entryCount);
-    return new GatheredBlock(header, runs, recordBytes);
+  private static @Nullable SnapshotBlock createBlock(
+      Part part, BlockPlan plan, BlockRun deltaRun, long deltaBytes, BlockRun baseRun) {
+    long intervalBytes = plan.earlierBytes() + deltaBytes;
+    return switch (plan.kind()) {
+      case NONE -> null;
+      case BASE -> createBase(part, baseRun);
+      case DELTA ->
+          intervalBytes == 0
+              ? null
+              : createDelta(
+                  part,
+                  plan.earlierBytes() == 0 ? List.of() : plan.earlierRuns(),
+                  deltaRun,
+                  intervalBytes);
+    };
+  }
+
+  private static SnapshotBlock createBase(Part part, BlockRun baseRun) {
+    int keyGroup = part.chain.getGroup().getId();
+    return new GatheredBlock(
+        new BlockHeader(keyGroup, true, part.entryCount),
+        List.of(),
+        baseRun,
+        baseRun.getKeyGroupBytes(keyGroup));
+  }
+
+  private static SnapshotBlock createDelta(
+      Part part, List<BlockRun> earlierRuns, BlockRun deltaRun, long recordBytes) {
+    var header = new BlockHeader(part.chain.getGroup().getId(), false, part.entryCount);
+    return new GatheredBlock(header, earlierRuns, deltaRun, recordBytes);
   }
 }

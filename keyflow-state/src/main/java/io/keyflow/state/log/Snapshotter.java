@@ -1,4 +1,5 @@
 package io.keyflow.state.log;
+import java.util.function.Function;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Takes the snapshots of one store. A barrier only marks the key groups; their blocks are then
  * built in short steps between batches of events.
  *
- * <p>Invariant (K3): a stored delta holds the key group's deltas of every barrier since the durable
- * checkpoint. If one of them is missing, the block is self-contained.
+ * <p>Invariant (K3): a logged delta holds the key group's deltas of every barrier since the durable
+ * checkpoint, and a stored one those since the latest snapshot. If one of them is missing, the block
+ * is self-contained, or the snapshot leaves the key group's blocks in the checkpoint log.
  *
  * <p>Thread ownership: the store's writer, which finishes or discards a snapshot before it starts
  * another or rolls back.
@@ -32,13 +34,15 @@ public final class Snapshotter {
   private final Prefetcher prefetcher;
   private final ChangedEntries changedEntries;
   private final ChangeHistory history = new ChangeHistory();
-  private final DurableCheckpoints durableCheckpoints = new DurableCheckpoints();
+  private final SnapshotIds snapshots = new SnapshotIds();
   private @Nullable CheckpointChain[] chainsByKeyGroup = new CheckpointChain[0];
   private @Nullable RunningSnapshot running;
   private long historyLimitBytes;
 
-  /** The last stored snapshot, while its checkpoint can still become durable. */
-  private long pendingCheckpointId = DurableCheckpoints.NONE;
+  private long durableCheckpointId = SnapshotIds.NONE;
+
+  /** The request of the last stored snapshot, while that can still complete. */
+  private @Nullable SnapshotRequest pendingSnapshot;
 
   public Snapshotter(TableSchema schema, long historyLimitBytes) {
     prefetcher = new Prefetcher(schema);
@@ -53,7 +57,7 @@ public final class Snapshotter {
 
   /** See {@link io.keyflow.state.StateStatistics#unstoredBytes}. */
   public long estimateUnstoredBytes() {
-    long storedCheckpointId = Math.max(pendingCheckpointId, durableCheckpoints.getLatestId());
+    long storedCheckpointId = pendingSnapshot == null ? snapshots.getLatestId() : pendingSnapshot.checkpointId();
     long sizeBytes = history.sumBytesAfter(storedCheckpointId);
     for (CheckpointChain chain : chainsByKeyGroup) {
       if (chain != null && chain.isIncompleteAfter(storedCheckpointId) && !chain.isRetired()) {
@@ -63,17 +67,32 @@ public final class Snapshotter {
     return sizeBytes;
   }
 
-  /** Adds a key group as of {@code checkpointId}, whose blocks {@code summary} describes. */
-  public void addKeyGroup(KeyGroup group, ChainSummary summary, long checkpointId) {
+  /**
+   * Adds a key group as of {@code checkpointId}, whose blocks {@code summary} describes.
+   *
+   * @param deltas those that led to {@code checkpointId}, if the key group was a backup copy
+   * @param isConverted whether its stored blocks have another layout
+   */
+  public void addKeyGroup(
+      KeyGroup group, ChainSummary summary, CopyDeltas deltas, boolean isConverted, long checkpointId) {
     if (group.getId() >= chainsByKeyGroup.length) {
       chainsByKeyGroup =
           Arrays.copyOf(chainsByKeyGroup, 2 * Integer.highestOneBit(group.getId() | 1));
     }
-    boolean isDurable = checkpointId == durableCheckpoints.getLatestId();
-    chainsByKeyGroup[group.getId()] =
-        new CheckpointChain(group, isDurable ? summary : ChainSummary.UNUSABLE, checkpointId);
-    if (isDurable && summary.baseCheckpointId() >= 0) {
-      durableCheckpoints.addId(summary.baseCheckpointId());
+    boolean isRestored = checkpointId == durableCheckpointId && !summary.equals(ChainSummary.UNUSABLE);
+    var chain = new CheckpointChain(group, isRestored ? summary : ChainSummary.UNUSABLE, checkpointId);
+    chainsByKeyGroup[group.getId()] = chain;
+    if (isRestored) {
+      chain.markStoredAt(checkpointId);
+      if (summary.baseCheckpointId() >= 0) {
+        snapshots.addId(summary.baseCheckpointId());
+      }
+    } else {
+      deltas.transferTo(chain);
+      chain.releaseInheritedRunsUpTo(durableCheckpointId);
+    }
+    if (isConverted) {
+      chain.markConverted();
     }
   }
 
@@ -83,6 +102,7 @@ public final class Snapshotter {
       continueSnapshot(Long.MAX_VALUE);
     }
     getChain(group).discardChanges();
+    getChain(group).releaseInheritedRunsUpTo(Long.MAX_VALUE);
     chainsByKeyGroup[group.getId()] = null;
   }
 
@@ -96,35 +116,57 @@ public final class Snapshotter {
     return getChain(group).existedAt(checkpointId);
   }
 
-  /**
-   * Starts a snapshot. An uploaded one is full, whatever the mode, unless its base is the latest
-   * durable checkpoint.
-   */
+  /** Starts a snapshot. Its blocks are self-contained unless their base is the latest one known. */
   public void startSnapshot(SnapshotRequest request, Consumer<BarrierSnapshot> receiver) {
     List<CheckpointChain> chains = listChains();
-    if (request.isUploaded()) {
+    if (request.isStored()) {
       chains.forEach(CheckpointChain::discardPendingBlock);
-      pendingCheckpointId = request.checkpointId();
+      pendingSnapshot = request;
     }
     chains.removeIf(CheckpointChain::isRetired);
-    SnapshotBuild build;
-    if (!request.isUploaded()
-        || request.mode() == SnapshotMode.FULL
-        || request.baseCheckpointId() != durableCheckpoints.getLatestId()) {
-      build = new SnapshotBuild(request, List.of(), chains.size());
-      for (CheckpointChain chain : chains) {
-        build.addKeyGroup(chain, 0, request.isUploaded());
+    Function<CheckpointChain, BlockPlan> storedPlans = planStoredBlocks(request, chains);
+    Function<CheckpointChain, BlockPlan> loggedPlans = planLoggedBlocks(request);
+    var build = new SnapshotBuild(request, chains.size());
+    for (CheckpointChain chain : chains) {
+      BlockPlan logged = loggedPlans.apply(chain);
+      if (logged.isBase()) {
+        chain.recordLoggedBase(request.checkpointId());
       }
-    } else {
-      build = new SnapshotBuild(request, history.retainRuns(), chains.size());
-      long[] earlierBytes = history.sumBytesByKeyGroup(chainsByKeyGroup.length);
-      Set<CheckpointChain> newBases =
-          BaseSelector.selectNewBases(chains, earlierBytes, durableCheckpoints);
-      for (CheckpointChain chain : chains) {
-        build.addKeyGroup(chain, earlierBytes[chain.getGroup().getId()], newBases.contains(chain));
-      }
+      build.addKeyGroup(chain, logged.isBase() ? BlockPlan.NONE : storedPlans.apply(chain), logged);
     }
     running = new RunningSnapshot(build, receiver);
+  }
+
+  private Function<CheckpointChain, BlockPlan> planStoredBlocks(
+      SnapshotRequest request, List<CheckpointChain> chains) {
+    long baseId = request.snapshotBaseId();
+    if (!request.isStored()) {
+      return _ -> BlockPlan.NONE;
+    }
+    if (request.mode() == SnapshotMode.FULL || baseId != snapshots.getLatestId()) {
+      return _ -> BlockPlan.BASE;
+    }
+    var interval = new DeltaInterval(history, baseId, chainsByKeyGroup.length);
+    Set<CheckpointChain> newBases =
+        BaseSelector.selectNewBases(chains, interval, snapshots, request.isLogged());
+    return chain -> {
+      if (newBases.contains(chain)) {
+        return BlockPlan.BASE;
+      }
+      return chain.missesDeltaAfter(baseId) ? BlockPlan.NONE : interval.planDelta(chain);
+    };
+  }
+
+  private Function<CheckpointChain, BlockPlan> planLoggedBlocks(SnapshotRequest request) {
+    long baseId = request.baseCheckpointId();
+    if (!request.isLogged()) {
+      return _ -> BlockPlan.NONE;
+    }
+    var interval = new DeltaInterval(history, baseId, chainsByKeyGroup.length);
+    return chain ->
+        baseId == durableCheckpointId && chain.canContinueLog(baseId)
+            ? interval.planDelta(chain)
+            : BlockPlan.BASE;
   }
 
   /**
@@ -160,28 +202,60 @@ public final class Snapshotter {
     }
   }
 
-  /**
-   * Makes a durable checkpoint the base of later stored deltas, unless a later one is known. Only
-   * the last stored snapshot can be continued; after any other, all blocks are self-contained.
-   */
+  /** Makes a durable checkpoint the base of later logged deltas, unless a later one is known. */
   public void completeCheckpoint(long checkpointId) {
-    if (checkpointId > durableCheckpoints.getLatestId()) {
-      setDurableCheckpoint(checkpointId);
+    if (checkpointId <= durableCheckpointId) {
+      return;
+    }
+    durableCheckpointId = checkpointId;
+    listChains().forEach(chain -> chain.releaseInheritedRunsUpTo(checkpointId));
+    if (pendingSnapshot != null
+        && pendingSnapshot.checkpointId() == checkpointId
+        && !pendingSnapshot.isLogged()) {
+      completeSnapshot(checkpointId);
     }
   }
 
+  /** Makes a snapshot the base of later stored deltas, unless a later one is known. */
+  public void completeSnapshot(long checkpointId) {
+    if (checkpointId <= snapshots.getLatestId()) {
+      return;
+    }
+    if (running != null && running.build.getCheckpointId() <= checkpointId) {
+      continueSnapshot(Long.MAX_VALUE);
+    }
+    if (pendingSnapshot != null && pendingSnapshot.checkpointId() <= checkpointId) {
+      listChains()
+          .forEach(
+              pendingSnapshot.checkpointId() == checkpointId
+                  ? CheckpointChain::completePendingBlock
+                  : CheckpointChain::discardPendingBlock);
+      pendingSnapshot = null;
+    }
+    snapshots.setLatestId(checkpointId);
+    history.discardUpTo(checkpointId);
+  }
+
   /** Continues from {@code checkpointId}, to which every key group has been rolled back. */
-  public void resetTo(long checkpointId, long durableCheckpointId) {
-    if (durableCheckpointId != durableCheckpoints.getLatestId()) {
-      setDurableCheckpoint(durableCheckpointId);
-    }
-    history.discardAfter(checkpointId);
+  public void resetTo(long checkpointId, long newDurableId) {
     List<CheckpointChain> chains = listChains();
-    chains.forEach(chain -> chain.resetTo(checkpointId));
-    if (pendingCheckpointId > checkpointId) {
-      chains.forEach(CheckpointChain::discardPendingBlock);
-      pendingCheckpointId = DurableCheckpoints.NONE;
+    if (newDurableId < durableCheckpointId) {
+      interruptChains(durableCheckpointId);
+      durableCheckpointId = newDurableId;
+      snapshots.clear();
     }
+    completeCheckpoint(newDurableId);
+    history.discardAfter(checkpointId);
+    chains.forEach(chain -> chain.resetTo(checkpointId));
+    if (pendingSnapshot != null && pendingSnapshot.checkpointId() > checkpointId) {
+      chains.forEach(CheckpointChain::discardPendingBlock);
+      pendingSnapshot = null;
+    }
+  }
+
+  /** Makes each block self-contained whose base precedes {@code checkpointId}. */
+  public void interruptChains(long checkpointId) {
+    listChains().forEach(chain -> chain.markDeltaMissing(checkpointId));
   }
 
   /** Frees the deltas of all barriers. The store must have no key group. */
@@ -203,19 +277,7 @@ public final class Snapshotter {
     getChain(group).captureEntry(entry);
   }
 
-  private void setDurableCheckpoint(long checkpointId) {
-    if (running != null && running.build.getCheckpointId() <= checkpointId) {
-      continueSnapshot(Long.MAX_VALUE);
-    }
-    listChains()
-        .forEach(
-            checkpointId == pendingCheckpointId
-                ? CheckpointChain::completePendingBlock
-                : CheckpointChain::invalidateChain);
-    pendingCheckpointId = DurableCheckpoints.NONE;
-    durableCheckpoints.setLatestId(checkpointId);
-    history.discardUpTo(checkpointId);
-  }
+  
 
   private void markDeltasMissing(BlockRun run) {
     for (int index = 0; index < run.getSliceCount(); index++) {

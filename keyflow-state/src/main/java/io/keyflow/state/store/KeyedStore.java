@@ -265,6 +265,9 @@ public final class KeyedStore implements AutoCloseable {
     if (request.isUploaded()) {
       completeCheckpoint(request.baseCheckpointId());
     }
+    if (request.isStored()) {
+      completeSnapshot(request.snapshotBaseId());
+    }
     startInterval(request.checkpointId());
     snapshotter.startSnapshot(request, receiver);
   }
@@ -282,12 +285,20 @@ public final class KeyedStore implements AutoCloseable {
   }
 
   /**
-   * Makes a durable checkpoint the base of later stored deltas, and frees what a rollback to an
+   * Makes a durable checkpoint the base of later logged deltas, and frees what a rollback to an
    * earlier one needs. Later barriers and rollbacks may have passed since its snapshot.
    */
   public void completeCheckpoint(long durableCheckpointId) {
+    if (durableCheckpointId > lastCheckpointId) {
+      snapshotter.interruptChains(durableCheckpointId + 1); // This store has no part in it.
+    }
     snapshotter.completeCheckpoint(durableCheckpointId);
     undoLog.discardBefore(durableCheckpointId);
+  }
+
+  /** Makes a snapshot the base of later stored deltas, and frees the deltas that it contains. */
+  public void completeSnapshot(long checkpointId) {
+    snapshotter.completeSnapshot(checkpointId);
   }
 
   /**
@@ -340,14 +351,16 @@ public final class KeyedStore implements AutoCloseable {
       // Those records would be applied to the new contents.
       undoLog.clear();
     }
-    snapshotter.addKeyGroup(group, restored.getChain(), lastCheckpointId);
+    snapshotter.addKeyGroup(
+        group, restored.getChain(), restored.getCopyDeltas(), restored.isConverted(), lastCheckpointId);
     timerIndex.updateKeyGroup(group);
     directory.addGroup(group);
     watches.recordAdoption(group.getId());
   }
 
   /**
-   * Takes over a backup or a handed-over key group. Its next stored block is self-contained (K3).
+   * Takes over a backup or a handed-over key group. Its block in the next snapshot is
+   * self-contained (K3). The checkpoint log continues with the deltas that its loader has kept (D2).
    *
    * @param checkpointId the checkpoint that {@code copy} holds, which must be that of the store's
    *     last barrier or rollback

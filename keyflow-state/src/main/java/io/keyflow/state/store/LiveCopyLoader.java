@@ -1,4 +1,6 @@
 package io.keyflow.state.store;
+import io.keyflow.state.log.CopyDeltas;
+import io.keyflow.state.log.DeltaRecorder;
 
 import io.keyflow.state.CopyLoader;
 import io.keyflow.state.DetachedKeyGroup;
@@ -14,6 +16,7 @@ import java.util.List;
  */
 final class LiveCopyLoader implements CopyLoader {
   private final StoreFactory factory;
+  private final DeltaRecorder recorder = new DeltaRecorder();
 
   LiveCopyLoader(StoreFactory factory) {
     this.factory = factory;
@@ -30,11 +33,20 @@ final class LiveCopyLoader implements CopyLoader {
   public void applyBlocks(
       long checkpointId, List<DetachedKeyGroup> copies, InputStream blocks, int[] sizesBytes) {
     var groups = new KeyGroup[copies.size()];
+    var deltas = new CopyDeltas[groups.length];
     for (int index = 0; index < groups.length; index++) {
-      groups[index] = ((RestoredKeyGroup) copies.get(index)).getGroup();
+      var copy = (RestoredKeyGroup) copies.get(index);
+      groups[index] = copy.getGroup();
+      deltas[index] = copy.getCopyDeltas();
     }
     BlockLoader loader = factory.takeLoader();
-    loader.applyBlocks(checkpointId, groups, blocks, sizesBytes);
+    recorder.recordBlocks(
+        checkpointId,
+        groups,
+        deltas,
+        blocks,
+        sizesBytes,
+        input -> loader.applyBlocks(checkpointId, groups, input, sizesBytes));
     factory.returnLoader(loader);
     for (KeyGroup group : groups) {
       Compaction.compactAfterLoad(group);
@@ -49,5 +61,10 @@ final class LiveCopyLoader implements CopyLoader {
     }
     long relocationLimit = ResidentReserve.INSTANCE.getRelocationLimit();
     return relocationLimit == Long.MAX_VALUE ? 0 : group.relocateMemory(relocationLimit);
+  }
+
+  @Override
+  public void releaseDeltasUpTo(long checkpointId) {
+    recorder.releaseDeltasUpTo(checkpointId);
   }
 }

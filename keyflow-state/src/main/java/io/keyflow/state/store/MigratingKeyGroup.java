@@ -17,7 +17,7 @@ final class MigratingKeyGroup implements DetachedKeyGroup {
     this.stored = stored;
     this.converted = converted;
     this.migration = migration;
-    converted.requireNewBase();
+    converted.markConverted();
   }
 
   @Override

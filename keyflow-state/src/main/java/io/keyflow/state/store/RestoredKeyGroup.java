@@ -1,4 +1,5 @@
 package io.keyflow.state.store;
+import io.keyflow.state.log.CopyDeltas;
 
 import io.keyflow.state.DetachedKeyGroup;
 import io.keyflow.state.log.BlockLoader;
@@ -12,6 +13,8 @@ final class RestoredKeyGroup implements DetachedKeyGroup {
   private final StoreFactory factory;
   private final KeyGroup group;
   private ChainSummary chain = ChainSummary.EMPTY;
+  private CopyDeltas copyDeltas = new CopyDeltas();
+  private boolean isConverted;
   private boolean ownsGroup = true;
 
   RestoredKeyGroup(StoreFactory factory, int keyGroup) {
@@ -30,6 +33,7 @@ final class RestoredKeyGroup implements DetachedKeyGroup {
     boolean isSelfContained =
         loader.applyBlocks(checkpointId, new KeyGroup[] {getGroup()}, block, new int[] {sizeBytes});
     chain = chain.withBlock(checkpointId, isSelfContained, sizeBytes);
+    copyDeltas = new CopyDeltas();
     factory.returnLoader(loader);
     Compaction.compactAfterLoad(group);
   }
@@ -59,6 +63,20 @@ final class RestoredKeyGroup implements DetachedKeyGroup {
 
   void requireNewBase() {
     chain = ChainSummary.UNUSABLE;
+  }
+
+  /** Records that the stored blocks have another layout, so that no delta can follow them. */
+  void markConverted() {
+    requireNewBase();
+    isConverted = true;
+  }
+
+  boolean isConverted() {
+    return isConverted;
+  }
+
+  CopyDeltas getCopyDeltas() {
+    return copyDeltas;
   }
 
   ChainSummary getChain() {

@@ -50,9 +50,9 @@ final class BackupLog {
    * Returns the copies of the key groups that are seeded at a checkpoint. The caller must adopt or
    * close them.
    */
-  Map<Integer, DetachedKeyGroup> loadCopies(StoreFactory factory, long checkpointId) {
+  Map<Integer, DetachedKeyGroup> loadCopies(CopyLoader loader, long checkpointId) {
     long gapId = gapCheckpointIds.headSet(checkpointId, true).last();
-    CopyLoader loader = factory.createCopyLoader();
+    
     var copies = new HashMap<Integer, DetachedKeyGroup>();
     blocks.stream()
         .filter(block -> block.checkpointId() > gapId && block.checkpointId() <= checkpointId)

@@ -1,4 +1,6 @@
 package io.keyflow.state.store;
+import io.keyflow.state.CopyLoader;
+import org.jspecify.annotations.Nullable;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +33,7 @@ final class RandomHistory implements AutoCloseable {
   private final int keyGroupCount;
   private final boolean hasLogLimit;
   private final boolean interleavesSnapshotSteps;
+  private final boolean hasCheckpointLog;
   private final List<TestStore> stores;
   private final TestStore[] owners;
   private final RandomEvents events;
@@ -43,6 +46,18 @@ final class RandomHistory implements AutoCloseable {
   private final List<Block> durableBlocks = new ArrayList<>();
   private final List<Block> pendingBlocks = new ArrayList<>();
 
+  /** The blocks of a snapshot that compacts the checkpoint log. */
+  private final List<Block> compactionBlocks = new ArrayList<>();
+
+  private final List<Block> entryBlocks = new ArrayList<>();
+  private final List<CopyLoader> loaders = new ArrayList<>();
+
+  /** The durable blocks at the barrier of the compaction, once that is durable. */
+  private @Nullable List<Block> compactedBlocks;
+
+  private long compactionId = NONE;
+  private long snapshotId;
+  private boolean isPendingLogged;
   private long lastCheckpointId;
   private long pendingCheckpointId = NONE;
   private boolean isHandoffPending;
@@ -63,16 +78,24 @@ final class RandomHistory implements AutoCloseable {
       getOther(owners[keyGroup]).store.dropKeyGroup(keyGroup);
       holdings.add(new Holding(owners[keyGroup], keyGroup, 0, Long.MAX_VALUE));
     }
+    hasCheckpointLog = random.nextInt(4) > 0;
     events = new RandomEvents(stores, keyGroup -> owners[keyGroup], random);
     recordBarrier();
   }
 
   void runStep() {
-    switch (random.nextInt(22)) {
-      case 0, 1, 2, 3 -> passBarrier(SnapshotMode.NONE);
+    switch (random.nextInt(hasCheckpointLog ? 29 : 22)) {
+      case 0, 1, 2, 3 -> passBarrier(SnapshotMode.NONE, false);
+      case 22, 23, 24 -> {
+        if (!isHandoffPending) {
+          passBarrier(SnapshotMode.NONE, true);
+        }
+      }
+      case 25, 26 -> completeCheckpoint();
+      case 27, 28 -> completeCompaction();
       case 4, 5 -> {
         if (!isHandoffPending) {
-          passBarrier(random.nextInt(10) == 0 ? SnapshotMode.FULL : SnapshotMode.INCREMENTAL);
+          passBarrier(random.nextInt(10) == 0 ? SnapshotMode.FULL : SnapshotMode.INCREMENTAL, hasCheckpointLog && random.nextInt(6) > 0);
         }
       }
       case 6, 7 -> completeCheckpoint();
@@ -101,6 +124,7 @@ final class RandomHistory implements AutoCloseable {
   @Override
   public void close() {
     stores.forEach(TestStore::close);
+    loaders.forEach(loader -> loader.releaseDeltasUpTo(Long.MAX_VALUE));
   }
 
   private void applyEvents(int eventCount) {
@@ -112,7 +136,7 @@ final class RandomHistory implements AutoCloseable {
     }
   }
 
-  private void passBarrier(SnapshotMode mode) {
+  private void passBarrier(SnapshotMode mode, boolean isLogged) {
 
     finishSnapshots();
     lastCheckpointId += 1 + random.nextInt(3); // The IDs between are skipped barriers.
@@ -120,10 +144,16 @@ final class RandomHistory implements AutoCloseable {
     IntStream.range(0, keyGroupCount).filter(_ -> random.nextInt(4) == 0).forEach(seeds::set);
     var request =
         new SnapshotRequest(
-            lastCheckpointId, barriers.firstKey(), mode, random.nextInt(12) > 0, seeds);
+            lastCheckpointId, barriers.firstKey(), isLogged, snapshotId, mode, random.nextInt(12) > 0, seeds);
     if (request.isUploaded()) {
       pendingCheckpointId = lastCheckpointId;
       pendingBlocks.clear();
+      isPendingLogged = isLogged;
+    }
+    if (request.isStored()) {
+      compactionId = isLogged ? lastCheckpointId : NONE;
+      compactionBlocks.clear();
+      compactedBlocks = null;
     }
     if (!request.needsChanges()) {
       backup.addGap(lastCheckpointId);
@@ -144,11 +174,14 @@ final class RandomHistory implements AutoCloseable {
       SnapshotRequest request, List<Integer> expectedSeeds, BarrierSnapshot snapshot) {
     List<Block> stored = TestStore.takeBlocks(request.checkpointId(), snapshot.stored());
     List<Block> changes = TestStore.takeBlocks(request.checkpointId(), snapshot.changes());
-    assertThat(stored.isEmpty() || request.isUploaded()).isTrue();
+    List<Block> logged = TestStore.takeBlocks(request.checkpointId(), snapshot.logged());
+    assertThat(stored.isEmpty() || request.isStored()).isTrue();
+    assertThat(logged.isEmpty() || request.isLogged()).isTrue();
     assertThat(changes.isEmpty() || request.needsChanges()).isTrue();
     assertThat(changes.stream().filter(Block::isSelfContained).map(Block::keyGroup).toList())
         .isEqualTo(expectedSeeds);
-    pendingBlocks.addAll(stored);
+    pendingBlocks.addAll(logged);
+    (request.isLogged() ? compactionBlocks : pendingBlocks).addAll(stored);
     backup.addBlocks(changes);
   }
 
@@ -164,9 +197,15 @@ final class RandomHistory implements AutoCloseable {
     if (pendingCheckpointId == barriers.lastKey()) {
       finishSnapshots();
     }
-    for (Block block : pendingBlocks) {
-      durableBlocks.removeIf(old -> block.isSelfContained() && old.keyGroup() == block.keyGroup());
-      durableBlocks.add(block);
+    if (isPendingLogged) {
+      addBlocks(durableBlocks, pendingBlocks, Long.MAX_VALUE);
+      entryBlocks.addAll(pendingBlocks);
+    } else {
+      addBlocks(durableBlocks, pendingBlocks, snapshotId);
+      snapshotId = pendingCheckpointId;
+    }
+    if (pendingCheckpointId == compactionId) {
+      compactedBlocks = new ArrayList<>(durableBlocks);
     }
     barriers.headMap(pendingCheckpointId).clear();
     for (TestStore test : stores) {
@@ -178,6 +217,42 @@ final class RandomHistory implements AutoCloseable {
     holdings.removeIf(holding -> holding.lastId != Long.MAX_VALUE);
     pendingCheckpointId = NONE;
     isHandoffPending = false;
+    loaders.stream()
+        .filter(_ -> random.nextBoolean())
+        .forEach(loader -> loader.releaseDeltasUpTo(barriers.firstKey()));
+    verifyDurableBlocks();
+  }
+
+  /** A store that is not told learns of it from the next snapshot. */
+  private void completeCompaction() {
+    if (compactedBlocks == null) {
+      return;
+    }
+    addBlocks(compactedBlocks, compactionBlocks, snapshotId);
+    snapshotId = compactionId;
+    entryBlocks.removeIf(block -> block.checkpointId() <= snapshotId);
+    addBlocks(compactedBlocks, entryBlocks, Long.MAX_VALUE);
+    durableBlocks.clear();
+    durableBlocks.addAll(compactedBlocks);
+    compactedBlocks = null;
+    stores.stream()
+        .filter(_ -> random.nextBoolean())
+        .forEach(test -> test.store.completeSnapshot(snapshotId));
+    verifyDurableBlocks();
+  }
+
+  /** A delta replaces its key group's blocks after {@code baseId}, and a base all of them. */
+  private static void addBlocks(List<Block> chains, List<Block> blocks, long baseId) {
+    for (Block block : blocks) {
+      chains.removeIf(
+          old ->
+              old.keyGroup() == block.keyGroup()
+                  && (block.isSelfContained() || old.checkpointId() > baseId));
+      chains.add(block);
+    }
+  }
+
+  private void verifyDurableBlocks() {
     var factory = new StoreFactory(TestStore.LAYOUT, random.nextLong());
     for (int keyGroup = 0; keyGroup < keyGroupCount; keyGroup++) {
       verifyKeyGroup(
@@ -244,7 +319,7 @@ final class RandomHistory implements AutoCloseable {
     if (isHandoffPending) {
       return;
     }
-    passBarrier(SnapshotMode.INCREMENTAL);
+    passBarrier(hasCheckpointLog ? SnapshotMode.NONE : SnapshotMode.INCREMENTAL, hasCheckpointLog);
     int[] moving =
         backup.listSeededKeyGroups(lastCheckpointId).filter(_ -> random.nextBoolean()).toArray();
     for (int keyGroup : moving) {
@@ -272,7 +347,12 @@ final class RandomHistory implements AutoCloseable {
 
   private Map<TestStore, Map<Integer, DetachedKeyGroup>> loadCopies(long checkpointId) {
     Map<TestStore, Map<Integer, DetachedKeyGroup>> copies = new HashMap<>();
-    stores.forEach(test -> copies.put(test, backup.loadCopies(test.factory, checkpointId)));
+    for (TestStore test : stores) {
+      CopyLoader loader = test.factory.createCopyLoader();
+      loader.releaseDeltasUpTo(barriers.firstKey() + random.nextInt(-4, 2));
+      loaders.add(loader);
+      copies.put(test, backup.loadCopies(loader, checkpointId));
+    }
     return copies;
   }
 
@@ -280,7 +360,7 @@ final class RandomHistory implements AutoCloseable {
     finishSnapshots();
     var factory = new StoreFactory(TestStore.LAYOUT, random.nextLong());
     backup
-        .loadCopies(factory, barriers.lastKey())
+        .loadCopies(factory.createCopyLoader(), barriers.lastKey())
         .values()
         .forEach(copy -> verifyKeyGroup(factory, copy, barriers.lastEntry().getValue().model));
   }

@@ -3,13 +3,13 @@ package io.keyflow.state.log;
 import java.util.TreeSet;
 
 /**
- * The latest durable checkpoints that one store knows of. Replicated checkpoints share their ID
+ * The latest snapshots that one store knows of. Other checkpoints share their ID
  * sequence, so the age of a block is a count of these and not a difference of IDs. After a restore,
  * only those that hold a base of a restored key group are known.
  *
  * <p>Thread ownership: the store's writer.
  */
-final class DurableCheckpoints {
+final class SnapshotIds {
   static final long NONE = -1;
 
   private static final int MAX_ID_COUNT = 2 * CheckpointChain.MIN_FORCED_BASE_AGE;
@@ -21,9 +21,14 @@ final class DurableCheckpoints {
     return latestId;
   }
 
+  /** Forgets all snapshots. */
+  void clear() {
+    latestId = NONE;
+    ids.clear();
+  }
+
   void setLatestId(long checkpointId) {
     latestId = checkpointId;
-    ids.tailSet(checkpointId).clear();
     addId(checkpointId);
   }
 
